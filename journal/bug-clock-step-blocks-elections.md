@@ -10,6 +10,6 @@
 
 **Cost.** None known.
 
-**Limit.** Let the step fall between the leader's last answer and the election. Both survivors then see exactly what they see after a revert to a snapshot from that moment, whose later commits only the leader has. An election is required in one case, and loses changes in the other. We keep the changes.
+**Limit.** Let the step fall between the leader's last answer and the election. Both survivors then see exactly what they see after a revert to a snapshot from that moment, whose later commits only the leader has. An election is required in one case, and loses changes in the other. We keep the changes. `TestClockStepExcludesANodeFromElectionsUntilBothPeersAnswer` has the same inputs as the failing test and the opposite assertion, so at most one of them can pass.
 
 **Tests.** `TestClockStepBeforeALaterCommitBlocksNoElection`. `TestClockStepDuringAFailoverBlocksNoElection` is the remaining case, and is expected to fail.
