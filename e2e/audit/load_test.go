@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +18,9 @@ const (
 	loadMaxQuery                       = 10 * time.Second
 	chunkCount                         = datasetKeys / slotKeys
 )
+
+// loadMemoryLimit is the size at which the test's own process collects garbage under load.
+const loadMemoryLimit = 2 << 30
 
 // startLoadCluster returns a cluster with engines and one chunk in each slot.
 func startLoadCluster(t *testing.T) *cluster {
@@ -59,6 +63,10 @@ func recordLoad(t *testing.T, seed uint64, queriesPerSecond float64, scenario lo
 	if scenario.prepare != nil {
 		scenario.prepare(c)
 	}
+	// On saturated cores, a collection of the backlog's goroutines blocks the clients for over a
+	// second, which the rules would count as the gateways' delay.
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(loadMemoryLimit))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	observerCtx, stopObservers := context.WithCancel(c.ctx)
 	c.startObservers(observerCtx)
 	ctx, stopClients := context.WithCancel(c.ctx)
