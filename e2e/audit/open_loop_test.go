@@ -9,11 +9,40 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
-// maxConnectionsPerGateway is above the gateway's limit of queries, and keeps the test below 20,000 open files.
+// maxConnectionsPerGateway is above the gateway's limit of queries.
 // The wait for a connection counts toward a query's duration.
 const maxConnectionsPerGateway = 6000
+
+// socketSlots keeps all open-loop clients together below 20,000 open files, of which the observers need some.
+var socketSlots = semaphore.NewWeighted(19_500)
+
+type limitedConnection struct {
+	net.Conn
+	releaseSlot func()
+}
+
+func (c *limitedConnection) Close() error {
+	defer c.releaseSlot()
+	return c.Conn.Close()
+}
+
+func limitSockets(dialer *net.Dialer) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if err := socketSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		connection, err := dialer.DialContext(ctx, network, address)
+		if err != nil {
+			socketSlots.Release(1)
+			return nil, err
+		}
+		return &limitedConnection{connection, sync.OnceFunc(func() { socketSlots.Release(1) })}, nil
+	}
+}
 
 // deferPortSelection sets Linux's IP_BIND_ADDRESS_NO_PORT. With thousands of sockets, the port search of bind stalls the client.
 func deferPortSelection(_, _ string, socket syscall.RawConn) error {
@@ -27,9 +56,10 @@ func deferPortSelection(_, _ string, socket syscall.RawConn) error {
 
 // runOpenLoop starts queries at Poisson times, however many are unanswered. It returns when all have ended.
 func (c *cluster) runOpenLoop(ctx context.Context, random *rand.Rand, queriesPerSecond float64, isFlood bool) {
-	transport := &http.Transport{MaxIdleConnsPerHost: 4096, MaxConnsPerHost: maxConnectionsPerGateway}
+	var dialer net.Dialer
+	transport := &http.Transport{DialContext: limitSockets(&dialer), MaxIdleConnsPerHost: 4096, MaxConnsPerHost: maxConnectionsPerGateway}
 	if isFlood {
-		transport.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, Control: deferPortSelection}).DialContext
+		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, deferPortSelection
 	}
 	defer transport.CloseIdleConnections()
 	var queries sync.WaitGroup
