@@ -167,6 +167,36 @@ func TestTemporaryMildExcessIsServed(t *testing.T) {
 	})
 }
 
+// As in the scenario stalls on three cores, the excess is not mild. Without a refusal, no query would wait for more than 3 s.
+func TestTemporaryExcessOfHalfTheCapacityIsServed(t *testing.T) {
+	testenv.ExpectFailure(t, "refused queries that could have been served")
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		queries := new(workload)
+		s.queryTimeout.Store(int64(10 * time.Second))
+		s.sendLoad(queries, capacity*3/2, 6*time.Second)
+		s.sendLoad(queries, capacity/2, 6*time.Second)
+		s.queries.Wait()
+		assert.Zero(t, queries.refusalCount.Load(), "refused queries that could have been served")
+	})
+}
+
+// As in the scenario silences on three cores, the backlog first drains more slowly than queries arrive.
+func TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity(t *testing.T) {
+	testenv.ExpectFailure(t, "refused queries over 1 s after the outage")
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		const queryTimeout = 10 * time.Second
+		slow, queries := &workload{extraWrites: 1}, new(workload)
+		s.queryTimeout.Store(int64(queryTimeout))
+		s.outageEnd = time.Now().Add(queryTimeout)
+		s.sendLoad(slow, capacity, queryTimeout/2)
+		s.sendLoad(queries, capacity, queryTimeout/2+time.Second)
+		earlierCount := slow.refusalCount.Load() + queries.refusalCount.Load()
+		s.sendLoad(queries, capacity, queryTimeout/2)
+		s.queries.Wait()
+		assert.Equal(t, earlierCount, slow.refusalCount.Load()+queries.refusalCount.Load(), "refused queries over 1 s after the outage")
+	})
+}
+
 func TestQueuedQueryKeepsTimeForItsAnswer(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		const queryTimeout, excessDuration = 10 * time.Second, 14 * time.Second
