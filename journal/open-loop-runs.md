@@ -116,3 +116,27 @@ Up to six configurations ran side by side, each on its own cores.
 
 In `flood` with seed 3, answers took up to 34 s, and the test's own process exceeded 20,000 open files. Besides the speed rules, it reported violations of P1, P5, responses and error codes.
 The first of those about files are from the same instant as the first request without a response: the disk scanner took a directory that it could not open for an empty one. It now ends the run with that error.
+
+## At 155c31d, on an idle machine
+
+With the seeds 9101, 2 and 3, 26 of 30 recorded configurations passed, and 3 of 9 variants on three cores. These failed:
+
+| scenario | cores | runs | cause |
+| --- | --- | --- | --- |
+| `silences` | 4 | 9101: 32 deadline, 16 avoidable; 3: 3 avoidable | Probably [the client's collector](bug-open-loop-client-stalls.md). These runs had no trace. |
+| `pauses` | 4 | 3: 5 deadline | Likewise. |
+| `silences` | 3 | 9101: 5 deadline; 2: 69 deadline, 316 avoidable | Also capacity. In a traced run, the 3 s after an outage had 910 answers/s against 950 arrivals, so a wait of 7.5 s could not shrink. |
+| `pauses` | 3 | 9101: 3 deadline, 46 avoidable; 2: 176 avoidable | Likewise. |
+| `stalls` | 3 | 9101: 2093 avoidable; 2: 1890 avoidable | One gateway's excess is not mild, so its gate refuses. |
+| `overload` | 5 + 1 | 2: 2 goodput | Not established. Answers rose from 600 to 1,800 a second, and peaked as neighboring scenarios ended. Refusals take about half of the core, which amplifies any change of its speed. |
+
+`TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity` and `TestTemporaryExcessOfHalfTheCapacityIsServed` show the two kinds on three cores in virtual time.
+
+A gate cannot know when an excess will end, so two pairs of tests demand opposite results of nearly the same arrivals:
+
+| must refuse | must not refuse |
+| --- | --- |
+| 120% within 8 s: `TestMildExcessIsRefusedOnlyOnceItHasAccumulated` | 125% for 12 s: `TestTemporaryMildExcessIsServed` |
+| 150% within 5 s: `TestOverloadKeepsTheGoodputAndEndsWithinASecond` | 150% for 6 s: `TestTemporaryExcessOfHalfTheCapacityIsServed` |
+
+The query timeout is 60 s on the left, and 10 s on the right. Only a gate that refused sooner when queries have more time could pass both, so one test of each pair is expected to fail.
