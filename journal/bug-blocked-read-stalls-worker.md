@@ -16,3 +16,5 @@ These runs of 30 s had 360 workers, 6 gateways and 15,000 queries/s on 12 cores 
 | 155c31d with only the raw read restored | 3.3 | 2.7 | 0.82 | 24 |
 
 On 32 idle cores, three alternating runs of `fleet-1000`, shortened to 90 s, had a p99 of 2.4 to 3.5 ms at 673dc45, and of 83 to 96 ms at 155c31d, with about 10% more CPU time.
+
+A further run of each build in the table, on a busier machine, was inconclusive: the workers took 3.5, 4.7 and 4.1 cores, and the p99 was 702, 90 and 110 ms.

@@ -140,3 +140,14 @@ A gate cannot know when an excess will end, so two pairs of tests demand opposit
 | 150% within 5 s: `TestOverloadKeepsTheGoodputAndEndsWithinASecond` | 150% for 6 s: `TestTemporaryExcessOfHalfTheCapacityIsServed` |
 
 The query timeout is 60 s on the left, and 10 s on the right. Only a gate that refused sooner when queries have more time could pass both, so one test of each pair is expected to fail.
+
+The client with and without its collector then alternated on a shared machine, with the nodes of 155c31d. Late answers fell from 2,030 to 148, but avoidable failures rose from 3,077 to 7,722. The other load was not recorded, and the pass rate shows no change.
+
+| scenario, cores | with the collector | without |
+| --- | --- | --- |
+| `pauses`, 4 | 9101: pass; 2: 12 deadline, 1 avoidable; 3: pass | 9101: 6 deadline, 334 avoidable; 2: pass; 3: pass |
+| `silences`, 4 | 9101: 198 deadline, 47 avoidable; 2: 55, 40; 3: 129, 339 | 9101: 4, 1156; 2: 0, 110; 3: pass |
+| `silences`, 3 | 9101: 60, 501; 2: 1367, 1438; 3: 209, 711 | 9101: 14, 3875; 2: 0, 251; 3: 124, 1996 |
+| `flood` and `overload`, 5 + 1 | | 3: 2 goodput; 2: 3 goodput |
+
+Of four earlier runs with a trace, `pauses` on three cores passed with each client. Without the collector, `silences` passed on four, and had 129 avoidable failures on three.
