@@ -23,6 +23,8 @@ const (
 var (
 	gatewayScopes = []memorybudget.Scope{{Description: "all gateways", Limit: 1024 * responseMemory}}
 	peerScope     = memorybudget.Scope{Description: "all workers", Limit: 256 * responseMemory}
+	// engineResponseScopes leaves 128 responses to other reads, because an engine can compute for minutes.
+	engineResponseScopes = []memorybudget.Scope{{Description: "all engine queries", Limit: 896 * responseMemory}, gatewayScopes[0]}
 	// engineScopes has the bodies of queries, and the first batchIncrement of their output.
 	engineScopes = []memorybudget.Scope{{Description: "the engine", Limit: 96 << 20}}
 	// largeBatchScopes has the rest of the output, which a query can do without.
@@ -49,6 +51,8 @@ func (r *response) listScopes() []memorybudget.Scope {
 	switch {
 	case r.isExempt:
 		return nil
+	case r.isGateway() && r.isEngineQuery:
+		return engineResponseScopes
 	case r.isGateway():
 		return gatewayScopes
 	case r.isPeer():
@@ -97,7 +101,7 @@ func (r *response) reserveMemory(scopes []memorybudget.Scope, byteCount int) err
 		return nil
 	}
 	if r.isGateway() {
-		r.server.preemptStalledResponse(refusal.Scope == engineScopes[0])
+		r.server.preemptStalledResponse(refusal.Scope == engineScopes[0] || refusal.Scope == engineResponseScopes[0])
 	}
 	return newStatusError(workerapi.StatusOverloaded, "%v", refusal)
 }

@@ -17,12 +17,13 @@ import (
 // response writes one answer within the server's limits. It withholds the status
 // until the first verified byte, so that an early failure gets an error status.
 type response struct {
-	server     *Server
-	writer     http.ResponseWriter
-	request    *http.Request
-	status     int
-	headerSent bool
-	caller     pki.Identity
+	server        *Server
+	writer        http.ResponseWriter
+	request       *http.Request
+	status        int
+	headerSent    bool
+	caller        pki.Identity
+	isEngineQuery bool
 	// isExempt is the result of starvationGuard.startRead.
 	isExempt bool
 	// remainingSize is the unsent part of the Content-Length, or zero if there is none.

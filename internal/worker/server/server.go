@@ -136,7 +136,8 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	if response.caller.Role == pki.RoleScheduler && s.isLimitTooLow() {
 		return version, newStatusError(workerapi.StatusLimitTooLow, "the query capacity or the upload limit is too low to serve gateways")
 	}
-	if response.isGateway() && suffix != workerapi.QuerySuffix && !s.isLimitTooLow() {
+	response.isEngineQuery = suffix == workerapi.QuerySuffix
+	if response.isGateway() && !response.isEngineQuery && !s.isLimitTooLow() {
 		startedAt := s.getUptime()
 		response.isExempt = s.starvation.startRead(response.caller.Name, startedAt)
 		defer func() {

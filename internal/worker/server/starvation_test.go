@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,4 +39,22 @@ func TestSaturatedWorkerServesAStarvedGatewayWithinItsCapacity(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPendingEngineQueriesLeaveMemoryForOtherReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// No body arrives, so the engine is never called.
+		f := newFixture(t, queryserver.Config{EngineURL: "http://127.0.0.1:0", GetCaller: getCaller}, "data")
+		body, writer := io.Pipe()
+		for range 1100 {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, workerapi.GetKeyRangePath(1, workerapi.QuerySuffix, 0, 1), body)
+			request.ContentLength = 2
+			go f.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		synctest.Wait()
+		assert.EqualValues(t, 1100-896, f.GetStatistics().Overloads)
+		assert.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "1", "").Code)
+		writer.CloseWithError(io.ErrUnexpectedEOF)
+		synctest.Wait()
+	})
 }
