@@ -83,8 +83,12 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	if err != nil {
 		return nil, err
 	}
+	options := &pb.RestoreOptions{UnixMilliseconds: time.Now().UnixMilli(), MissingVersions: missingVersions, Force: upload.last.GetForce()}
+	if options.NodeEpoch, err = readLocal(s.server, func(time.Duration) (uint64, error) { return s.core.FindRefusedEpoch(backup), nil }); err != nil {
+		return nil, err
+	}
 	header := bytes.NewBufferString(optionsPrefix)
-	if _, err := protodelim.MarshalTo(header, &pb.RestoreOptions{UnixMilliseconds: time.Now().UnixMilli(), MissingVersions: missingVersions, Force: upload.last.GetForce()}); err != nil {
+	if _, err := protodelim.MarshalTo(header, options); err != nil {
 		return nil, err
 	}
 	if err := checkOrder(); err != nil {

@@ -50,6 +50,8 @@ type scriptedScheduler struct {
 	quarantinedName string
 	// isRegistrationBlocked withholds assignments, but not heartbeats.
 	isRegistrationBlocked bool
+
+	areRevocationsUnknown bool
 }
 
 type workerRecord struct {
@@ -150,7 +152,7 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 		s.number++
 	}
 	record.report, record.hasReportedAbsence = report, record.hasReportedAbsence || len(report.Absent) > 0
-	heartbeat := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{Number: s.number}}}
+	heartbeat := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{Number: s.number, RevocationsUnknown: s.areRevocationsUnknown}}}
 	if *sentNumber == s.number {
 		return []*pb.WorkerUpdate{heartbeat}
 	}

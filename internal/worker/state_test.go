@@ -34,6 +34,25 @@ func TestReplacedVersionStaysRefusedAfterARestart(t *testing.T) {
 	assert.False(t, isRefused(time.Hour))
 }
 
+func TestRestoreEvidenceIsStored(t *testing.T) {
+	const number = 10_000
+	w, _ := startWithReplica(t)
+	waitForStoredState := func(matches func(storedState) bool) {
+		w.waitUntil(func() bool {
+			file, err := openStateFile(nil, w.config.DataDirectory, Limits{})
+			return err == nil && matches(file.getState())
+		})
+	}
+	w.scheduler.commitChange(func() { w.scheduler.number = number })
+	waitForStoredState(func(state storedState) bool { return state.Number >= number })
+	w.scheduler.commitChange(func() { w.scheduler.areRevocationsUnknown = true })
+	waitForStoredState(func(state storedState) bool { return state.AreRevocationsUnknown })
+	w.stop()
+	w.scheduler.commitChange(func() { w.scheduler.unavailable = true })
+	w.startProcess().stop()
+	waitForStoredState(func(state storedState) bool { return state.Number >= number && state.AreRevocationsUnknown })
+}
+
 func TestDamagedStateFilesPreventTheStart(t *testing.T) {
 	for name, key := range map[string]string{"worker.json": `"download_budget":`, "store.json": `"cluster_id":"`} {
 		t.Run(name, func(t *testing.T) {

@@ -48,6 +48,8 @@ type worker struct {
 	// lastHeartbeatAt is a time of the core's clock, or zero.
 	lastHeartbeatAt        atomic.Int64
 	hasCompleteRevocations atomic.Bool
+	areRevocationsUnknown  atomic.Bool
+	numberToStore          atomic.Uint64
 	revokedNodes           atomic.Pointer[[]string]
 	refusals               atomic.Pointer[storedRefusals]
 	// hasReceivedAssignment stays true across sessions.
@@ -114,6 +116,8 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	state := w.state.getState()
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.hasCompleteRevocations.Store(state.HasCompleteRevocations)
+	w.areRevocationsUnknown.Store(state.AreRevocationsUnknown)
+	w.numberToStore.Store(state.Number)
 	w.refusals.Store(state.Refusals)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
@@ -150,7 +154,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
-		HasCompleteRevocations: state.HasCompleteRevocations,
+		HasCompleteRevocations: state.HasCompleteRevocations, AreRevocationsUnknown: state.AreRevocationsUnknown,
 	}
 	for _, held := range w.store.ListCopies() {
 		described := w.describeCopy(held)
@@ -254,6 +258,7 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		}
 		w.core.Receive(update, now)
 		w.recordRefusals(w.core.TakeRefusals(now))
+		w.recordRestoreEvidence()
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
 			w.hasReceivedAssignment.CompareAndSwap(false, w.core.GetStatus().Incarnation != 0)

@@ -96,7 +96,7 @@ func (c *Core) sendReport(now time.Duration) {
 	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
 	if !c.hasHeartbeat && c.freshness.started {
 		// The scheduler may be restoring a backup that lacks some.
-		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes()}
+		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes(), Incomplete: c.current.AreRevocationsUnknown()}
 		report.FormerChangeAge = durationpb.New(now - c.freshness.changedAt)
 		report.FormerHistoryStart = c.findRetentionStart(now)
 	}

@@ -79,5 +79,6 @@ func (s *Snapshot) isUnchangedBy(delta *pb.SnapshotDelta) bool {
 	if entryCount > 0 || delta.Full || delta.Settings != nil {
 		return false
 	}
-	return delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion && delta.ProofsRequired == s.proofsRequired
+	return delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion && delta.ProofsRequired == s.proofsRequired &&
+		delta.RevocationsUnknown == s.areRevocationsUnknown
 }

@@ -53,6 +53,8 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 	e.historyStart = max(e.historyStart, delta.HistoryStart)
 	e.lastVersion = max(e.lastVersion, delta.LastVersion)
 	e.proofsRequired = e.proofsRequired || delta.ProofsRequired
+	// Of a full snapshot, only the first page needs to have the flag.
+	e.areRevocationsUnknown = delta.RevocationsUnknown || delta.Full && e.areRevocationsUnknown
 	if len(delta.SkippedRanges) > 0 {
 		e.skippedRanges = delta.SkippedRanges
 	}

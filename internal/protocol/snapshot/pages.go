@@ -52,6 +52,7 @@ func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
 		p := pager{yield: yield, page: &pb.SnapshotDelta{
 			Number: s.number, Full: true, Settings: s.config.message, RevokedNodes: s.config.revokedNodes,
 			HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired, SkippedRanges: s.skippedRanges,
+			RevocationsUnknown: s.areRevocationsUnknown,
 		}}
 		for dataset := range s.Datasets() {
 			if !p.reserveEntry(len(dataset.Name) + len(dataset.KeyField)) {

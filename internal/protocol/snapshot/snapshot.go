@@ -144,15 +144,16 @@ type content struct {
 	// partial is true between the first and the last page of a full snapshot.
 	partial bool
 	// entrySum is the sum of the hashes of all datasets, workers and chunks.
-	entrySum       checksums
-	proofsRequired bool
-	historyStart   uint64
-	lastVersion    uint64
-	lastChange     uint64
-	config         *clusterConfig
-	datasets       *btree.Map[string, *Dataset]
-	workers        tree[*Worker]
-	versions       tree[versionLocation]
+	entrySum              checksums
+	proofsRequired        bool
+	areRevocationsUnknown bool
+	historyStart          uint64
+	lastVersion           uint64
+	lastChange            uint64
+	config                *clusterConfig
+	datasets              *btree.Map[string, *Dataset]
+	workers               tree[*Worker]
+	versions              tree[versionLocation]
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts tree[int]
 	// skippedRanges is as in pb.SnapshotDelta.
@@ -195,6 +196,9 @@ func (s *Snapshot) Settings() settings.Settings { return s.config.settings }
 
 // RevokedNodes returns the revoked names, sorted.
 func (s *Snapshot) RevokedNodes() []string { return s.config.revokedNodes }
+
+// AreRevocationsUnknown reports whether RevokedNodes may lack names that were revoked before a restore.
+func (s *Snapshot) AreRevocationsUnknown() bool { return s.areRevocationsUnknown }
 
 // IsRevoked reports whether the node name is revoked.
 func (s *Snapshot) IsRevoked(name string) bool {

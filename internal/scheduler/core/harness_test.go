@@ -44,6 +44,8 @@ type harness struct {
 	gatewayUpdates []*pb.GatewayUpdate
 	fullSnapshots  []uint64
 	closed         map[schedulercore.StreamID]error
+
+	wallClockOffset time.Duration
 }
 
 // scriptedWorker has no files. It reports once a second unless it is silent.
@@ -132,7 +134,7 @@ func (h *harness) CheckObject(check schedulercore.ObjectCheck) { h.checks = appe
 
 func (h *harness) AuditWorker(audit schedulercore.Audit) { h.audits = append(h.audits, audit) }
 
-func (h *harness) readWallClock() time.Time { return time.Unix(1e9, 0).Add(h.now) }
+func (h *harness) readWallClock() time.Time { return time.Unix(1e9, 0).Add(h.now + h.wallClockOffset) }
 
 // restartFromCheckpoint loses everything but the state.
 func (h *harness) restartFromCheckpoint() {

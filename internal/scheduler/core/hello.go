@@ -20,6 +20,7 @@ const foreignNodeTimeouts = 5
 type foreignNode struct {
 	name, clusterID string
 	expiresAt       time.Duration
+	epoch           uint64
 }
 
 // acceptHello returns the answer to a node's Hello, or why it is refused.
@@ -38,7 +39,8 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	// A gateway without a snapshot names a cluster whose chunks it served before its restart.
 	isUnused := !isGateway || hello.GetApplied() != 0
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
-		c.recordForeignNode(foreignNode{name, truncateMessage(hello.GetClusterId()), now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()}, isGateway)
+		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
+		c.recordForeignNode(foreignNode{name, truncateMessage(hello.GetClusterId()), expiresAt, nodeprotocol.GetEpoch(hello.GetApplied())}, isGateway)
 		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
 			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
 			for _, header := range c.gateways.listHeaders() {
@@ -79,6 +81,16 @@ func (c *Core) recordForeignNode(node foreignNode, isGateway bool) {
 	} else if !c.hasPublished() {
 		c.foreignWorkers = append(slices.DeleteFunc(c.foreignWorkers, func(known foreignNode) bool { return known.name == node.name }), node)
 	}
+}
+
+// FindRefusedEpoch returns the highest plausible epoch of the nodes that were refused for having the cluster ID of backup.
+func (c *Core) FindRefusedEpoch(backup *state.State) (epoch uint64) {
+	for _, node := range append([]foreignNode{c.foreignGateway}, c.foreignWorkers...) {
+		if node.clusterID == backup.ClusterID() && node.epoch < nodeprotocol.GetEpoch(backup.Number())+maxEpochIncrease {
+			epoch = max(epoch, node.epoch)
+		}
+	}
+	return epoch
 }
 
 // findWaitingNode returns the node that shows that this cluster stands in for a lost one, or the zero value.

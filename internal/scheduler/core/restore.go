@@ -114,11 +114,17 @@ func (l *leader) getMinWitnessCount() int {
 	return max(len(operators), 1)
 }
 
-// observeStoredEpoch covers a worker that remembers an epoch but no number in it.
+// observeStoredEpoch covers a worker that remembers an epoch but not its last number in it.
 // Until the worker has registered, this restore cannot be where it saw that epoch.
 func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
 	worker := l.state.WorkerByName(registration.GetName())
-	if (worker == nil || worker.Session == 0) && nodeprotocol.GetEpoch(registration.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
+	if worker != nil && worker.Session != 0 {
+		return
+	}
+	if l.state.HasVersion3() {
+		l.observeNumber(nodeprotocol.ComputeMaxAppliedNumber(registration.GetApplied()))
+	}
+	if nodeprotocol.GetEpoch(registration.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
 		l.observeNumber(state.GetLastNumber(nodeprotocol.GetEpoch(l.state.Number())))
 	}
 }
@@ -165,12 +171,32 @@ func (l *leader) finishRestore(step *planner.Step) {
 	l.restore.duration = max(l.restore.duration, l.getInventoryTimeout())
 	isInconclusive, hasRevoked := l.recoverRevocations(true)
 	if l.advancePlacement(step) && !hasRevoked && l.core.delayedSettingsCallCount == 0 {
-		operation := &pb.Operation{Kind: state.OpEndRestore, Applied: l.restore.firstRetainedNumber, UnixMicroseconds: l.restore.lastChangeUnixMicroseconds}
+		operation := &pb.Operation{Kind: state.OpEndRestore, Applied: l.findFirstRetainedNumber(), UnixMicroseconds: l.restore.lastChangeUnixMicroseconds}
 		if isInconclusive {
 			operation.Amount = 1
 		}
 		step.Add(operation)
 	}
+}
+
+// findFirstRetainedNumber returns the first replacement whose versions are kept without a reported copy, or
+// zero for none. A gateway can miss an expiry, so the times of the backup's changes are a second bound.
+func (l *leader) findFirstRetainedNumber() uint64 {
+	gatewayBound := l.restore.firstRetainedNumber
+	if l.core.config.ReadWallClock == nil {
+		return gatewayBound
+	}
+	lastExpired, firstRetained := l.state.FindReplacementsAround(l.core.config.ReadWallClock().Add(-l.state.Retention()))
+	if gatewayBound != 0 {
+		return max(gatewayBound, lastExpired+1)
+	}
+	for worker := range l.state.Workers() {
+		if !worker.Reconciled {
+			// Its inventory may have copies.
+			return firstRetained
+		}
+	}
+	return 0
 }
 
 // areInventoriesListed does not wait for silent workers, unless they are the majority, or

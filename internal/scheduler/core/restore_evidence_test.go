@@ -9,6 +9,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -47,17 +48,22 @@ func TestOneWorkersCountersCannotExhaustTheEpochs(t *testing.T) {
 
 func TestRestoreReportsRevocationsThatItCannotDecide(t *testing.T) {
 	none, leaked := &pb.RevokedNames{}, &pb.RevokedNames{Names: []string{"leaked"}}
+	incomplete := &pb.RevokedNames{Incomplete: true}
 	for name, test := range map[string]struct {
 		gateway   *pb.RevokedNames
 		workers   []*pb.RevokedNames
 		isUnknown bool
 	}{
-		"no witness":             {nil, nil, true},
-		"only a gateway":         {leaked, nil, true},
-		"outvoted gateway":       {leaked, []*pb.RevokedNames{none, none, none}, true},
-		"two outvoted operators": {none, []*pb.RevokedNames{leaked, leaked, none, none}, true},
-		"one outvoted operator":  {none, []*pb.RevokedNames{leaked, none, none}, false},
-		"majority":               {leaked, []*pb.RevokedNames{leaked, leaked, none}, false},
+		"no witness":               {nil, nil, true},
+		"only a gateway":           {leaked, nil, true},
+		"outvoted gateway":         {leaked, []*pb.RevokedNames{none, none, none}, true},
+		"two outvoted operators":   {none, []*pb.RevokedNames{leaked, leaked, none, none}, true},
+		"one outvoted operator":    {none, []*pb.RevokedNames{leaked, none, none}, false},
+		"warning of all nodes":     {incomplete, []*pb.RevokedNames{incomplete, incomplete, incomplete}, true},
+		"warning of a gateway":     {incomplete, []*pb.RevokedNames{none, none, none}, true},
+		"warning of two operators": {none, []*pb.RevokedNames{incomplete, incomplete, none, none}, true},
+		"warning of one operator":  {none, []*pb.RevokedNames{incomplete, none, none}, false},
+		"majority":                 {leaked, []*pb.RevokedNames{leaked, leaked, none}, false},
 	} {
 		h := startClockRestore(t, 4)
 		for index, names := range test.workers {
@@ -70,6 +76,7 @@ func TestRestoreReportsRevocationsThatItCannotDecide(t *testing.T) {
 		h.runFor(time.Minute)
 		require.False(t, h.machine.State().IsRestoring(), name)
 		assert.Equal(t, test.isUnknown, h.machine.State().AreRevocationsUnknown(), name)
+		assert.Subset(t, leaked.GetNames(), h.machine.State().RevokedNodes(), name)
 	}
 }
 
@@ -96,6 +103,25 @@ func TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain(t *testing.T) {
 	}
 }
 
+func TestRestoreWithASlowClockExceedsTheNumbersAfterAStoredOne(t *testing.T) {
+	const interval = nodeprotocol.StoredNumberInterval
+	for epoch := range uint64(3) {
+		h := newHarness(t, 3)
+		// The clock's counter lies between the stored one and the last applied one.
+		clockTime := restoreTime.Add(100 * time.Millisecond).UnixMilli()
+		stored := epoch<<nodeprotocol.EpochShift + nodeprotocol.ComputeRestoredCounter(clockTime)/interval*interval
+		h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{UnixMilliseconds: clockTime})
+		for index := range h.workers {
+			h.restartInEpoch(index, 0)
+		}
+		require.NoError(t, h.core.OpenWorkerStream(0, h.workers[0].name, h.workers[0].name, newHello(stored), h.now))
+		h.runFor(time.Minute)
+		require.False(t, h.machine.State().IsRestoring())
+		assert.True(t, nodeprotocol.HasReached(h.machine.State().Number(), stored+interval-1), "epoch %d", epoch)
+	}
+}
+
+// The worker has stored no later number, as with an earlier release.
 func TestRestoreWithASlowClockExceedsTheNumbersThatRestartedNodesForgot(t *testing.T) {
 	testenv.ExpectFailure(t, "min_snapshot is refused")
 	h := startClockRestore(t, 3)
@@ -108,6 +134,23 @@ func TestRestoreWithASlowClockExceedsTheNumbersThatRestartedNodesForgot(t *testi
 	assert.True(t, nodeprotocol.HasReached(h.machine.State().Number(), stored+10_000), "min_snapshot is refused")
 }
 
+func TestRestoreStartsAboveTheEpochOfRefusedNodes(t *testing.T) {
+	former := newHarness(t, 0).machine.State()
+	lost := state.New()
+	require.NoError(t, lost.Apply(1, &pb.Command{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "other", Settings: former.Settings().ToProto()}}}).Err)
+	h, hello := newHarness(t, 0), newForeignHello(false)
+	for name, epoch := range map[string]uint64{"lagging": 1, "current": 2, "lying": 8000} {
+		hello.Applied = epoch << nodeprotocol.EpochShift
+		require.Error(t, h.core.OpenWorkerStream(0, name, name, hello, h.now))
+	}
+	assert.EqualValues(t, 2, h.core.FindRefusedEpoch(lost))
+	assert.Zero(t, h.core.FindRefusedEpoch(former))
+	hello.Applied = computeNumberInEpoch3(restoreTime.Add(-time.Hour))
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.UnixMilli(), NodeEpoch: h.core.FindRefusedEpoch(lost)})
+	assert.Greater(t, h.machine.State().Number(), hello.Applied)
+}
+
 func TestSnapshotNumberOfARestoreIsFinalBeforeTheNodesReport(t *testing.T) {
 	testenv.ExpectFailure(t, "the number is below that of an earlier restore")
 	h := newHarness(t, 3)
@@ -118,23 +161,6 @@ func TestSnapshotNumberOfARestoreIsFinalBeforeTheNodesReport(t *testing.T) {
 	earlierNumber := h.machine.State().Number()
 	h.restoreBackup(backup, state.New(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.Add(24 * time.Hour).UnixMilli()})
 	assert.Greater(t, h.machine.State().Number(), earlierNumber, "the number is below that of an earlier restore")
-}
-
-func TestRestoreWithoutGatewaysKeepsTheReplacedVersionOfAbsentHolders(t *testing.T) {
-	testenv.ExpectFailure(t, "the version expired within its retention")
-	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
-	h.addWorkers(9, false)
-	h.deleteChunk()
-	h.runFor(3 * time.Second)
-	h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{})
-	for index := 3; index < len(h.workers); index++ {
-		h.restartInEpoch(index, 0)
-	}
-	h.repeatUntil(time.Minute, func(*harness) { h.silenceWorkers(time.Second, h.workers[:3]...) }, func() bool { return !h.machine.State().IsRestoring() })
-	require.False(t, h.machine.State().IsRestoring())
-	assert.NotNil(t, h.getVersion(), "the version expired within its retention")
 }
 
 func TestRevokedWorkersCannotOutvoteTheirOnlyWitness(t *testing.T) {
@@ -180,9 +206,10 @@ func TestRestoreEndsAfterADelayedSettingsCall(t *testing.T) {
 // worker 1, and then restores a backup from before or after that vote on empty schedulers.
 func restoreTwiceOnEmptyDisks(t *testing.T, isBackupAfterVote bool) *state.State {
 	h := startClockRestore(t, 2)
+	isIncomplete := false
 	finishRestore := func(revokedNames ...string) {
 		for _, worker := range h.workers {
-			worker.findings.Spec, worker.findings.FormerRevocations = &pb.WorkerSpec{FeatureLevel: nodeprotocol.FeatureLevel}, &pb.RevokedNames{}
+			worker.findings.Spec, worker.findings.FormerRevocations = &pb.WorkerSpec{FeatureLevel: nodeprotocol.FeatureLevel}, &pb.RevokedNames{Incomplete: isIncomplete}
 		}
 		h.workers[0].findings.FormerRevocations.Names = revokedNames
 		h.runFor(time.Minute)
@@ -191,6 +218,12 @@ func restoreTwiceOnEmptyDisks(t *testing.T, isBackupAfterVote bool) *state.State
 	backup := h.encodeBackup()
 	finishRestore(h.workers[1].name)
 	require.True(t, h.machine.State().AreRevocationsUnknown())
+	require.True(t, h.machine.Snapshot().AreRevocationsUnknown())
+	require.True(t, schedulercore.NewMachine(h.machine.State()).Snapshot().AreRevocationsUnknown())
+	h.openWorkerStream(0)
+	h.runFor(time.Second)
+	// Workers report the flag of their last assignment: TestRevocationWarningOutlastsARestoreInProgress.
+	isIncomplete = h.workers[0].lastAssignment.GetRevocationsUnknown()
 	if isBackupAfterVote {
 		backup = h.encodeBackup()
 	}
@@ -207,7 +240,6 @@ func TestRestoreOnEmptyDisksKeepsTheBackupsRevocationWarning(t *testing.T) {
 }
 
 func TestRepeatedRestoreOnEmptyDisksKeepsTheRevocationWarning(t *testing.T) {
-	testenv.ExpectFailure(t, "the revocation is lost without a warning")
 	restored := restoreTwiceOnEmptyDisks(t, false)
 	assert.True(t, restored.AreRevocationsUnknown(), "the revocation is lost without a warning")
 }

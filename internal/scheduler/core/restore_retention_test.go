@@ -33,7 +33,6 @@ func (h *harness) completeRestoreWithGateway(backup []byte, historyStart uint64,
 }
 
 func TestRestoreWithAStaleGatewayKeepsAVersionExpired(t *testing.T) {
-	testenv.ExpectFailure(t, "the expired version is routed again")
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
@@ -48,7 +47,6 @@ func TestRestoreWithAStaleGatewayKeepsAVersionExpired(t *testing.T) {
 }
 
 func TestSecondRestoreKeepsAVersionExpired(t *testing.T) {
-	testenv.ExpectFailure(t, "the expired version is routed again")
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk(trueRoot, trueRoot, trueRoot)
@@ -71,4 +69,35 @@ func TestSecondRestoreKeepsAVersionExpired(t *testing.T) {
 	require.Nil(t, h.machine.Snapshot().Version(2))
 	h.completeRestoreWithGateway(backup, h.machine.Snapshot().Version(1).ReplacedAt-1, remainingCopy)
 	assert.Nil(t, h.machine.Snapshot().Version(2), "the expired version is routed again")
+}
+
+// restoreWithAbsentHolders restores a backup of a deleted chunk without a gateway, after advancing the wall clock by clockOffset.
+func restoreWithAbsentHolders(t *testing.T, clockOffset time.Duration) *harness {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.addWorkers(9, false)
+	h.deleteChunk()
+	h.runFor(3 * time.Second)
+	h.wallClockOffset = clockOffset
+	h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{})
+	for index := 3; index < len(h.workers); index++ {
+		h.restartInEpoch(index, 0)
+	}
+	h.repeatUntil(time.Minute, func(*harness) { h.silenceWorkers(time.Second, h.workers[:3]...) }, func() bool { return !h.machine.State().IsRestoring() })
+	require.False(t, h.machine.State().IsRestoring())
+	return h
+}
+
+func TestRestoreWithoutGatewaysKeepsTheReplacedVersionOfAbsentHolders(t *testing.T) {
+	assert.NotNil(t, restoreWithAbsentHolders(t, 0).getVersion(), "the version expired within its retention")
+}
+
+func TestAbsentWorkersKeepNoExpiredVersionOfAnOldBackup(t *testing.T) {
+	assert.Nil(t, restoreWithAbsentHolders(t, 24*time.Hour).getVersion())
+}
+
+func TestRestoreWithAFastClockKeepsTheReplacedVersionOfAbsentHolders(t *testing.T) {
+	testenv.ExpectFailure(t, "the version expired within its retention")
+	assert.NotNil(t, restoreWithAbsentHolders(t, time.Hour).getVersion(), "the version expired within its retention")
 }

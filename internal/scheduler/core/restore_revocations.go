@@ -16,6 +16,9 @@ import (
 // maxEmptyClusterDelay keeps the first revocation of a new cluster within a client's timeout.
 const maxEmptyClusterDelay = 10 * time.Second
 
+// unknownName stands for RevokedNames.incomplete in a vote. It is no valid node name.
+const unknownName = ""
+
 // witness is a gateway, or all workers of one operator.
 type witness struct{ gateway, operator string }
 
@@ -32,7 +35,7 @@ func (c *Core) trimRevocations(reported *pb.RevokedNames) *pb.RevokedNames {
 	if reported == nil || !c.state.IsRestoring() {
 		return nil
 	}
-	trimmed := &pb.RevokedNames{}
+	trimmed := &pb.RevokedNames{Incomplete: reported.GetIncomplete()}
 	for _, name := range reported.GetNames() {
 		if len(trimmed.Names) < nodeprotocol.MaxReportEntries && nodeprotocol.ValidateName("node", name) == nil && !c.state.IsRevoked(name) {
 			trimmed.Names = append(trimmed.Names, name)
@@ -48,7 +51,11 @@ func (l *leader) receiveRevocations(nodeName string, source witness, reported *p
 	if l.restore.revocations == nil {
 		l.restore.revocations = revocationVotes{}
 	}
-	l.restore.revocations[nodeName] = revocationVote{source, reported.GetNames()}
+	names := reported.GetNames()
+	if reported.GetIncomplete() {
+		names = append(names, unknownName)
+	}
+	l.restore.revocations[nodeName] = revocationVote{source, names}
 }
 
 // recoverRevocations reports whether the vote may miss a revocation, and whether it has proposed
@@ -87,13 +94,13 @@ func (l *leader) recoverRevocations(hasInventories bool) (isInconclusive, hasPro
 		if l.state.IsRevoked(name) {
 			continue
 		}
-		isUndecided = true
+		isUndecided = isUndecided || name != unknownName
 		count, witnessCount := len(witnessesByName[name]), len(witnesses)
 		if own, hasVoted := l.restore.revocations[name]; hasVoted && !witnessesByName[name][own.witness] {
 			// A node is not told of its own revocation.
 			witnessCount--
 		}
-		if count >= minCount && 2*count > witnessCount {
+		if name != unknownName && count >= minCount && 2*count > witnessCount {
 			l.core.output.Propose(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
 			hasProposed = true
 		}

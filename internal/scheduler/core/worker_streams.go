@@ -149,7 +149,7 @@ func (c *Core) listCommitAges(now time.Duration) []*pb.CommitAge {
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
-	message.Restoring = c.withholdsSnapshots()
+	message.Restoring, message.RevocationsUnknown = c.withholdsSnapshots(), c.state.AreRevocationsUnknown()
 	if stream.omitsReplaced {
 		message = clearReplacedFlags(message, c.state.WorkerByName(stream.name))
 	}
@@ -190,7 +190,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 }
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
-	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.withholdsSnapshots()}
+	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.withholdsSnapshots(), RevocationsUnknown: c.state.AreRevocationsUnknown()}
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized || stream.omitsReplaced && !c.isFormerSnapshotValid() {

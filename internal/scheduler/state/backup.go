@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -104,6 +105,33 @@ func (s *State) endRestore(mayLackRevocations bool, firstRetainedNumber uint64) 
 			s.expireVersion(version)
 		}
 	}
+}
+
+// FindReplacementsAround returns the last replacement of a retained version up to limit, by the leaders'
+// wall clocks, and the first one after it. Either is zero if there is none with a known time.
+func (s *State) FindReplacementsAround(limit time.Time) (lastBefore, firstAfter uint64) {
+	replacements := map[uint64]bool{}
+	for version := range s.ReplacedVersions() {
+		replacements[version.ReplacedAt] = true
+	}
+	for id, ended := range s.history.outcomes.Reverse {
+		if len(replacements) == 0 {
+			break
+		}
+		if ended.state != pb.ChangeState_CHANGE_STATE_VISIBLE || !replacements[ended.number] {
+			continue
+		}
+		delete(replacements, ended.number)
+		status, _ := s.GetChange(id) // A change with an outcome exists.
+		switch endedAt := status.GetEndedAtUnixMilliseconds(); {
+		case endedAt == 0:
+		case endedAt <= limit.UnixMilli():
+			lastBefore = max(lastBefore, ended.number)
+		case firstAfter == 0 || ended.number < firstAfter:
+			firstAfter = ended.number
+		}
+	}
+	return lastBefore, firstAfter
 }
 
 // IsFormerHistoryRetained reports whether gateways may still route by a snapshot from before

@@ -42,6 +42,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	if epoch > maxEpoch {
 		return nil, Errorf(Conflict, "the limit of %d restores is reached", maxEpoch)
 	}
+	epoch = max(epoch, min(options.GetNodeEpoch()+1, maxEpoch))
 	var counter uint64
 	if options != nil {
 		counter = nodeprotocol.ComputeRestoredCounter(options.GetUnixMilliseconds(), s.number, current.number)

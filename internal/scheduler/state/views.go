@@ -53,6 +53,7 @@ func (v *Version) toRouting() *pb.RoutingChunk {
 func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	result := s.transaction.result
 	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
+	delta.RevocationsUnknown = s.areRevocationsUnknown
 	if s.IsSkippedNumber(base + 1) {
 		delta.SkippedRanges = s.encodeSkippedRanges()
 	}
@@ -92,6 +93,7 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
 		}
 		page := newPage()
+		page.RevocationsUnknown = s.areRevocationsUnknown
 		page.Settings, page.RevokedNodes, page.SkippedRanges = s.encodeSettings(), s.revoked, s.encodeSkippedRanges()
 		for dataset := range iterateValues(s.datasets.Scan) {
 			page.Datasets = append(page.Datasets, dataset.ToProto())

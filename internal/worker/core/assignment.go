@@ -58,7 +58,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	c.session.commandVersion = max(c.session.commandVersion, message.CommandVersion)
 	c.session.incarnation, c.session.checksum = message.Incarnation, message.Checksum
 	c.session.status = cmp.Or(message.Status, first.Status, c.session.status)
-	c.setRestoring(message.Restoring)
+	c.setRestoring(message.Restoring, message.RevocationsUnknown)
 	c.setApplied(message.Number, now)
 	if message.Full {
 		c.recordCommitAges(message.CommitAges, now)

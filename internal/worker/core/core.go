@@ -27,13 +27,13 @@ type Config struct {
 	// Seed determines the sessions and all jitter. It must differ at every start.
 	Seed uint64
 	Spec *pb.WorkerSpec
-	// ClusterID and Number are the values of the last SaveCluster, if any.
+	// ClusterID and Number are the values of the last SaveCluster, if any. Number may be a later result of GetHighestNumber.
 	ClusterID string
 	Number    uint64
 	// RevokedNodes is the last result of GetRevokedNodes.
 	RevokedNodes []string
-	// HasCompleteRevocations is the last result of the method of that name.
-	HasCompleteRevocations bool
+	// HasCompleteRevocations and AreRevocationsUnknown are the last results of the methods of those names.
+	HasCompleteRevocations, AreRevocationsUnknown bool
 	// Refusals is the last result of TakeRefusals, which was RefusalsAge ago.
 	Refusals    Refusals
 	RefusalsAge time.Duration
@@ -170,7 +170,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		settings:         settings.Default(),
 		clusterID:        config.ClusterID,
 		highestNumber:    config.Number,
-		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.HasCompleteRevocations},
+		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.HasCompleteRevocations, areUnknown: config.AreRevocationsUnknown},
 		replicas:         make(map[uint64]replica, len(config.Copies)),
 		linkCounts:       map[uint32]int{},
 		downloads:        map[uint64]*download{},

@@ -14,9 +14,11 @@ type revocationState struct {
 	committed, former []string
 	// isComplete means that the worker has had a list from outside a restore.
 	isComplete bool
+	// areUnknown is the last revocations_unknown from outside a restore.
+	areUnknown bool
 }
 
-func (c *Core) setRestoring(isRestoring bool) {
+func (c *Core) setRestoring(isRestoring, areRevocationsUnknown bool) {
 	hasEnded := c.isRestoring && !isRestoring
 	c.isRestoring = isRestoring
 	if hasEnded {
@@ -27,7 +29,7 @@ func (c *Core) setRestoring(isRestoring bool) {
 		}
 	}
 	if !isRestoring {
-		c.revocations.former = nil
+		c.revocations.former, c.revocations.areUnknown = nil, areRevocationsUnknown
 	}
 }
 
@@ -56,11 +58,14 @@ func (r *revocationState) listNames() []string {
 // HasCompleteRevocations reports whether GetRevokedNodes includes a list from outside a restore.
 func (c *Core) HasCompleteRevocations() bool { return c.revocations.isComplete }
 
+// AreRevocationsUnknown reports whether the last completed restore may have lost a revocation that has not been repeated.
+func (c *Core) AreRevocationsUnknown() bool { return c.revocations.areUnknown }
+
 // listFormerRevocations returns nil if an empty list would be no evidence.
 func (c *Core) listFormerRevocations() *pb.RevokedNames {
-	if !c.isRestoring || !c.revocations.isComplete && len(c.revocations.former) == 0 {
+	if !c.isRestoring || !c.revocations.isComplete && !c.revocations.areUnknown && len(c.revocations.former) == 0 {
 		return nil
 	}
 	names := c.revocations.former
-	return &pb.RevokedNames{Names: names[:min(len(names), nodeprotocol.MaxReportEntries)]}
+	return &pb.RevokedNames{Names: names[:min(len(names), nodeprotocol.MaxReportEntries)], Incomplete: c.revocations.areUnknown}
 }

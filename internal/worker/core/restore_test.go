@@ -81,10 +81,21 @@ func TestWorkerWithAnUnprovenListVotesAgainstNoRevocation(t *testing.T) {
 		// An earlier release may have replaced the stored list by that of the backup.
 		h.config.RevokedNodes = stored
 		h.startProcess()
-		h.core.setRestoring(true)
+		h.core.setRestoring(true, false)
 		h.core.revocations.setCommitted(nil, true)
 		vote := h.core.listFormerRevocations()
 		assert.Equal(t, stored != nil, vote != nil)
 		assert.ElementsMatch(t, stored, vote.GetNames())
+	}
+}
+
+func TestRevocationWarningOutlastsARestoreInProgress(t *testing.T) {
+	h := startWithListedCopy(t)
+	for _, areUnknown := range []bool{true, false} {
+		message := h.commitEntry(h.entries[1])
+		message.RevocationsUnknown = areUnknown
+		h.sendAssignment(message)
+		h.sendHeartbeat(&pb.Heartbeat{Number: h.number, Restoring: true, ReportNow: true})
+		assert.Equal(t, areUnknown, h.report.GetFormerRevocations().GetIncomplete())
 	}
 }

@@ -126,7 +126,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
 	if heartbeat.Number >= c.highestNumber {
-		c.setRestoring(heartbeat.Restoring)
+		c.setRestoring(heartbeat.Restoring, heartbeat.RevocationsUnknown)
 	}
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil {
@@ -149,6 +149,9 @@ func (c *Core) checkEpoch(number uint64) error {
 	}
 	return nil
 }
+
+// GetHighestNumber returns the highest number that any session has applied in this cluster.
+func (c *Core) GetHighestNumber() uint64 { return c.highestNumber }
 
 func (c *Core) setApplied(number uint64, now time.Duration) {
 	if nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(c.highestNumber) {
