@@ -10,6 +10,6 @@
 
 **Cost.** A client that has seen a lost number gets one error, whose header has the new number. So does one that waits for the next snapshot across a power loss that lost nothing: its request equals that for a correction in the first lost commit.
 
-**Limit.** Gateways of earlier releases ignore the ranges: `TestOutdatedGatewayRefusesASkippedNumber` is expected to fail. Withholding their snapshots would leave them stale after every power loss.
+**Earlier releases.** Their gateways ignore the ranges, and accept every lower `min_snapshot`. After a skip the schedulers close their streams, with an error that asks for the upgrade. One with a lost number keeps its stream, as a witness. The cost is that they stay stale after a power loss until they are upgraded.
 
-**Tests.** `TestSkippedNumberIsRefusedAsSinceAndMinSnapshot`, `TestSnapshotsListSkippedNumbersUntilARestore`.
+**Tests.** `TestSkippedNumberIsRefusedAsSinceAndMinSnapshot`, `TestSnapshotsListSkippedNumbersUntilARestore`, `TestOutdatedGatewayRefusesASkippedNumber`, `TestSkipClosesOnlyTheStreamsOfOutdatedGateways`.

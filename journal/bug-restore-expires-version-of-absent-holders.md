@@ -8,6 +8,10 @@
 
 **Fix.** Gateways report the start of their history, and the restore keeps what all of them still retain. Keeping every version of the backup would make long-deleted chunks readable again, from the origin.
 
-**Cost.** None. If no running gateway of this release reports, the copies remain the only evidence.
+Without such a gateway, and while a worker is absent, it keeps the versions that were replaced within one retention, by the times of the backup's changes. Those times also bound what a [stale gateway](bug-stale-gateway-revives-expired-versions.md) retains.
 
-**Test.** `TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain`. `TestRestoreWithoutGatewaysKeepsTheReplacedVersionOfAbsentHolders` is expected to fail.
+**Cost.** If the holders are absent, a fast clock, or a retention that was raised after the backup, now ends the retention early even though a gateway reports it. That gives an explicit error, and the opposite choice serves deleted rows.
+
+**What remains.** Without gateways and holders, a restore one minute after the replacement, with a clock that is an hour ahead, has the same inputs as one an hour later with a right clock. The first must keep the version, and the second must not. b376605 recorded no times.
+
+**Tests.** `TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain`, `TestRestoreWithoutGatewaysKeepsTheReplacedVersionOfAbsentHolders`, `TestAbsentWorkersKeepNoExpiredVersionOfAnOldBackup`. `TestRestoreWithAFastClockKeepsTheReplacedVersionOfAbsentHolders` is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** Only the nodes know that epoch.
 
-**Fix.** None was built. `restore` would have to wait for nodes that may be down, and the repair of an object during a restore needs `ListChunks`. No gateway gets such a snapshot.
+**Fix.** The empty cluster remembers the epochs of the nodes that it refuses, and the restore starts above those of the backup's cluster.
 
-**Cost.** None.
+**What remains.** Until such a node reaches the leader, the inputs are the same after any number of earlier restores, so no number can exceed them all. `restore` would have to wait for nodes that may be down, and the repair of an object during a restore needs `ListChunks`. No gateway gets such a snapshot.
 
-**Tests.** `TestSnapshotNumberOfARestoreIsFinalBeforeTheNodesReport` is expected to fail.
+**Cost.** A false number uses up at most 100 more epochs.
+
+**Tests.** `TestRestoreStartsAboveTheEpochOfRefusedNodes`. `TestSnapshotNumberOfARestoreIsFinalBeforeTheNodesReport` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a backup brings the warning back until `resume deletions`, even if the schedulers still have the repeated revocations.
 
-**Open.** A backup from before the first restore has no flag, and the nodes have discarded the names (`TestRepeatedRestoreOnEmptyDisksKeepsTheRevocationWarning`). No fix was tried.
+**An older backup.** One from before the first restore has no flag, and the nodes have discarded the names. So assignments and snapshots carry the flag, workers store it, and the next vote counts it like a name that is never revoked. One operator that the others outvote cannot cause the warning.
 
-**Test.** `TestRestoreOnEmptyDisksKeepsTheBackupsRevocationWarning`.
+**Tests.** `TestRestoreOnEmptyDisksKeepsTheBackupsRevocationWarning`, `TestRepeatedRestoreOnEmptyDisksKeepsTheRevocationWarning`, `TestRevocationWarningOutlastsARestoreInProgress`, `TestGatewayReportsTheRevocationWarningOfItsSnapshot`, `TestRestoreEvidenceIsStored`.

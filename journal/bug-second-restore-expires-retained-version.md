@@ -8,6 +8,8 @@
 
 **Fix.** They report a number below the replacement of every version that they retain.
 
-**Cost.** A second restore may retain again, for one retention, a version that the first expired while it kept an older one: `TestSecondRestoreKeepsAVersionExpired` is expected to fail. A fix needs the list of retained versions in gateways' reports.
+That number can precede a version that the first restore expired. So the leader also expires the versions without a copy whose replacement is older than the retention, by its wall clock.
 
-**Test.** `TestGatewayReportsItsRetainedVersionsForOneRetention`.
+**Cost.** That [depends on the clock](bug-restore-expires-version-of-absent-holders.md).
+
+**Test.** `TestGatewayReportsItsRetainedVersionsForOneRetention`, `TestSecondRestoreKeepsAVersionExpired`.

@@ -8,6 +8,8 @@
 
 **Fix.** A gateway whose snapshot is older than the retention omits it, and the workers' copies decide.
 
-**Cost.** None. A younger snapshot can still renew the retention of a version that has expired since that snapshot: `TestRestoreWithAStaleGatewayKeepsAVersionExpired` is expected to fail. A fix needs the time of each replacement, which snapshots lack.
+A younger snapshot can have missed an expiry too. So the leader also expires the versions without a copy whose replacement is older than the retention, by its wall clock.
 
-**Test.** `TestGatewayReportsItsRetainedVersionsForOneRetention`.
+**Cost.** That [depends on the clock](bug-restore-expires-version-of-absent-holders.md).
+
+**Test.** `TestGatewayReportsItsRetainedVersionsForOneRetention`, `TestRestoreWithAStaleGatewayKeepsAVersionExpired`.
