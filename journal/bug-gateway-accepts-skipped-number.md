@@ -12,4 +12,6 @@
 
 **Earlier releases.** Their gateways ignore the ranges, and accept every lower `min_snapshot`. After a skip the schedulers close their streams, with an error that asks for the upgrade. One with a lost number keeps its stream, as a witness. The cost is that they stay stale after a power loss until they are upgraded.
 
+**Open.** After a rolling upgrade from b376605 no disk has proof, so a scheduler that is elected before a barrier has acknowledged its reports skips needlessly (`TestRollingRestartWithoutMarksLosesNoCommit`). Counting a disk as complete if both peers were serving at its start was not tried.
+
 **Tests.** `TestSkippedNumberIsRefusedAsSinceAndMinSnapshot`, `TestSnapshotsListSkippedNumbersUntilARestore`, `TestOutdatedGatewayRefusesASkippedNumber`, `TestSkipClosesOnlyTheStreamsOfOutdatedGateways`.

@@ -12,4 +12,4 @@
 
 **An older backup.** One from before the first restore has no flag, and the nodes have discarded the names. So assignments and snapshots carry the flag, workers store it, and the next vote counts it like a name that is never revoked. One operator that the others outvote cannot cause the warning.
 
-**Tests.** `TestRestoreOnEmptyDisksKeepsTheBackupsRevocationWarning`, `TestRepeatedRestoreOnEmptyDisksKeepsTheRevocationWarning`, `TestRevocationWarningOutlastsARestoreInProgress`, `TestGatewayReportsTheRevocationWarningOfItsSnapshot`, `TestRestoreEvidenceIsStored`.
+**Tests.** `TestRestoreOnEmptyDisksKeepsTheBackupsRevocationWarning`, `TestRepeatedRestoreOnEmptyDisksKeepsTheRevocationWarning`, `TestRevocationWarningOutlastsARestoreInProgress`, `TestGatewayReportsTheRevocationWarningOfItsSnapshot`, `TestRevocationWarningIsStored`.

@@ -158,7 +158,8 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 	}
 	*sentNumber, record.assignedAt = s.number, time.Now()
 	full := &pb.Assignment{
-		Number: s.number, Session: record.session, Incarnation: record.incarnation, Full: true,
+		RevocationsUnknown: s.areRevocationsUnknown,
+		Number:             s.number, Session: record.session, Incarnation: record.incarnation, Full: true,
 		Entries: slices.Collect(maps.Values(record.entries)), Settings: s.settings.ToProto(), RevokedNodes: s.revoked,
 		Status: &pb.WorkerStatus{Reconciled: record.isReconciled, Reachable: s.probeError == "", ProbeError: s.probeError, Draining: report.Leaving},
 	}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
 	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 )
@@ -29,7 +28,7 @@ const (
 type storedState struct {
 	Format int    `json:"format"`
 	Epoch  uint64 `json:"epoch"`
-	// Number was applied in Epoch; see nodeprotocol.StoredNumberInterval. Earlier releases did not store it.
+	// Number is the first applied in Epoch. Earlier releases did not store it.
 	Number         uint64   `json:"number,omitempty"`
 	Leaving        bool     `json:"leaving"`
 	RevokedNodes   []string `json:"revoked_nodes"`
@@ -141,17 +140,6 @@ func (w *worker) recordRefusals(refusals *workercore.Refusals) {
 	w.requestSave()
 }
 
-// recordRestoreEvidence stores the values of the core that a restore needs from a restarted worker.
-func (w *worker) recordRestoreEvidence() {
-	if areUnknown := w.core.AreRevocationsUnknown(); w.areRevocationsUnknown.Swap(areUnknown) != areUnknown {
-		w.requestSave()
-	}
-	const interval = nodeprotocol.StoredNumberInterval
-	if number := w.core.GetHighestNumber(); w.numberToStore.Swap(number)/interval != number/interval {
-		w.requestSave()
-	}
-}
-
 func (w *worker) requestSave() {
 	select {
 	case w.saveRequests <- struct{}{}:
@@ -168,9 +156,6 @@ func (w *worker) saveStateChanges() {
 		return w.state.updateState(func(state *storedState) {
 			state.RevokedNodes, state.SchedulerNames, state.Refusals = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames(), w.refusals.Load()
 			state.HasCompleteRevocations, state.AreRevocationsUnknown = hasCompleteRevocations, w.areRevocationsUnknown.Load()
-			if number := w.numberToStore.Load(); nodeprotocol.GetEpoch(number) == state.Epoch {
-				state.Number = number
-			}
 		})
 	}
 	for isRunning := true; w.retryFileOperation("store the worker's state", saveState) && isRunning; {

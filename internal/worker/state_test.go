@@ -34,23 +34,18 @@ func TestReplacedVersionStaysRefusedAfterARestart(t *testing.T) {
 	assert.False(t, isRefused(time.Hour))
 }
 
-func TestRestoreEvidenceIsStored(t *testing.T) {
-	const number = 10_000
+func TestRevocationWarningIsStored(t *testing.T) {
 	w, _ := startWithReplica(t)
-	waitForStoredState := func(matches func(storedState) bool) {
-		w.waitUntil(func() bool {
-			file, err := openStateFile(nil, w.config.DataDirectory, Limits{})
-			return err == nil && matches(file.getState())
-		})
+	isStored := func() bool {
+		file, err := openStateFile(nil, w.config.DataDirectory, Limits{})
+		return err == nil && file.getState().AreRevocationsUnknown
 	}
-	w.scheduler.commitChange(func() { w.scheduler.number = number })
-	waitForStoredState(func(state storedState) bool { return state.Number >= number })
 	w.scheduler.commitChange(func() { w.scheduler.areRevocationsUnknown = true })
-	waitForStoredState(func(state storedState) bool { return state.AreRevocationsUnknown })
+	w.waitUntil(isStored)
 	w.stop()
 	w.scheduler.commitChange(func() { w.scheduler.unavailable = true })
 	w.startProcess().stop()
-	waitForStoredState(func(state storedState) bool { return state.Number >= number && state.AreRevocationsUnknown })
+	assert.True(t, isStored())
 }
 
 func TestDamagedStateFilesPreventTheStart(t *testing.T) {

@@ -49,7 +49,6 @@ type worker struct {
 	lastHeartbeatAt        atomic.Int64
 	hasCompleteRevocations atomic.Bool
 	areRevocationsUnknown  atomic.Bool
-	numberToStore          atomic.Uint64
 	revokedNodes           atomic.Pointer[[]string]
 	refusals               atomic.Pointer[storedRefusals]
 	// hasReceivedAssignment stays true across sessions.
@@ -117,7 +116,6 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.hasCompleteRevocations.Store(state.HasCompleteRevocations)
 	w.areRevocationsUnknown.Store(state.AreRevocationsUnknown)
-	w.numberToStore.Store(state.Number)
 	w.refusals.Store(state.Refusals)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
@@ -258,7 +256,9 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 		}
 		w.core.Receive(update, now)
 		w.recordRefusals(w.core.TakeRefusals(now))
-		w.recordRestoreEvidence()
+		if areUnknown := w.core.AreRevocationsUnknown(); w.areRevocationsUnknown.Swap(areUnknown) != areUnknown {
+			w.requestSave()
+		}
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
 			w.hasReceivedAssignment.CompareAndSwap(false, w.core.GetStatus().Incarnation != 0)

@@ -9,9 +9,6 @@ import "time"
 // EpochShift is the bit position of the restore epoch in commit numbers and IDs.
 const EpochShift = 40
 
-// StoredNumberInterval is the number of commits after which a worker stores its applied number again.
-const StoredNumberInterval = 256
-
 const (
 	// clockOrigin is the start of 2020 in Unix milliseconds. With clockTick, the counter lasts until 2085.
 	clockOrigin = 1_577_836_800_000
@@ -56,15 +53,6 @@ func ComputeRaisedCounter(number, reported uint64) uint64 {
 // HasHigherCounter reports whether the counter of number exceeds that of current, by no more than wrong clocks explain.
 func HasHigherCounter(number, current uint64) bool {
 	return getCounter(number) > getCounter(current) && getCounter(number) < getCounter(current)+maxClockError
-}
-
-// ComputeMaxAppliedNumber returns the highest number that a worker with storedNumber can have applied.
-// A counter that did not start from a clock is returned unchanged, because every restore exceeds it by far.
-func ComputeMaxAppliedNumber(storedNumber uint64) uint64 {
-	if getCounter(storedNumber) < minClockCounter {
-		return storedNumber
-	}
-	return storedNumber - storedNumber%StoredNumberInterval + StoredNumberInterval - 1
 }
 
 // ReplaceEpoch returns the number that has the same counter in epoch.

@@ -114,17 +114,11 @@ func (l *leader) getMinWitnessCount() int {
 	return max(len(operators), 1)
 }
 
-// observeStoredEpoch covers a worker that remembers an epoch but not its last number in it.
+// observeStoredEpoch covers a worker that remembers an epoch but no number in it.
 // Until the worker has registered, this restore cannot be where it saw that epoch.
 func (l *leader) observeStoredEpoch(registration *pb.WorkerReport) {
 	worker := l.state.WorkerByName(registration.GetName())
-	if worker != nil && worker.Session != 0 {
-		return
-	}
-	if l.state.HasVersion3() {
-		l.observeNumber(nodeprotocol.ComputeMaxAppliedNumber(registration.GetApplied()))
-	}
-	if nodeprotocol.GetEpoch(registration.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
+	if (worker == nil || worker.Session == 0) && nodeprotocol.GetEpoch(registration.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
 		l.observeNumber(state.GetLastNumber(nodeprotocol.GetEpoch(l.state.Number())))
 	}
 }

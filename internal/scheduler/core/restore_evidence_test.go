@@ -103,25 +103,6 @@ func TestRestoreKeepsTheReplacedVersionsThatGatewaysRetain(t *testing.T) {
 	}
 }
 
-func TestRestoreWithASlowClockExceedsTheNumbersAfterAStoredOne(t *testing.T) {
-	const interval = nodeprotocol.StoredNumberInterval
-	for epoch := range uint64(3) {
-		h := newHarness(t, 3)
-		// The clock's counter lies between the stored one and the last applied one.
-		clockTime := restoreTime.Add(100 * time.Millisecond).UnixMilli()
-		stored := epoch<<nodeprotocol.EpochShift + nodeprotocol.ComputeRestoredCounter(clockTime)/interval*interval
-		h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{UnixMilliseconds: clockTime})
-		for index := range h.workers {
-			h.restartInEpoch(index, 0)
-		}
-		require.NoError(t, h.core.OpenWorkerStream(0, h.workers[0].name, h.workers[0].name, newHello(stored), h.now))
-		h.runFor(time.Minute)
-		require.False(t, h.machine.State().IsRestoring())
-		assert.True(t, nodeprotocol.HasReached(h.machine.State().Number(), stored+interval-1), "epoch %d", epoch)
-	}
-}
-
-// The worker has stored no later number, as with an earlier release.
 func TestRestoreWithASlowClockExceedsTheNumbersThatRestartedNodesForgot(t *testing.T) {
 	testenv.ExpectFailure(t, "min_snapshot is refused")
 	h := startClockRestore(t, 3)

@@ -27,7 +27,7 @@ type Config struct {
 	// Seed determines the sessions and all jitter. It must differ at every start.
 	Seed uint64
 	Spec *pb.WorkerSpec
-	// ClusterID and Number are the values of the last SaveCluster, if any. Number may be a later result of GetHighestNumber.
+	// ClusterID and Number are the values of the last SaveCluster, if any.
 	ClusterID string
 	Number    uint64
 	// RevokedNodes is the last result of GetRevokedNodes.

@@ -150,9 +150,6 @@ func (c *Core) checkEpoch(number uint64) error {
 	return nil
 }
 
-// GetHighestNumber returns the highest number that any session has applied in this cluster.
-func (c *Core) GetHighestNumber() uint64 { return c.highestNumber }
-
 func (c *Core) setApplied(number uint64, now time.Duration) {
 	if nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(c.highestNumber) {
 		c.output.SaveCluster(c.clusterID, number)

@@ -2580,7 +2580,7 @@ type SnapshotDelta struct {
 	// Pairs of exclusive bounds of all the numbers in this epoch that only lost commits can
 	// have had. Set in a full snapshot, and when they change. No checksum covers them.
 	SkippedRanges []uint64 `protobuf:"varint,30,rep,packed,name=skipped_ranges,json=skippedRanges,proto3" json:"skipped_ranges,omitempty"`
-	// As in CheckpointHeader. Set in every delta and page. No checksum covers it.
+	// As in CheckpointHeader. Set in every delta and first page. No checksum covers it.
 	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
