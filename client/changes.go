@@ -66,10 +66,12 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 
 // Submit commits one atomic change that adds objects already in the origin. An
 // addition replaces the chunk that has exactly its range.
-func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {
+func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (change *pb.Change, err error) {
 	importHash := hashChunks(additions, options.Replace)
 	marker := c.openSubmissionMarker(dataset, importHash, options)
-	change, err := c.submitChange(ctx, dataset, additions, options, marker)
+	if err = c.refuseUnorderedSubmission(ctx, dataset, additions, options, marker); err == nil {
+		change, err = c.submitChange(ctx, dataset, additions, options, marker)
+	}
 	marker.recordOutcome(ctx, err)
 	return change, err
 }

@@ -54,6 +54,12 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 			return nil, err
 		}
 	}
+	validation := options
+	validation.DryRun = true
+	previewChanges := func() ([]*pb.Change, error) { return c.submitImport(ctx, dataset, chunks, validation) }
+	if err := c.refuseUnorderedRerun(ctx, dataset, options.ChangeOptions, options.marker, previewChanges); err != nil {
+		return nil, err
+	}
 	changes, err = c.submitImport(ctx, dataset, chunks, options)
 	skippedCount := 0
 	for _, change := range changes {

@@ -23,7 +23,8 @@ var errNoLeader = connect.NewError(connect.CodeUnavailable, "no leader")
 type mockScheduler struct {
 	chunkschedv1connect.UnimplementedSchedulerServiceHandler
 	// chunks is the catalog. A version ID is an index of it.
-	chunks []*pb.ChunkInfo
+	chunks  []*pb.ChunkInfo
+	changes []*pb.Change
 	// completionErrors holds the errors of CompleteUpload, by upload ID.
 	completionErrors map[string]error
 
@@ -68,8 +69,8 @@ func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.L
 	return &pb.ListChunksResponse{Chunks: m.chunks}, nil
 }
 
-func (mockScheduler) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
-	return &pb.ListChangesResponse{}, nil
+func (m mockScheduler) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	return &pb.ListChangesResponse{Changes: m.changes}, nil
 }
 
 func (m mockScheduler) GetChunkURL(_ context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {

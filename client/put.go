@@ -125,6 +125,8 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 			return nil, err
 		}
 		marker.removeFile()
+	} else if err := c.refuseUnorderedSubmission(ctx, dataset, []*pb.ChunkSpec{chunk}, validation, marker); err != nil {
+		return nil, err
 	}
 	if addsVersion {
 		job.permitUpload()

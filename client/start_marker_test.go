@@ -10,6 +10,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestRecompressedFileFindsItsMarker(t *testing.T) {
@@ -59,4 +61,28 @@ func TestCompressedFileHasAMarkerBeforeItsDecompressionEnds(t *testing.T) {
 	entries, err := os.ReadDir(cluster.config.credentialsDirectory)
 	require.NoError(t, err)
 	assert.Empty(t, entries)
+}
+
+func TestRerunIsCheckedByTheClientUnderAnEarlierLeader(t *testing.T) {
+	firstRun, keys := ChangeOptions{StartedAt: time.Now().Add(-time.Hour)}, &pb.KeyRange{End: 10}
+	for submittedAt, isRefused := range map[int64]bool{0: true, time.Now().UnixMilli(): true, firstRun.StartedAt.UnixMilli() - 1: false} {
+		cluster := newTestClient(t, serveSchedulers(t, mockScheduler{
+			changes: []*pb.Change{{Id: 1, AddedCount: 1, RemovedCount: 1, SubmittedAtUnixMilliseconds: submittedAt}},
+			submitChange: func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error) {
+				return &pb.Change{RemovedCount: 1}, nil
+			},
+		}))
+		cluster.config.credentialsDirectory = t.TempDir()
+		cluster.openSubmissionMarker("events", hashChunks(nil, []*pb.KeyRange{keys}), firstRun)
+		cluster.openSubmissionMarker("events", hashChunks(buildChunks(1), nil), firstRun)
+		_, deletionErr := cluster.Delete(t.Context(), "events", keys, ChangeOptions{})
+		_, importErr := cluster.Import(t.Context(), "events", buildChunks(1), ImportOptions{ChangeOptions: ChangeOptions{AllowShrink: true}})
+		for _, err := range []error{deletionErr, importErr} {
+			if isRefused {
+				assert.ErrorContains(t, err, "cannot be ordered with change 1")
+			} else {
+				assert.NoError(t, err)
+			}
+		}
+	}
 }

@@ -217,7 +217,11 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 		if request.GetOldestPending() {
 			return s.listOldestChanges(request, getCaller(ctx).CanPublish, now)
 		}
-		return s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
+		response, err := s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
+		if err == nil {
+			response.RecordsBeginnings = s.machine.State().HasVersion3()
+		}
+		return response, err
 	})
 }
 

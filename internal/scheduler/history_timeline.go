@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"hash/crc32"
 	"math"
 	"sort"
 	"time"
@@ -16,6 +17,27 @@ const maxTimelineSamples = 1 << 16
 type historyTimeline struct {
 	// samples are in ascending order. Each time is that of a command, and each position the one after it.
 	samples []timelineSample
+	// storedCommands has the checksums of the commands that the log had at the scheduler's start, below command version 2.
+	storedCommands map[uint32]bool
+}
+
+func (s *server) addStoredCommand(term uint64, data []byte) {
+	s.storedLog.AddCommand(term, data)
+	if s.timeline.storedCommands == nil {
+		s.timeline.storedCommands = map[uint32]bool{}
+	}
+	s.timeline.storedCommands[crc32.ChecksumIEEE(data)] = true
+}
+
+// getLatestCommandTime bounds the time of a command that was applied at appliedAt. A command of
+// command version 1 has no time of its own, but a stored one precedes the scheduler's start.
+func (s *server) getLatestCommandTime(data []byte, appliedAt time.Time) time.Time {
+	if s.machine.State().HasVersion2() {
+		s.timeline.storedCommands = nil
+	} else if s.timeline.storedCommands[crc32.ChecksumIEEE(data)] {
+		return s.startTime
+	}
+	return appliedAt
 }
 
 type timelineSample struct {
@@ -32,9 +54,12 @@ func (t *historyTimeline) resetSamples(current *state.State, now time.Time) {
 // recordCommand follows the application of a command that a leader stamped with unixMilliseconds.
 func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds int64, now time.Time) {
 	last, position := t.samples[len(t.samples)-1], current.GetHistoryPosition()
-	// Of the commands without a time, only the changes of command version 1 count. They get the last sample's time.
+	// Of the commands without a time, only the changes of command version 1 count.
 	if unixMilliseconds == 0 && position.Change == last.position.Change || position == last.position {
 		return
+	}
+	if unixMilliseconds == 0 {
+		unixMilliseconds = now.UnixMilli() + 1
 	}
 	// A replayed command is older than now. One from a clock that is ahead is not newer.
 	age := min(max(now.Sub(time.UnixMilli(unixMilliseconds)), 0), now.Sub(last.time))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -50,4 +51,18 @@ func TestChangeWithoutATimePrecedesEveryLaterPut(t *testing.T) {
 	change := f.Put(f.NewChunk(0, 10, 1))
 	timeline.recordCommand(f.State, 0, time.Now())
 	assert.Equal(t, change.ID, timeline.findPosition(f.State, time.Now()).Change)
+}
+
+func TestChangeWithoutATimeIsDatedByItsApplicationUnlessItWasStored(t *testing.T) {
+	f, s := statetest.NewAtVersion(t, 1, nil), &server{}
+	s.machine, s.startTime = schedulercore.NewMachine(f.State), time.Now()
+	s.timeline.resetSamples(f.State, s.startTime)
+	s.addStoredCommand(1, nil)
+	for _, data := range [][]byte{nil, []byte("new")} {
+		f.Put(f.NewChunk(0, 10, 1))
+		s.timeline.recordCommand(f.State, 0, s.getLatestCommandTime(data, s.startTime.Add(2*time.Minute)))
+	}
+	for minute, expected := range map[time.Duration]uint64{-1: 0, 1: 1, 3: 2} {
+		assert.Equal(t, expected, s.timeline.findPosition(f.State, s.startTime.Add(minute*time.Minute)).Change, "minute %d", minute)
+	}
 }

@@ -231,7 +231,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			return identity.Name, err
 		},
 		FetchDigest:       s.fetchLeaderDigest,
-		OnStoredCommand:   s.storedLog.AddCommand,
+		OnStoredCommand:   s.addStoredCommand,
 		OnLeadership:      s.handleLeadership,
 		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },
 		HeartbeatInterval: s.getSettings().HeartbeatInterval,

@@ -55,6 +55,7 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 	s.raiseCommandVersion(command.GetCommandVersion())
 	command = restrictToVersion(command, s.commandVersion)
 	s.transaction.unixMilliseconds = command.GetUnixMilliseconds()
+	s.recordUpgradeTime()
 	result.Err = s.dispatchCall(command)
 	s.commitTransaction()
 	return result

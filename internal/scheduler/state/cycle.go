@@ -92,7 +92,6 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 	case kind == OpRaiseEpoch:
 		return s.raiseEpoch(operation.GetApplied())
 	case kind == OpEndRestore && s.restoring:
-		s.recordDiscardedHistoryEnd(operation.GetUnixMicroseconds())
 		s.endRestore(operation.GetAmount() > 0, operation.GetApplied())
 	case kind == OpRequireProofs && !s.proofsRequired:
 		s.proofsRequired = true

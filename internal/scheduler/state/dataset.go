@@ -48,9 +48,9 @@ type Dataset struct {
 	// replaces it from command version 3 on.
 	vacating btree.Map[uint64, *Change]
 	writers  writerIndex
-	// deletedRanges indexes its entries of changeHistory.deletions.
-	deletedRanges rangeIndex
-	firstPending  firstPendingCache
+	// deletedRanges indexes its entries of changeHistory.deletions, except those of emptyDeletionRanges, which found no chunk.
+	deletedRanges, emptyDeletionRanges rangeIndex
+	firstPending                       firstPendingCache
 }
 
 // ToProto returns the dataset's definition.

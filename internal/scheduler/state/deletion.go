@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -22,6 +23,53 @@ type deletion struct {
 	submitVersion, abortVersion uint64
 	// previousRun is the change that this one repeats after its abort or the dataset's deletion, or zero.
 	previousRun uint64
+	// beginning is set only for a deletion that found no chunk.
+	beginning *pb.HistoryPosition
+}
+
+// firstEmptyDeletionID is above every change ID.
+const firstEmptyDeletionID = 1 << 63
+
+// recordEmptyDeletion takes a deletion that found no chunk.
+func (s *State) recordEmptyDeletion(change *Change) {
+	beginning, found := s.findReplacementBeginning(change)
+	if !found {
+		return
+	}
+	if _, isRecorded := s.history.tombstones.Set(tombstone{key: hashContents("empty deletion", change.Dataset, beginning.key[:])}); isRecorded {
+		return
+	}
+	s.addDeletion(firstEmptyDeletionID+uint64(s.history.deletions.Len()), deletion{
+		dataset: change.Dataset, ranges: change.Dataset.findEmptyRanges(change.request.GetReplace()),
+		beginning: HistoryPosition{beginning.change, beginning.version, beginning.sequence, beginning.unixMicroseconds}.ToProto(),
+	})
+}
+
+// precedesEmptyDeletion reports whether version was never submitted, and its put or import began
+// before a deletion of its keys that found no chunk.
+func (s *State) precedesEmptyDeletion(version *Version, importHash uint64) bool {
+	dataset := version.Dataset
+	ids := dataset.emptyDeletionRanges.findChanges(version.getKeys(), 0)
+	if len(ids) == 0 {
+		return false
+	}
+	key := version.getUploadKey()
+	if importHash != 0 {
+		key = getImportKey(dataset, importHash)
+	}
+	current, _ := dataset.head.Get(version.Start)
+	beginning, found := s.history.tombstones.Get(tombstone{key: key})
+	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	return found && !wasSubmitted && !version.hasSameBytes(current) && slices.ContainsFunc(ids, func(id uint64) bool {
+		entry, _ := s.history.deletions.Get(id)
+		position := entry.beginning
+		return beginning.beganBefore(tombstone{change: position.GetChange(), sequence: position.GetSequence(), unixMicroseconds: position.GetUnixMicroseconds()})
+	})
+}
+
+// getForcedDeletionKey has the tombstone of the first run of a forced deletion.
+func getForcedDeletionKey(dataset *Dataset, changeID uint64) contentKey {
+	return hashContents("forced deletion", dataset, binary.BigEndian.AppendUint64(nil, changeID))
 }
 
 // recordDeletion follows the update of the head by change, and precedes recordRemovals.
@@ -52,6 +100,10 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 	}
 	if entry.ranges = change.Dataset.findEmptyRanges(change.request.GetReplace()); len(entry.ranges) > 0 {
 		s.addDeletion(change.ID, entry)
+		if firstRun, found := s.findEarlierReplacement(change); found && isForcedDeletion {
+			firstRun.key = getForcedDeletionKey(change.Dataset, change.ID)
+			s.history.tombstones.Set(firstRun)
+		}
 		if beginning, found := s.findReplacementBeginning(change); found {
 			beginning.key = getDeletionBeginningKey(change.Dataset, change.ID)
 			s.history.tombstones.Set(beginning)
@@ -65,8 +117,12 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 
 func (s *State) addDeletion(changeID uint64, entry deletion) {
 	s.history.deletions.Set(changeID, entry)
+	index := &entry.dataset.deletedRanges
+	if entry.beginning != nil {
+		index = &entry.dataset.emptyDeletionRanges
+	}
 	for _, keys := range entry.ranges {
-		entry.dataset.deletedRanges.addRange(keys, changeID)
+		index.addRange(keys, changeID)
 	}
 }
 
@@ -139,7 +195,7 @@ func (s *State) followsAbortedRun(entry deletion, versionID uint64) bool {
 
 func (d *deletion) toRecord(changeID uint64) *pb.DeletionRecord {
 	record := &pb.DeletionRecord{Change: changeID, Dataset: d.dataset.Name, SubmittedAt: d.submitVersion, AbortedAt: d.abortVersion, PreviousRun: d.previousRun}
-	record.Ranges = encodeRanges(d.ranges)
+	record.Ranges, record.Beginning = encodeRanges(d.ranges), d.beginning
 	return record
 }
 
@@ -151,7 +207,7 @@ func (s *State) loadDeletion(record *pb.DeletionRecord) error {
 	if record.GetPreviousRun() >= record.GetChange() {
 		return fmt.Errorf("change %d repeats change %d, which is not earlier", record.GetChange(), record.GetPreviousRun())
 	}
-	entry := deletion{dataset: dataset, submitVersion: record.GetSubmittedAt(), abortVersion: record.GetAbortedAt(), previousRun: record.GetPreviousRun()}
+	entry := deletion{dataset: dataset, submitVersion: record.GetSubmittedAt(), abortVersion: record.GetAbortedAt(), previousRun: record.GetPreviousRun(), beginning: record.GetBeginning()}
 	for _, keys := range record.GetRanges() {
 		entry.ranges = append(entry.ranges, keyRange{keys.GetStart(), keys.GetEnd()})
 	}

@@ -210,3 +210,29 @@ func TestDeliberateDeletionIsNoRetry(t *testing.T) {
 		})
 	}
 }
+
+func TestRetriedJobThatDeletesWithForceAndThenImportsSkipsNothing(t *testing.T) {
+	for _, firstRun := range []string{"succeeded", "found no chunk", "was cancelled"} {
+		t.Run(firstRun, func(t *testing.T) {
+			f := newRerunFixture(t)
+			deletion, chunk := newForcedRequest(newReplacement(0, 10)), f.NewChunk(0, 10, 1)
+			switch firstRun {
+			case "succeeded":
+				f.requireAddition(f.NewChunk(0, 10, 1))
+				f.publishRequest(deletion)
+				f.requireAddition(chunk)
+			case "found no chunk":
+				_, err := f.Submit(deletion)
+				require.ErrorContains(t, err, "has no chunk")
+				f.requireAddition(chunk)
+			case "was cancelled":
+				chunk = f.cancelDeletionAndAddition()
+			}
+			f.publishRequest(deletion)
+			f.reloadCheckpoint()
+			request := newImport(chunk, f.NewChunk(10, 20, 1))
+			f.requireRefusal(request, "--force")
+			assert.EqualValues(t, 2, f.publishRequest(newForcedRequest(request)).GetAddedCount())
+		})
+	}
+}

@@ -36,6 +36,7 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 			s.setDiscardedEntry(entry.key, entry)
 		}
 	}
+	s.recordDiscardedHistoryEnd(replaced)
 	backupTombstones := s.history.tombstones.Copy()
 	for entry := range replaced.history.tombstones.Scan {
 		// A beginning without a sequence may have been moved before the repeated changes.
@@ -90,6 +91,10 @@ func (s *State) getFirstVersionID(version *Version) uint64 {
 		return entry.version
 	}
 	return version.ID
+}
+
+func (s *State) repeatsDiscardedVersion(version *Version) bool {
+	return s.HasRestoreSince(s.getFirstVersionID(version))
 }
 
 // recordDiscardedRepetition dates a repeated deletion or deliberate change by its first run. It follows the update of the head.
@@ -225,6 +230,9 @@ func (s *State) hasChangeSinceBeginning(version *Version, key contentKey) bool {
 	}
 	for other := range version.Dataset.iterateHead(version.Start, version.End) {
 		upload, hasUpload := s.findDiscardedEntry(other.getUploadKey())
+		if own, found := s.findDiscardedEntry(getVersionBeginningKey(other.Dataset, other.ID)); found {
+			upload = own
+		}
 		_, hasReturned := s.history.tombstones.Get(tombstone{key: getDeliberateContentsKey(other)})
 		beganEarlier := hasUpload && !hasReturned && upload.change <= beginning.change && upload.beganBefore(beginning)
 		if s.getFirstVersionID(other) > beginning.version && !beganEarlier {

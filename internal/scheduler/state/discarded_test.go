@@ -221,7 +221,7 @@ func TestRepeatedImportKeepsTheChangesAfterItsDiscardedBeginning(t *testing.T) {
 	f.publishRequest(firstPart)
 	publishOtherChanges := func() {
 		f.requireAddition(f.beginUpload(correction))
-		f.requireAddition(f.beginUpload(earlierPut))
+		f.requireAddition(f.uploadGeneration(earlierPut, 1))
 		f.publishRequest(newReplacement(20, 30))
 	}
 	publishOtherChanges()
@@ -251,5 +251,25 @@ func TestRepeatedDeletionOutdatesOnlyAnUploadThatBeganBeforeIt(t *testing.T) {
 		target := &pb.UploadTarget{Dataset: statetest.DatasetName, Sha256: later.GetSha256(), Keys: &pb.KeyRange{End: 10}, Beginning: marker}
 		f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{ContentUrl: later.GetUrl(), Token: "token", Target: target}}})
 		f.requireAddition(later)
+	}
+}
+
+func TestImportDoesNotHaveTheBeginningOfADiscardedPut(t *testing.T) {
+	for name, test := range map[string]struct {
+		importHash  uint64
+		isDiscarded bool
+	}{"new": {7, false}, "repeated": {7, true}, "new without a hash": {0, false}, "repeated without a hash": {0, true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newRerunFixture(t)
+			backup, chunk := encodeBackup(t, f.State), f.NewChunk(0, 10, 1)
+			f.uploadGeneration(chunk, 1)
+			stalledPut := f.beginUpload(f.NewChunk(0, 10, 1))
+			if test.isDiscarded {
+				f.publishRequest(newImportPart(test.importHash, chunk))
+			}
+			f.completeRestore(backup)
+			require.EqualValues(t, 1, f.publishRequest(newImportPart(test.importHash, chunk)).GetAddedCount())
+			f.requireRefusal(newAddition(f.beginUpload(stalledPut)), discardedMessage)
+		})
 	}
 }

@@ -51,7 +51,7 @@ func (p HistoryPosition) ToProto() *pb.HistoryPosition {
 	return &pb.HistoryPosition{Change: p.Change, Version: p.Version, Sequence: p.Sequence, UnixMicroseconds: p.UnixMicroseconds}
 }
 
-// RewindPosition moves position before the changes that were submitted after start, by the leaders'
+// RewindPosition moves position before the changes that may have been submitted after start, by the leaders'
 // wall clocks. The result has no sequence. If their times have been discarded, it precedes every change.
 func (s *State) RewindPosition(position HistoryPosition, start time.Time) HistoryPosition {
 	position.Sequence = 0
@@ -64,7 +64,7 @@ func (s *State) RewindPosition(position HistoryPosition, start time.Time) Histor
 	}
 	for id := range s.RecentChangeIDs(position.Change+1, false) {
 		status, _ := s.GetChange(id) // A recent change exists.
-		if status.GetSubmittedAtUnixMilliseconds() <= start.UnixMilli() {
+		if s.wasSubmittedBefore(status, start) {
 			return position
 		}
 		position.Change = id - 1
@@ -78,20 +78,36 @@ func (s *State) RewindPosition(position HistoryPosition, start time.Time) Histor
 	return position
 }
 
-// recordDiscardedHistoryEnd ignores a unixMicroseconds that is zero, or after the start of the restore.
-func (s *State) recordDiscardedHistoryEnd(unixMicroseconds int64) {
-	if unixMicroseconds > 0 && unixMicroseconds < s.restoreStart.GetUnixMicroseconds() {
-		s.restoreStart = &pb.HistoryPosition{Change: s.restoreStart.GetChange(), UnixMicroseconds: unixMicroseconds}
+// recordDiscardedHistoryEnd lowers the time of restoreStart to just after the last change of replaced, if that has a time.
+func (s *State) recordDiscardedHistoryEnd(replaced *State) {
+	status, _ := replaced.GetChange(replaced.lastChange) // A missing change has no time.
+	if milliseconds := status.GetSubmittedAtUnixMilliseconds(); milliseconds != 0 {
+		s.restoreStart = &pb.HistoryPosition{Change: s.restoreStart.GetChange(), UnixMicroseconds: time.UnixMilli(milliseconds + 1).UnixMicro()}
 	}
 }
 
-// skipRepeatedChanges moves a beginning that follows the changes which a restore discarded
-// after their repetitions, which are the changes before the admission of publishers.
-func (s *State) skipRepeatedChanges(beginning HistoryPosition) HistoryPosition {
-	if beginning.Change >= s.restoreStart.GetChange() && beginning.UnixMicroseconds >= s.restoreStart.GetUnixMicroseconds() {
-		beginning.Change, beginning.Version = max(beginning.Change, s.restoreEnd.GetChange()), max(beginning.Version, s.restoreEnd.GetVersion())
+// followsDiscardedHistory reports whether beginning follows the first run of every change that a restore discarded.
+func (s *State) followsDiscardedHistory(beginning tombstone) bool {
+	return s.restoreStart != nil && beginning.change >= s.restoreStart.GetChange() && beginning.unixMicroseconds >= s.restoreStart.GetUnixMicroseconds()
+}
+
+// upgradeTimeKey has the time of the first command of command version 3 that had one.
+var upgradeTimeKey = contentKey([]byte("time of upgrade."))
+
+// recordUpgradeTime stores an upper bound for the changes without a time.
+func (s *State) recordUpgradeTime() {
+	if milliseconds := s.transaction.unixMilliseconds; s.HasVersion3() && s.lastUndatedChange != 0 && milliseconds != 0 {
+		s.addFirstTombstone(tombstone{key: upgradeTimeKey, unixMicroseconds: time.UnixMilli(milliseconds).UnixMicro()})
 	}
-	return beginning
+}
+
+// wasSubmittedBefore reports whether the change is known to precede start. One of command version 1 has no time.
+func (s *State) wasSubmittedBefore(status *pb.Change, start time.Time) bool {
+	if milliseconds := status.GetSubmittedAtUnixMilliseconds(); milliseconds != 0 {
+		return milliseconds <= start.UnixMilli()
+	}
+	upgrade, found := s.history.tombstones.Get(tombstone{key: upgradeTimeKey})
+	return found && upgrade.unixMicroseconds <= start.UnixMicro()
 }
 
 // mayFollowRepeatedChange reports whether version was never submitted, and its import began before the upgrade to
@@ -99,7 +115,13 @@ func (s *State) skipRepeatedChanges(beginning HistoryPosition) HistoryPosition {
 func (s *State) mayFollowRepeatedChange(version *Version, importHash uint64) bool {
 	beginning, found := s.history.tombstones.Get(tombstone{key: getImportKey(version.Dataset, importHash)})
 	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
-	precedesRepetition := s.restoreStart != nil && beginning.change >= s.restoreStart.GetChange() && (s.restoreEnd == nil || beginning.change < s.restoreEnd.GetChange())
+	precedesRepetition := s.restoreStart != nil && beginning.change >= s.restoreStart.GetChange()
+	if end := s.restoreEnd; precedesRepetition && end != nil {
+		// A change after the admission of publishers is no repetition.
+		admission := beginning
+		admission.change, admission.version = end.GetChange(), end.GetVersion()
+		precedesRepetition = beginning.change < admission.change && s.explainChangeAfter(version, "import", admission) == ""
+	}
 	return found && !wasSubmitted && (precedesRepetition || beginning.change < s.lastUndatedChange)
 }
 

@@ -53,28 +53,37 @@ func TestRerunsAreOrderedByTheirBeginnings(t *testing.T) {
 	}
 }
 
+// repeatDiscardedRequest submits request at minute 10, restores an earlier backup at minute 20, and repeats request.
+func (f rerunFixture) repeatDiscardedRequest(t *testing.T, request *pb.ChangeRequest, areDisksLost bool) {
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	backup := encodeBackup(t, f.State)
+	request.Dataset = statetest.DatasetName
+	command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
+	command.UnixMilliseconds = getTestTime(10).UnixMilli()
+	require.NoError(t, f.MustRun(command).Submissions[0].Err)
+	if areDisksLost {
+		f.State = newEmptyFixture(t, "empty", state.CommandVersion).State
+	}
+	restoreAt(f.Fixture, backup, 20*time.Minute)
+	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+	f.submitPending(request)
+}
+
 func TestImportIsNeverSkippedForARepeatedChange(t *testing.T) {
-	// The restore is at minute 20.
 	for name, test := range map[string]struct {
-		minute, gatewayMinute      int
-		hasNewChange, isApplicable bool
+		minute                                   int
+		areDisksLost, hasNewChange, isApplicable bool
 	}{
-		"after the restore":           {minute: 25, isApplicable: true},
-		"after the discarded change":  {minute: 15, gatewayMinute: 10, isApplicable: true},
-		"before the discarded change": {minute: 5, gatewayMinute: 10},
-		"without a gateway's report":  {minute: 15},
-		"before a new change":         {minute: 25, hasNewChange: true},
+		"after the restore":              {minute: 25, isApplicable: true},
+		"after the discarded change":     {minute: 15, isApplicable: true},
+		"before the discarded change":    {minute: 5},
+		"on empty disks":                 {minute: 15, areDisksLost: true},
+		"after a restore on empty disks": {minute: 25, areDisksLost: true},
+		"before a new change":            {minute: 25, hasNewChange: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newRerunFixture(t)
-			f.requireAddition(f.NewChunk(0, 10, 1))
-			restoreAt(f.Fixture, encodeBackup(t, f.State), 20*time.Minute)
-			ending := &pb.Operation{Kind: state.OpEndRestore}
-			if test.gatewayMinute != 0 {
-				ending.UnixMicroseconds = getTestTime(test.gatewayMinute).UnixMicro()
-			}
-			f.RunCycle(ending)
-			f.Put(f.NewChunk(0, 10, 1))
+			f.repeatDiscardedRequest(t, newAddition(f.NewChunk(0, 10, 1)), test.areDisksLost)
 			f.admitPublishers()
 			if test.hasNewChange {
 				f.Put(f.NewChunk(0, 10, 1))
@@ -140,7 +149,6 @@ func (f rerunFixture) admitPublishers() {
 }
 
 func TestPausedCommandKeepsAnAdministratorsLaterCorrection(t *testing.T) {
-	testenv.ExpectFailure(t, "the rerun replaced the correction")
 	f := newRerunFixture(t)
 	f.requireAddition(f.NewChunk(0, 10, 1))
 	f.completeRestore(encodeBackup(t, f.State))
@@ -150,7 +158,6 @@ func TestPausedCommandKeepsAnAdministratorsLaterCorrection(t *testing.T) {
 }
 
 func TestStartMarkerPrecedesALaterChangeOfCommandVersion1(t *testing.T) {
-	testenv.ExpectFailure(t, "the beginning follows the correction")
 	f := statetest.NewAtVersion(t, 1, nil)
 	f.Put(f.NewChunk(0, 10, 1))
 	expected := f.GetHistoryPosition()
@@ -179,19 +186,49 @@ func TestImportDoesNotHaveTheBeginningOfAnAbandonedPut(t *testing.T) {
 }
 
 func TestDeletionOfAnEmptyRangeOutdatesAnEarlierAddition(t *testing.T) {
-	testenv.ExpectFailure(t, "the earlier addition was accepted")
 	f := newRerunFixture(t)
 	f.requireAddition(f.NewChunk(0, 10, 1))
 	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 2).Err, "has no chunk")
 	assert.Error(t, f.submitRerun(newAddition(f.NewChunk(10, 20, 1)), 1).Err, "the earlier addition was accepted")
 }
 
+func checkRetryInTheOutage(t *testing.T, areDisksLost bool) {
+	for _, kinds := range [][2]string{{"add", "add"}, {"add", "delete"}, {"delete", "add"}} {
+		f := newRerunFixture(t)
+		buildRequest := func(kind string) *pb.ChangeRequest {
+			return map[string]*pb.ChangeRequest{"add": newAddition(f.NewChunk(0, 10, 1)), "delete": newReplacement(0, 10)}[kind]
+		}
+		f.repeatDiscardedRequest(t, buildRequest(kinds[0]), areDisksLost)
+		require.NoError(t, f.submitRerun(buildRequest(kinds[1]), 15).Err, kinds)
+	}
+}
+
+func TestRetryBeforeAnInPlaceRestoreFollowsARepeatedChange(t *testing.T) {
+	checkRetryInTheOutage(t, false)
+}
+
 func TestDiscardedChangeCanBeRepeatedAfterARetryInTheOutage(t *testing.T) {
 	testenv.ExpectFailure(t, "is outdated")
+	checkRetryInTheOutage(t, true)
+}
+
+func TestChangeOfCommandVersion1PrecedesAMarkerFromAfterTheUpgrade(t *testing.T) {
+	f := rerunFixture{Fixture: statetest.NewAtVersion(t, 1, nil)}
+	change := f.Put(f.NewChunk(0, 10, 1))
+	raiseCommandVersion(f.Fixture)
+	f.MustRun(&pb.Command{UnixMilliseconds: getTestTime(2).UnixMilli(), Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "other"}}})
+	f.reloadCheckpoint()
+	assert.Zero(t, f.RewindPosition(f.GetHistoryPosition(), getTestTime(1)).Change)
+	assert.Equal(t, change.ID, f.RewindPosition(f.GetHistoryPosition(), getTestTime(3)).Change)
+}
+
+func TestDeletionOfAnEmptyRangeSurvivesACheckpointAndAdmitsOtherAdditions(t *testing.T) {
 	f := newRerunFixture(t)
 	f.requireAddition(f.NewChunk(0, 10, 1))
-	restoreAt(f.Fixture, encodeBackup(t, f.State), 20*time.Minute)
-	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore, UnixMicroseconds: getTestTime(10).UnixMicro()})
-	f.Put(f.NewChunk(0, 10, 1))
-	assert.NoError(t, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), 15).Err)
+	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 2).Err, "has no chunk")
+	f.reloadCheckpoint()
+	require.ErrorContains(t, f.submitRerun(newImport(f.NewChunk(10, 20, 1)), 1).Err, "a deletion of its keys began after")
+	require.NoError(t, f.submitRerun(newImport(f.NewChunk(20, 30, 1)), 1).Err)
+	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 4).Err, "has no chunk")
+	require.NoError(t, f.submitRerun(newImport(f.NewChunk(10, 20, 1)), 3).Err)
 }

@@ -272,9 +272,13 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 		switch reason := s.explainOutdated(version, request.GetImportHash()); {
 		case request.GetSkipOutdated() && s.isOutdatedRepetition(version, request):
 			skipVersion(version, describeOutdatedRepetition(version))
+		case reason == "" && s.precedesEmptyDeletion(version, request.GetImportHash()) && !s.replacesExpectedContents(version, expected):
+			// That deletion reported a failure, so an import does not skip the chunk.
+			return nil, Errorf(Conflict, "chunk %d:%d is outdated: a deletion of its keys began after its put or import. "+
+				"Nothing was changed; to publish it deliberately, set force (--force)", version.Start, version.End)
 		case reason == "" || s.replacesExpectedContents(version, expected):
 			permitted = append(permitted, version)
-		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version) &&
+		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version) && !s.isBetweenForcedDeletions(version, request.GetImportHash()) &&
 			!s.mayRetryAfterDeletion(version, request.GetImportHash()) && !s.mayFollowRepeatedChange(version, request.GetImportHash()):
 			skipVersion(version, reason)
 		default:

@@ -98,3 +98,18 @@ func (s *State) mayRetryAfterDeletion(version *Version, importHash uint64) bool 
 		return former.submitVersion < entry.version || changeID <= beginning.change
 	})
 }
+
+// isBetweenForcedDeletions reports whether version first ran between two runs of a deletion of its keys, which are
+// still empty, and the later run was forced. Unlike in mayRetryAfterDeletion, the first runs may have had any outcome.
+func (s *State) isBetweenForcedDeletions(version *Version, importHash uint64) bool {
+	dataset := version.Dataset
+	for range dataset.iterateHead(version.Start, version.End) {
+		return false
+	}
+	entry, _ := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	beginning, hasBeginning := s.history.tombstones.Get(tombstone{key: getImportKey(dataset, importHash)})
+	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
+		firstRun, isForced := s.history.tombstones.Get(tombstone{key: getForcedDeletionKey(dataset, changeID)})
+		return isForced && (firstRun.version < entry.version || hasBeginning && firstRun.sequence < changeID && firstRun.sequence <= beginning.change+1)
+	})
+}

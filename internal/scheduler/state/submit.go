@@ -191,6 +191,7 @@ func (s *State) answerRepetition(request *pb.ChangeRequest, earlier receipt) (*p
 func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion bool) (*pb.Change, error) {
 	if change.refusal != nil {
 		if s.HasVersion3() {
+			s.recordEmptyDeletion(change)
 			s.recordRemovals(change)
 		}
 		return nil, change.refusal

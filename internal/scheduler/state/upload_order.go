@@ -53,7 +53,7 @@ func (s *State) withdrawBeginnings(request *pb.ChangeRequest, beginnings []tombs
 
 // recordBeginning returns the new tombstones.
 func (s *State) recordBeginning(key contentKey, dataset *Dataset, adds []*Version, replace []*pb.KeyRange, position *pb.HistoryPosition) (added []tombstone) {
-	beginning := s.skipRepeatedChanges(s.getCommandPosition().LimitTo(position))
+	beginning := s.getCommandPosition().LimitTo(position)
 	entries := []tombstone{beginning.toTombstone(key)}
 	if len(replace) > 0 {
 		firstRun := tombstone{key: getReplacementKey(dataset, adds, replace), version: beginning.Version, sequence: beginning.Change + 1}
@@ -86,15 +86,23 @@ func (s *State) recordImportBeginning(change *Change) {
 		beginning.key = getImportKey(change.Dataset, importHash)
 		beginning = s.addFirstTombstone(beginning)
 	}
+	firstRun, wasDiscarded := s.findDiscardedEntry(beginning.key)
+	if !wasDiscarded {
+		firstRun = beginning
+	}
 	for index, version := range change.Adds {
 		beginning.key = version.getUploadKey()
+		versionID := s.lastVersion + 1 + uint64(index)
 		if importHash != 0 {
 			s.addFirstTombstone(beginning)
 		} else if !s.HasVersion3() || s.isUpload(version.URL) {
 			continue
 		}
+		if _, found := s.findDiscardedEntry(beginning.key); found {
+			s.setDiscardedEntry(getVersionBeginningKey(change.Dataset, versionID), firstRun)
+		}
 		if stored, found := s.history.tombstones.Get(beginning); found && stored != beginning {
-			beginning.key = getVersionBeginningKey(change.Dataset, s.lastVersion+1+uint64(index))
+			beginning.key = getVersionBeginningKey(change.Dataset, versionID)
 			s.history.tombstones.Set(beginning)
 		}
 	}
@@ -150,7 +158,8 @@ func (s *State) findReplacementBeginning(change *Change) (tombstone, bool) {
 func (s *State) isEarlierDeletion(dataset *Dataset, changeID uint64, beginning tombstone) bool {
 	entry, _ := s.history.deletions.Get(changeID)
 	other, found := s.history.tombstones.Get(tombstone{key: getDeletionBeginningKey(dataset, changeID)})
-	return found && other.beganBefore(beginning) || s.repeatsEarlierDeletion(entry, beginning.change)
+	_, isRepeated := s.findDiscardedEntry(getRepeatedDeletionKey(dataset, changeID))
+	return found && other.beganBefore(beginning) || s.repeatsEarlierDeletion(entry, beginning.change) || isRepeated && s.followsDiscardedHistory(beginning)
 }
 
 // renewUploadBeginnings orders the additions of a deliberate change after every upload that has begun.
@@ -175,6 +184,10 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 	if _, wasDiscarded := s.findDiscardedEntry(key); wasDiscarded && !s.hasChangeSinceBeginning(version, key) {
 		return ""
 	}
+	return s.explainChangeAfter(version, action, beginning)
+}
+
+func (s *State) explainChangeAfter(version *Version, action string, beginning tombstone) string {
 	dataset, firstRun := version.Dataset, tombstone{version: beginning.version, sequence: beginning.change + 1}
 	for newer := range dataset.iterateHead(version.Start, version.End) {
 		if s.wasRequestedAfter(newer, firstRun) && !s.isFromEarlierUpload(newer, beginning) {
@@ -191,7 +204,11 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 
 // isFromEarlierUpload reports whether version is the first submission of an upload that began
 // before beginning. Contents that have returned, as by a revert or after an abort, are a later change.
+// The repetition of a discarded version counts as of its first run.
 func (s *State) isFromEarlierUpload(version *Version, beginning tombstone) bool {
+	if s.followsDiscardedHistory(beginning) && s.repeatsDiscardedVersion(version) {
+		return true
+	}
 	if own, found := s.history.tombstones.Get(tombstone{key: getVersionBeginningKey(version.Dataset, version.ID)}); found && !own.beganBefore(beginning) {
 		return false
 	}

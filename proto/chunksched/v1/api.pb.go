@@ -1766,9 +1766,11 @@ type ListChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Zero on the last page.
-	NextBeforeId  uint64 `protobuf:"varint,2,opt,name=next_before_id,json=nextBeforeId,proto3" json:"next_before_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextBeforeId uint64 `protobuf:"varint,2,opt,name=next_before_id,json=nextBeforeId,proto3" json:"next_before_id,omitempty"`
+	// Every scheduler orders a change by its elapsed_microseconds. Not set with oldest_pending.
+	RecordsBeginnings bool `protobuf:"varint,20,opt,name=records_beginnings,json=recordsBeginnings,proto3" json:"records_beginnings,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListChangesResponse) Reset() {
@@ -1813,6 +1815,13 @@ func (x *ListChangesResponse) GetNextBeforeId() uint64 {
 		return x.NextBeforeId
 	}
 	return 0
+}
+
+func (x *ListChangesResponse) GetRecordsBeginnings() bool {
+	if x != nil {
+		return x.RecordsBeginnings
+	}
+	return false
 }
 
 type CancelChangeRequest struct {
@@ -4553,10 +4562,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\tbefore_id\x18\x03 \x01(\x04R\bbeforeId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\x12-\n" +
-	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\"l\n" +
+	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\"\x9b\x01\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
-	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\"]\n" +
+	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\x12-\n" +
+	"\x12records_beginnings\x18\x14 \x01(\bR\x11recordsBeginnings\"]\n" +
 	"\x13CancelChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12\x1d\n" +

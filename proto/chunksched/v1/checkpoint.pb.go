@@ -343,7 +343,7 @@ type CheckpointHeader struct {
 	EpochChanges       []*EpochChange `protobuf:"bytes,62,rep,name=epoch_changes,json=epochChanges,proto3" json:"epoch_changes,omitempty"`
 	// A restore has ended, and deletions have not been resumed since.
 	PublishersPaused bool `protobuf:"varint,63,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
-	// The last change of the restored backup, and a time after the publication of every discarded change.
+	// The last change of the restored backup, and a time after the submission of every discarded change.
 	RestoreStart *HistoryPosition `protobuf:"bytes,70,opt,name=restore_start,json=restoreStart,proto3" json:"restore_start,omitempty"`
 	// The position at which publishers were admitted after that restore.
 	RestoreEnd *HistoryPosition `protobuf:"bytes,71,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
@@ -1406,7 +1406,9 @@ type DeletionRecord struct {
 	SubmittedAt uint64 `protobuf:"varint,4,opt,name=submitted_at,json=submittedAt,proto3" json:"submitted_at,omitempty"`
 	AbortedAt   uint64 `protobuf:"varint,5,opt,name=aborted_at,json=abortedAt,proto3" json:"aborted_at,omitempty"`
 	// The aborted change that this one retries, or zero.
-	PreviousRun   uint64 `protobuf:"varint,6,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	PreviousRun uint64 `protobuf:"varint,6,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
+	// Set for a deletion that found no chunk. It made no change, so change is a unique number from 2^63 on.
+	Beginning     *HistoryPosition `protobuf:"bytes,7,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1483,13 @@ func (x *DeletionRecord) GetPreviousRun() uint64 {
 		return x.PreviousRun
 	}
 	return 0
+}
+
+func (x *DeletionRecord) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
+	}
+	return nil
 }
 
 type ReceiptRecord struct {
@@ -1941,7 +1950,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12 \n" +
 	"\bsequence\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bsequence\x121\n" +
-	"\x11unix_microseconds\x18\x05 \x01(\x03B\x04\x88\xb5\x18\x03R\x10unixMicroseconds\"\xd8\x01\n" +
+	"\x11unix_microseconds\x18\x05 \x01(\x03B\x04\x88\xb5\x18\x03R\x10unixMicroseconds\"\x9c\x02\n" +
 	"\x0eDeletionRecord\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12/\n" +
@@ -1949,7 +1958,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\fsubmitted_at\x18\x04 \x01(\x04R\vsubmittedAt\x12\x1d\n" +
 	"\n" +
 	"aborted_at\x18\x05 \x01(\x04R\tabortedAt\x12!\n" +
-	"\fprevious_run\x18\x06 \x01(\x04R\vpreviousRun\"~\n" +
+	"\fprevious_run\x18\x06 \x01(\x04R\vpreviousRun\x12B\n" +
+	"\tbeginning\x18\a \x01(\v2\x1e.chunksched.v1.HistoryPositionB\x04\x88\xb5\x18\x03R\tbeginning\"~\n" +
 	"\rReceiptRecord\x12\x19\n" +
 	"\bkey_high\x18\x01 \x01(\x06R\akeyHigh\x12\x17\n" +
 	"\akey_low\x18\x02 \x01(\x06R\x06keyLow\x12!\n" +
@@ -2052,16 +2062,17 @@ var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	28, // 30: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
 	28, // 31: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
 	28, // 32: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	29, // 33: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
-	30, // 34: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
-	15, // 35: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	5,  // 36: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	5,  // 37: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	19, // 33: chunksched.v1.DeletionRecord.beginning:type_name -> chunksched.v1.HistoryPosition
+	29, // 34: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
+	30, // 35: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
+	15, // 36: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	5,  // 37: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	5,  // 38: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
