@@ -6,6 +6,8 @@
 
 **Cause.** A deletion that finds no chunk makes no change, so it outdates no addition.
 
-**Open.** A fix needs a stored index of deleted ranges that have no change ID.
+**Fix.** The state stores the ranges and the beginning of its first run. A chunk that was never submitted, and whose command began earlier, is refused. An import does not skip it, because the deletion reported a failure.
+
+**Cost.** One record for each such deletion. A mistyped range refuses the puts that are in progress there.
 
 **Test.** `TestDeletionOfAnEmptyRangeOutdatesAnEarlierAddition`.

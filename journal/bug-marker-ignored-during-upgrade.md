@@ -8,6 +8,6 @@
 
 **Fix.** Below that version, a put states its beginning with its submission, as imports and deletions do. The leader refuses a request that would undo a change since then. After the upgrade, an import that began before it refuses an outdated chunk that was never submitted, and does not skip it.
 
-**Cost.** During an upgrade, the other change is dated by its commit, so the newer of two overlapping commands can be refused. A leader of an earlier release makes no check, and changes of b376605 have no time.
+**Cost.** During an upgrade, the other change is dated by its commit, so the newer of two overlapping commands can be refused. Earlier leaders and the changes of b376605 needed [another fix](bug-marker-ignored-by-earlier-releases.md).
 
 **Test.** `TestUnrecordedBeginningIsCheckedBelowCommandVersion3`, `TestImportIsNeverSkippedForAChangeBeforeTheUpgrade`.

@@ -4,8 +4,10 @@
 
 **Symptom.** A discarded correction is retried before the restore, and leaves a marker. After the repetition of the change that it corrected, it is refused as outdated.
 
-**Cause.** A beginning moves after the repeated changes only if it is first recorded after `resume deletions`.
+**Cause.** The repetition was dated by its commit, which followed the marker.
 
-**Open.** Moving it before then would also let a stalled command replace an administrator's new correction, which turns a refusal into a loss.
+**Fix.** After an in-place restore, a repetition counts as of its first run, also before `resume deletions`.
 
-**Test.** `TestDiscardedChangeCanBeRepeatedAfterARetryInTheOutage`.
+**Open** on empty disks. The schedulers get the same requests if the other change is an administrator's new correction, which the rerun must not replace. They refuse in both cases.
+
+**Tests.** `TestRetryBeforeAnInPlaceRestoreFollowsARepeatedChange`. `TestDiscardedChangeCanBeRepeatedAfterARetryInTheOutage` is expected to fail.

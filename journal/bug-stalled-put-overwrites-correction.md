@@ -14,4 +14,4 @@ Stored wall-clock times alone were rejected: after a clock is set back, they wou
 
 **Tests.** `TestPutThatStallsBeforeItsFirstCallKeepsALaterChange`, `TestRerunOfAPutThatReachedNoSchedulerKeepsALaterCorrection`, `TestRerunOfAnImportOrDeletionThatReachedNoSchedulerKeepsALaterCorrection`, `TestTimelineFindsTheLastChangeBeforeAPutBegan`, `TestStalledPutsAreOrderedByTheirBeginnings`.
 
-**No fix is possible** if the first run left nothing in the cluster or on the rerun's machine. Take two histories: such a put fails, a correction is published, and the put is repeated; or the first put never ran, and the second deliberately replaces the correction. The second put has the same input and gets the same answers in both, but must be refused in only one. Only the job can tell them apart, by `--expect`. `TestRerunOfAnUnrecordedPutOnAnotherMachineKeepsALaterCorrection` is expected to fail.
+**No fix is possible** if the first run left nothing in the cluster or on the rerun's machine. Take two histories: such a put fails, a correction is published, and the put is repeated; or the first put never ran, and the second deliberately replaces the correction. The second put has the same input and gets the same answers in both, but must be refused in only one. Refusing both would refuse every plain correction. Only the job can tell them apart, by `--expect`. `TestRerunOfAnUnrecordedPutOnAnotherMachineKeepsALaterCorrection` is expected to fail.
