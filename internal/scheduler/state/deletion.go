@@ -53,9 +53,9 @@ func (s *State) precedesEmptyDeletion(version *Version, importHash uint64) bool 
 	if len(ids) == 0 {
 		return false
 	}
-	key := version.getUploadKey()
-	if importHash != 0 {
-		key = getImportKey(dataset, importHash)
+	key := getImportKey(dataset, importHash)
+	if importHash == 0 && s.isUpload(version.URL) {
+		key = version.getUploadKey()
 	}
 	current, _ := dataset.head.Get(version.Start)
 	beginning, found := s.history.tombstones.Get(tombstone{key: key})
