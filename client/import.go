@@ -103,7 +103,7 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 // buildBatches groups chunks into changes, and those into requests. The grouping
 // depends only on the set of chunks, so a rerun derives the same idempotency keys.
 func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions) ([]*pb.SubmitChangesRequest, error) {
-	sorted := slices.SortedFunc(slices.Values(chunks), func(a, b *pb.ChunkSpec) int { return cmp.Compare(a.Start, b.Start) })
+	sorted := sortChunks(chunks)
 	for index, chunk := range sorted[1:] {
 		// Separate changes would not conflict: the later would correct the earlier.
 		if previous := sorted[index]; chunk.Start < previous.End {
@@ -128,13 +128,17 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 	return batches, nil
 }
 
+func sortChunks(chunks []*pb.ChunkSpec) []*pb.ChunkSpec {
+	return slices.SortedFunc(slices.Values(chunks), func(a, b *pb.ChunkSpec) int { return cmp.Compare(a.Start, b.Start) })
+}
+
 // hashChunks identifies a manifest. The schedulers store the hash, so its inputs never change.
 func hashChunks(chunks []*pb.ChunkSpec, replace []*pb.KeyRange) uint64 {
 	hash := sha256.New()
 	for _, keys := range replace {
 		_, _ = fmt.Fprintf(hash, "replace %d %d\n", keys.GetStart(), keys.GetEnd())
 	}
-	for _, chunk := range chunks {
+	for _, chunk := range sortChunks(chunks) {
 		_, _ = fmt.Fprintf(hash, "%d %d %d %d %q %q\n", chunk.Start, chunk.End, chunk.Size, chunk.Format, chunk.Sha256, chunk.Url) // A hash never fails.
 	}
 	return binary.BigEndian.Uint64(hash.Sum(nil))

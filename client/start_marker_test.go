@@ -86,3 +86,8 @@ func TestRerunIsCheckedByTheClientUnderAnEarlierLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestReorderedChunksFindTheirMarker(t *testing.T) {
+	chunks := buildChunks(2)
+	assert.Equal(t, hashChunks(chunks, nil), hashChunks([]*pb.ChunkSpec{chunks[1], chunks[0]}, nil))
+}

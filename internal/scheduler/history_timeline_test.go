@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
@@ -65,4 +66,18 @@ func TestChangeWithoutATimeIsDatedByItsApplicationUnlessItWasStored(t *testing.T
 	for minute, expected := range map[time.Duration]uint64{-1: 0, 1: 1, 3: 2} {
 		assert.Equal(t, expected, s.timeline.findPosition(f.State, s.startTime.Add(minute*time.Minute)).Change, "minute %d", minute)
 	}
+}
+
+func TestSubmissionPrecedesAChangeDuringItsTransit(t *testing.T) {
+	testenv.ExpectFailure(t, "the beginning follows the correction")
+	f := statetest.New(t, nil)
+	var timeline historyTimeline
+	timeline.resetSamples(f.State, time.Now().Add(-time.Minute))
+	// The request was sent two seconds ago, and one second before the correction.
+	request, correctedAt := &pb.SubmitChangeRequest{ElapsedMicroseconds: 1}, time.Now().Add(-time.Second)
+	correction := f.Put(f.NewChunk(0, 10, 1))
+	timeline.recordCommand(f.State, correctedAt.UnixMilli(), correctedAt)
+	start, err := computeStartTime(request.GetElapsedMicroseconds())
+	assert.NoError(t, err)
+	assert.Less(t, timeline.findPosition(f.State, start).Change, correction.ID, "the beginning follows the correction")
 }

@@ -42,7 +42,8 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 		// A beginning without a sequence may have been moved before the repeated changes.
 		_, isRepeated := replaced.findDiscardedEntry(entry.key)
 		isRewound := isRepeated && entry.sequence == 0 && entry.unixMicroseconds != 0
-		if _, found := backupTombstones.Get(entry); !found && !isRewound {
+		// Another change means that the contents were submitted again after the backup.
+		if stored, found := backupTombstones.Get(entry); (!found || stored.change != entry.change) && !isRewound {
 			addEntry(entry)
 		}
 	}

@@ -273,3 +273,16 @@ func TestImportDoesNotHaveTheBeginningOfADiscardedPut(t *testing.T) {
 		})
 	}
 }
+
+func TestCorrectionOfAChunkThatFailedBeforeTheBackupCanBeRepeated(t *testing.T) {
+	f := newRerunFixture(t)
+	original, correction := f.failChunk(0, 10), f.NewChunk(0, 10, 1)
+	backup := encodeBackup(t, f.State)
+	for range 3 {
+		f.requireAddition(original)
+		require.EqualValues(t, 1, f.publishRequest(newImport(correction)).GetAddedCount())
+		f.completeRestore(backup)
+	}
+	f.requireAddition(correction)
+	f.requireRefusal(newAddition(original), "is outdated")
+}

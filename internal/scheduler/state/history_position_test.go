@@ -232,3 +232,33 @@ func TestDeletionOfAnEmptyRangeSurvivesACheckpointAndAdmitsOtherAdditions(t *tes
 	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 4).Err, "has no chunk")
 	require.NoError(t, f.submitRerun(newImport(f.NewChunk(10, 20, 1)), 3).Err)
 }
+
+func checkRerunAfterAnEarlierExpectation(t *testing.T, isDeletion bool) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	earlier := newAddition(f.NewChunk(0, 10, 1))
+	if isDeletion {
+		earlier = newReplacement(0, 10)
+	}
+	earlier.ExpectedVersions = []uint64{1}
+	require.NoError(t, f.submitRerun(earlier, 1).Err)
+	assert.NoError(t, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), 2).Err)
+}
+
+func TestLaterCommandReplacesAnEarlierAdditionWithAnExpectation(t *testing.T) {
+	checkRerunAfterAnEarlierExpectation(t, false)
+}
+
+func TestLaterCommandFollowsAnEarlierDeletionWithAnExpectation(t *testing.T) {
+	checkRerunAfterAnEarlierExpectation(t, true)
+}
+
+func TestForcedAdditionOfTheCurrentChunkOutdatesAnEarlierPut(t *testing.T) {
+	f := newRerunFixture(t)
+	current := f.NewChunk(0, 10, 1)
+	f.requireAddition(current)
+	earlier := f.beginUpload(f.NewChunk(0, 10, 1))
+	f.publishRequest(newForcedRequest(newAddition(current)))
+	f.requireRefusal(newAddition(earlier), "is outdated")
+	f.requireAddition(f.beginUpload(f.NewChunk(0, 10, 1)))
+}

@@ -32,9 +32,10 @@ func (s *State) recordRun(change *Change) tombstone {
 		return tombstone{}
 	}
 	if isDeliberate(change.request) {
-		s.renewUploadBeginnings(change.Adds)
+		s.renewUploadBeginnings(change)
 	}
 	if change.request.GetForce() {
+		s.recordConfirmations(change)
 		return tombstone{}
 	}
 	key := s.getRequestKey(change.Dataset, change.request)

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -147,12 +148,14 @@ func getDeletionBeginningKey(dataset *Dataset, changeID uint64) contentKey {
 	return hashContents("deletion beginning", dataset, binary.BigEndian.AppendUint64(nil, changeID))
 }
 
-// findReplacementBeginning finds none for a deliberate request, or one that has made a change before. Those are dated by their commit.
+// findReplacementBeginning finds none for a request that is forced, expects a version from after its
+// beginning, or has made a change before. Those are dated by their commit.
 func (s *State) findReplacementBeginning(change *Change) (tombstone, bool) {
-	if earlier, found := s.findEarlierReplacement(change); !found || earlier.change != 0 || isDeliberate(change.request) {
+	if earlier, found := s.findEarlierReplacement(change); !found || earlier.change != 0 || change.request.GetForce() {
 		return tombstone{}, false
 	}
-	return s.history.tombstones.Get(tombstone{key: getReplacementBeginningKey(change.Dataset, *change.replacementKey)})
+	beginning, found := s.history.tombstones.Get(tombstone{key: getReplacementBeginningKey(change.Dataset, *change.replacementKey)})
+	return beginning, found && !slices.ContainsFunc(change.request.GetExpectedVersions(), func(id uint64) bool { return id > beginning.version })
 }
 
 func (s *State) isEarlierDeletion(dataset *Dataset, changeID uint64, beginning tombstone) bool {
@@ -163,14 +166,41 @@ func (s *State) isEarlierDeletion(dataset *Dataset, changeID uint64, beginning t
 }
 
 // renewUploadBeginnings orders the additions of a deliberate change after every upload that has begun.
-func (s *State) renewUploadBeginnings(adds []*Version) {
-	for _, version := range adds {
-		if entry, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()}); found {
+// An expectation of only versions that precede the upload's beginning does not move it.
+func (s *State) renewUploadBeginnings(change *Change) {
+	newestExpectedID := slices.Max(append([]uint64{0}, change.request.GetExpectedVersions()...))
+	for _, version := range change.Adds {
+		if entry, found := s.history.tombstones.Get(tombstone{key: version.getUploadKey()}); found && (change.request.GetForce() || newestExpectedID > entry.version) {
 			position := s.getCommandPosition()
 			entry.sequence, entry.unixMicroseconds = position.Sequence, position.UnixMicroseconds
 			s.history.tombstones.Set(entry)
 		}
 	}
+}
+
+func (v *Version) getConfirmationKey() contentKey {
+	return hashContents("confirmed version", v.Dataset, binary.BigEndian.AppendUint64(nil, v.ID))
+}
+
+// recordConfirmations dates the current versions that a forced change names, and so leaves alone.
+func (s *State) recordConfirmations(change *Change) {
+	position := s.getCommandPosition()
+	for _, chunk := range change.request.GetAdd() {
+		current, found := change.Dataset.head.Get(chunk.GetStart())
+		if found && change.reverts == 0 && len(FindOverlapping(change.Adds, current.Start, current.End)) == 0 {
+			s.history.tombstones.Set(position.toTombstone(current.getConfirmationKey()))
+		}
+	}
+}
+
+// precedesConfirmation reports whether version was never submitted, and a forced change named current after beginning.
+func (s *State) precedesConfirmation(version, current *Version, beginning tombstone) bool {
+	confirmation, found := s.history.tombstones.Get(tombstone{key: current.getConfirmationKey()})
+	if !found || !beginning.beganBefore(confirmation) {
+		return false
+	}
+	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	return !wasSubmitted
 }
 
 // explainChangeSince describes a change of the range of version that began after the action
@@ -190,7 +220,7 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 func (s *State) explainChangeAfter(version *Version, action string, beginning tombstone) string {
 	dataset, firstRun := version.Dataset, tombstone{version: beginning.version, sequence: beginning.change + 1}
 	for newer := range dataset.iterateHead(version.Start, version.End) {
-		if s.wasRequestedAfter(newer, firstRun) && !s.isFromEarlierUpload(newer, beginning) {
+		if s.wasRequestedAfter(newer, firstRun) && !s.isFromEarlierUpload(newer, beginning) || s.precedesConfirmation(version, newer, beginning) {
 			return fmt.Sprintf("chunk %d:%d is outdated: version %d was submitted after its first %s began", version.Start, version.End, newer.ID, action)
 		}
 	}
