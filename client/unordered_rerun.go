@@ -18,7 +18,7 @@ func (c *Client) refuseUnorderedRerun(ctx context.Context, dataset string, optio
 		return nil
 	}
 	page, err := callScheduler(ctx, c, schedulerService.ListChanges, &pb.ListChangesRequest{Dataset: dataset, Limit: 1})
-	if err != nil || page.RecordsBeginnings || len(page.Changes) == 0 {
+	if err != nil || page.RecordsBeginnings || len(page.Changes) == 0 && page.NextBeforeId == 0 {
 		return err
 	}
 	previews, err := previewChanges()

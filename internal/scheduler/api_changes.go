@@ -218,7 +218,7 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 			return s.listOldestChanges(request, getCaller(ctx).CanPublish, now)
 		}
 		response, err := s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
-		if len(response.GetChanges()) > 0 {
+		if len(response.GetChanges()) > 0 || response.GetNextBeforeId() != 0 {
 			response.RecordsBeginnings = s.machine.State().HasVersion3()
 		}
 		return response, err
