@@ -296,7 +296,6 @@ func (c *Core) acceptSnapshot(next *snapshot.Snapshot, now time.Duration) {
 	c.selector.SetSnapshot(next)
 	c.freshness.recordApplied(next.Number())
 	if next.LastChange() > previous.LastChange() {
-		c.freshness.changedAt = now
 		c.sendReport(now)
 	}
 }

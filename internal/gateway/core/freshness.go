@@ -19,8 +19,6 @@ type freshness struct {
 	started bool
 	// newestAt is the best such lower bound.
 	newestAt time.Duration
-	// changedAt is when the snapshot last got a change.
-	changedAt time.Duration
 
 	// acknowledged is the highest sequence acknowledged, and sent the highest sent.
 	acknowledged, sent uint64

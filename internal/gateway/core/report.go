@@ -97,7 +97,6 @@ func (c *Core) sendReport(now time.Duration) {
 	if !c.hasHeartbeat && c.freshness.started {
 		// The scheduler may be restoring a backup that lacks some.
 		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes(), Incomplete: c.current.AreRevocationsUnknown()}
-		report.FormerChangeAge = durationpb.New(now - c.freshness.changedAt)
 		report.FormerHistoryStart = c.findRetentionStart(now)
 	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {

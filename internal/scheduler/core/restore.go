@@ -40,8 +40,6 @@ type restoreProgress struct {
 	foreignCounter uint64
 	// firstRetainedNumber is above every replacement whose retention a gateway saw end, or zero.
 	firstRetainedNumber uint64
-	// lastChangeUnixMicroseconds is when a gateway last got a change of the discarded history, or zero.
-	lastChangeUnixMicroseconds int64
 	// firstEpoch is the epoch at the start of the term.
 	firstEpoch uint64
 	// abandonedNumbers holds each operator's last number from an abandoned history.
@@ -73,9 +71,6 @@ func (l *leader) observeForeignNumber(number uint64) {
 }
 
 func (l *leader) observeGatewayHistory(report *pb.GatewayReport) {
-	if age, readWallClock := report.GetFormerChangeAge(), l.core.config.ReadWallClock; l.state.IsRestoring() && l.state.HasVersion3() && age != nil && readWallClock != nil {
-		l.restore.lastChangeUnixMicroseconds = max(l.restore.lastChangeUnixMicroseconds, readWallClock().Add(-age.AsDuration()).UnixMicro())
-	}
 	if l.state.IsRestoring() && report.FormerHistoryStart != nil {
 		l.restore.firstRetainedNumber = max(l.restore.firstRetainedNumber, report.GetFormerHistoryStart()+1)
 	}
@@ -165,7 +160,7 @@ func (l *leader) finishRestore(step *planner.Step) {
 	l.restore.duration = max(l.restore.duration, l.getInventoryTimeout())
 	isInconclusive, hasRevoked := l.recoverRevocations(true)
 	if l.advancePlacement(step) && !hasRevoked && l.core.delayedSettingsCallCount == 0 {
-		operation := &pb.Operation{Kind: state.OpEndRestore, Applied: l.findFirstRetainedNumber(), UnixMicroseconds: l.restore.lastChangeUnixMicroseconds}
+		operation := &pb.Operation{Kind: state.OpEndRestore, Applied: l.findFirstRetainedNumber()}
 		if isInconclusive {
 			operation.Amount = 1
 		}

@@ -1686,11 +1686,9 @@ type Operation struct {
 	Format       ChunkFormat `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	ObjectState  ObjectState `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
 	// See UnknownCopy.
-	FormerState ReplicaState `protobuf:"varint,16,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
-	// For END_RESTORE: when a gateway last got a change of the discarded history, or 0 if unknown.
-	UnixMicroseconds int64 `protobuf:"varint,30,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	FormerState   ReplicaState `protobuf:"varint,16,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -1833,13 +1831,6 @@ func (x *Operation) GetFormerState() ReplicaState {
 		return x.FormerState
 	}
 	return ReplicaState_REPLICA_STATE_UNSPECIFIED
-}
-
-func (x *Operation) GetUnixMicroseconds() int64 {
-	if x != nil {
-		return x.UnixMicroseconds
-	}
-	return 0
 }
 
 type Registration struct {
@@ -2204,7 +2195,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\xd7\x05\n" +
+	"operations\"\xaa\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -2222,8 +2213,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04root\x18\r \x01(\fB\x04\x88\xb5\x18\x02R\x04root\x128\n" +
 	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatB\x04\x88\xb5\x18\x02R\x06format\x12C\n" +
 	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateB\x04\x88\xb5\x18\x02R\vobjectState\x12D\n" +
-	"\fformer_state\x18\x10 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateB\x04\x88\xb5\x18\x03R\vformerState\x121\n" +
-	"\x11unix_microseconds\x18\x1e \x01(\x03B\x04\x88\xb5\x18\x03R\x10unixMicroseconds\"\x87\x01\n" +
+	"\fformer_state\x18\x10 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateB\x04\x88\xb5\x18\x03R\vformerStateJ\x04\b\x1e\x10\x1f\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
