@@ -137,6 +137,9 @@ func openAndRun(ctx context.Context, config Config) error {
 	for _, err := range store.ListDiscarded() {
 		config.Logger.Error("discarded a corrupt copy", "error", err)
 	}
+	if err := store.RelinkCopies(ctx); err != nil {
+		config.Logger.Warn("copies of equal bytes remain separate files", "error", err)
+	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ func (s *Store) LinkCopy(ctx context.Context, build Build) error {
 	if pin.Size() != order.Chunk.Size {
 		return fmt.Errorf("%w: it has %d bytes, expected %d", ErrInvalidObject, pin.Size(), order.Chunk.Size)
 	}
-	if err := pin.verifyOnDisk(ctx, build.OnProgress); err != nil {
+	if err := s.verifyOnDisk(ctx, build.Bases[0], build.OnProgress); err != nil {
 		return s.recordFailure(pin.entry, err)
 	}
 	describe := pin.recomputeMetadata
@@ -53,9 +53,9 @@ func (s *Store) GetSharedInode(version uint64) uint64 {
 	return status.Ino
 }
 
-// verifyOnDisk checks every block of the file that Path now names, past the page cache.
-func (p *Pin) verifyOnDisk(ctx context.Context, onProgress func(byteCount int64)) error {
-	reader, err := p.store.openReader(p.entry.Version)
+// verifyOnDisk checks every block of the version's current file, past the page cache.
+func (s *Store) verifyOnDisk(ctx context.Context, version uint64, onProgress func(byteCount int64)) error {
+	reader, err := s.openReader(version)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,57 @@
+package worker
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestDirectoryCopiedWithoutHardLinksStaysWithinItsCharge(t *testing.T) {
+	for name, damagedVersion := range map[string]uint64{"intact": 0, "damaged base": 1, "damaged link": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			w, data := f.createWorker("alpha").startProcess(), f.addObject(1, 100_000)
+			w.placeReplica(1)
+			for version := uint64(2); version <= 3; version++ {
+				f.addData(version, data, func(*pb.ChunkSpec) {})
+				w.placeReplica(version)
+			}
+			w.stop()
+			chunksDirectory, originalDirectory := filepath.Join(w.config.DataDirectory, "chunks"), filepath.Join(t.TempDir(), "original")
+			require.NoError(t, os.Rename(chunksDirectory, originalDirectory))
+			require.NoError(t, os.CopyFS(chunksDirectory, os.DirFS(originalDirectory)))
+			if damagedVersion != 0 {
+				require.NoError(t, os.WriteFile(w.getPath("chunks", damagedVersion), make([]byte, len(data)), 0o644))
+			}
+			status := w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
+			assert.EqualValues(t, len(data), status.UsedBytes)
+			for version := uint64(1); version <= 3; version++ {
+				w.requireServes(version, data)
+			}
+		})
+	}
+}
+
+func TestDirectoryThatCannotBeRelinkedStaysWithinItsCharge(t *testing.T) {
+	testenv.ExpectFailure(t, "the separate copy is uncharged")
+	f := newFixture(t)
+	w, data := f.createWorker("alpha").startProcess(), f.addObject(1, 100_000)
+	w.placeReplica(1)
+	f.addData(2, data, func(*pb.ChunkSpec) {})
+	w.placeReplica(2)
+	w.stop()
+	require.NoError(t, os.Remove(w.getPath("chunks", 2)))
+	require.NoError(t, os.WriteFile(w.getPath("chunks", 2), data, 0o644))
+	// A directory at the temporary path fails each link, as a file system without hard links does.
+	require.NoError(t, os.MkdirAll(filepath.Join(w.config.DataDirectory, "partial", "relink", "entry"), 0o755))
+	status := w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
+	w.requireServes(1, data)
+	w.requireServes(2, data)
+	assert.EqualValues(t, len(data), status.UsedBytes, "the separate copy is uncharged")
+}
