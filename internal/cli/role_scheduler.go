@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 )
@@ -45,7 +46,10 @@ All but the first are refreshed without a restart.`,
 		if config.Peers, err = parseAssignments(*peers); err != nil {
 			return fmt.Errorf("--peers: %w", err)
 		}
-		if config.InitialSettings, err = parseSettings(assignments); err != nil {
+		if config.InitialSettings, err = parseSettings(assignments); err == nil {
+			err = settings.Default().CheckRetention(config.InitialSettings)
+		}
+		if err != nil {
 			return fmt.Errorf("--set: %w", err)
 		}
 		config.Logger = logger

@@ -110,6 +110,9 @@ func (s apiService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (
 }
 
 func (s apiService) UpdateSettings(ctx context.Context, request *pb.UpdateSettingsRequest) (*pb.UpdateSettingsResponse, error) {
+	if err := s.getSettings().CheckRetention(request.GetSettings().GetValues()); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
 	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: request.GetSettings()}})
 	return &pb.UpdateSettingsResponse{Settings: s.getSettings().ToProto()}, err
 }

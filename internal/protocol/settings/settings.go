@@ -144,6 +144,20 @@ func (s Settings) validate() error {
 	return nil
 }
 
+// CheckRetention refuses values that raise a part of the retention above a day, because a committed retention
+// cannot be withdrawn. It is separate from With, which must accept what earlier releases have committed.
+func (s Settings) CheckRetention(values map[string]string) error {
+	const maximum = 24 * time.Hour
+	checkValue := func(key string, current time.Duration) error {
+		// With reports a value that does not parse.
+		if value, _ := time.ParseDuration(strings.TrimSpace(values[key])); value > max(maximum, current) {
+			return fmt.Errorf("%s %s must be at most %s, because copies are retained for that long even after it is lowered; to keep them longer, pause deletions", key, value, maximum)
+		}
+		return nil
+	}
+	return errors.Join(checkValue("grace_window", s.GraceWindow), checkValue("max_query_duration", s.MaxQueryDuration))
+}
+
 // ToProto encodes every setting.
 func (s Settings) ToProto() *pb.Settings {
 	values := map[string]string{}
