@@ -12,4 +12,6 @@
 
 **Tests.** `TestDownloadsThatAreAllLateAreNotReplaced`, `TestLongStallOfAllDisksDuplicatesNoDownload`.
 
-**Open.** `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload` is expected to fail. An idle worker's reports are the same whether or not its disk is slow, so without a limit, workers that hang together would never be replaced. A worker whose file operation hangs for 10 s reports a failed disk, and its downloads are replaced at once. A full fix needs a disk probe that the leader can request of an idle worker; it was not attempted.
+**Open.** `TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload` is expected to fail. An idle worker's reports are the same whether or not its disk is slow, so without a limit, workers that hang together would never be replaced. A worker whose file operation hangs for 10 s reports a failed disk, and its downloads are replaced at once.
+
+**Failed attempt.** `getStallLimit` had no limit while most busy workers were late, no error was reported and no download was on time. That passes the test. But if only the six busy workers of twelve hang, the change was not visible after 3,000 cycles, against 307 with the limit. The leader gets the same reports in both cases, so no rule on today's reports passes both, and a duplicate download is better than a change that never ends. A full fix needs a disk probe that the leader can request of an idle worker; it was not attempted.
