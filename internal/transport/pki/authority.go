@@ -72,7 +72,7 @@ func (a *Authority) Issue(identity Identity, hosts ...string) (*Credentials, err
 	if err != nil {
 		return nil, err
 	}
-	leaf, err := a.signIdentity(identity, &key.PublicKey, hosts)
+	leaf, err := a.signIdentity(identity, &key.PublicKey, hosts, time.Now())
 	if err != nil {
 		return nil, err
 	}
@@ -83,11 +83,10 @@ func (a *Authority) Issue(identity Identity, hosts ...string) (*Credentials, err
 	return credentials, err
 }
 
-func (a *Authority) signIdentity(identity Identity, publicKey *ecdsa.PublicKey, hosts []string) (*x509.Certificate, error) {
+func (a *Authority) signIdentity(identity Identity, publicKey *ecdsa.PublicKey, hosts []string, now time.Time) (*x509.Certificate, error) {
 	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
-	now := time.Now()
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}},
 		NotBefore:             now.Add(-clockSkew),

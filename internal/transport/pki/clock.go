@@ -24,7 +24,7 @@ type clockSample struct {
 	earliest, latest, receivedAt time.Time
 }
 
-// medianClock decides expiry, so that one wrong wall clock neither extends nor shortens
+// medianClock decides issue times and expiry, so that one wrong wall clock neither extends nor shortens
 // a lifetime. Its zero value is the local clock.
 type medianClock struct {
 	mutex sync.RWMutex
@@ -43,10 +43,11 @@ func clampTime(value, earliest, latest time.Time) time.Time {
 }
 
 // getTime returns the local time, unless a majority of the clocks is ahead of it, or behind it.
-func (m *medianClock) getTime() time.Time {
+func (m *medianClock) getTime() time.Time { return m.getTimeAt(time.Now()) }
+
+func (m *medianClock) getTimeAt(now time.Time) time.Time {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	now := time.Now()
 	times := append(make([]time.Time, 0, 4), now)
 	for _, sample := range m.samples {
 		age := now.Sub(sample.receivedAt)
@@ -54,6 +55,23 @@ func (m *medianClock) getTime() time.Time {
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	return clampTime(now, times[(len(times)-1)/2], times[len(times)/2])
+}
+
+// ConvertToMedianClock returns the reading of the schedulers' median clock at localTime.
+func (c *Credentials) ConvertToMedianClock(localTime time.Time) time.Time {
+	now := time.Now()
+	return c.clock.getTimeAt(now).Add(localTime.Sub(now))
+}
+
+// GetMaxClockLead bounds how far the local wall clock is ahead of that of any sampled scheduler. It is not negative.
+func (c *Credentials) GetMaxClockLead() (lead time.Duration) {
+	c.clock.mutex.RLock()
+	defer c.clock.mutex.RUnlock()
+	now := time.Now()
+	for _, sample := range c.clock.samples {
+		lead = max(lead, now.Sub(sample.earliest.Add(now.Sub(sample.receivedAt))))
+	}
+	return lead
 }
 
 // storeSample also deletes the samples of replaced schedulers. addresses are those of the current ones.
@@ -72,9 +90,10 @@ func (m *medianClock) storeSample(name string, sample clockSample, addresses []s
 // PollClocks reads the clocks of the schedulers at getAddresses until ctx ends. Client
 // certificates and join tokens then expire by the median of those and the local clock.
 func (c *Credentials) PollClocks(ctx context.Context, getAddresses func() []string) {
-	for {
+	// The first intervals are short, because the peers may start just after this scheduler.
+	for interval := clockPollInterval / 32; ; interval = min(2*interval, clockPollInterval) {
 		c.sampleClocks(ctx, getAddresses())
-		if !ctxtime.Sleep(ctx, clockPollInterval) {
+		if !ctxtime.Sleep(ctx, interval) {
 			return
 		}
 	}

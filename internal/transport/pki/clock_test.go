@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -115,4 +116,36 @@ func TestSlowClockWithoutAMajorityRefusesExpiredCredentials(t *testing.T) {
 	authority := newTestAuthority(t, time.Hour)
 	server, admin := newSchedulerWithPeers(t, authority, 2*time.Hour), issueCredentials(t, authority, adminIdentity)
 	assert.Equal(t, http.StatusUnauthorized, getStatusCode(server, admin), "the expired credentials are accepted")
+}
+
+func TestCertificatesAreIssuedByTheMedianClock(t *testing.T) {
+	for _, offset := range []time.Duration{-20 * time.Hour, 20 * time.Hour} {
+		authority := newTestAuthority(t, time.Hour)
+		server, admin := newSchedulerWithPeers(t, authority, offset, offset), issueCredentials(t, authority, adminIdentity)
+		admin.installShiftedCertificate(t, authority, offset)
+		checkIssueTime := func(response interface{ GetCertificate() []byte }, err error) {
+			require.NoError(t, err)
+			leaf, err := x509.ParseCertificate(response.GetCertificate())
+			require.NoError(t, err)
+			issuedAt, _ := getLifetime(leaf)
+			assert.WithinDuration(t, time.Now().Add(offset), issuedAt, time.Minute)
+		}
+		_, certificateRequest, err := createCertificateRequest()
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, serveRequest(server, admin, func(_ http.ResponseWriter, request *http.Request) {
+			checkIssueTime(identityService{server}.Renew(request.Context(), &pb.RenewRequest{CertificateRequest: certificateRequest}))
+		}).Code)
+		token, err := authority.CreateToken(workerIdentity, 0, serveClock(t, server, 0))
+		require.NoError(t, err)
+		checkIssueTime(identityService{server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest}))
+	}
+}
+
+func TestMaxClockLeadFollowsTheSlowestClock(t *testing.T) {
+	authority := newTestAuthority(t, time.Hour)
+	assert.Zero(t, newSchedulerWithPeers(t, authority, time.Hour, time.Hour).GetMaxClockLead())
+	for _, offsets := range [][]time.Duration{{-time.Hour, -time.Hour}, {-time.Hour, 0}, {-time.Hour}} {
+		lead := newSchedulerWithPeers(t, authority, offsets...).GetMaxClockLead()
+		assert.InDelta(t, time.Hour.Seconds()+30, lead.Seconds(), 30.001, offsets)
+	}
 }

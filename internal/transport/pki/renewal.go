@@ -97,7 +97,7 @@ func (c *Credentials) requestKeyPair(ctx context.Context) (*tls.Certificate, err
 		for _, address := range current.IPAddresses {
 			hosts = append(hosts, address.String())
 		}
-		keyPair.Leaf, err = c.authority.signIdentity(c.identity, &key.PublicKey, hosts)
+		keyPair.Leaf, err = c.authority.signIdentity(c.identity, &key.PublicKey, hosts, c.clock.getTime())
 		return keyPair, err
 	}
 	var response interface{ GetCertificate() []byte }

@@ -54,7 +54,7 @@ func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.J
 	if err := s.credentials.checkRevocation(token.Identity); err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err.Error())
 	}
-	certificate, err := signRequest(s.credentials.authority, token.Identity, request.CertificateRequest)
+	certificate, err := signRequest(s.credentials.authority, token.Identity, request.CertificateRequest, s.credentials.clock.getTime())
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*
 		// A renewal must not turn a short --ttl into the default lifetime.
 		_, authority.CertificateLifetime = getLifetime(caller.certificate)
 	}
-	certificate, err := signRequest(&authority, caller.identity, request.CertificateRequest)
+	certificate, err := signRequest(&authority, caller.identity, request.CertificateRequest, s.credentials.clock.getTime())
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (s identityService) FindRevoked(_ context.Context, request *pb.FindRevokedR
 }
 
 // signRequest takes only the public key from the request, never a name.
-func signRequest(authority *Authority, identity Identity, encodedRequest []byte) ([]byte, error) {
+func signRequest(authority *Authority, identity Identity, encodedRequest []byte, now time.Time) ([]byte, error) {
 	request, err := x509.ParseCertificateRequest(encodedRequest)
 	if err != nil {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid certificate_request: %v", err)
@@ -102,7 +102,7 @@ func signRequest(authority *Authority, identity Identity, encodedRequest []byte)
 	if !isECDSA || publicKey.Curve != elliptic.P256() || request.CheckSignature() != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "invalid certificate_request: expected one signed with its ECDSA P-256 key")
 	}
-	certificate, err := authority.signIdentity(identity, publicKey, nil)
+	certificate, err := authority.signIdentity(identity, publicKey, nil, now)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err.Error())
 	}

@@ -1,0 +1,11 @@
+# One wrong clock changes a lifetime at a renewal
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** A scheduler that was 20 hours ahead renewed credentials with `--ttl 30s`, which then outlasted it. A slow one shortened them.
+
+**Cause.** Expiry used the median clock, and signing the local one.
+
+**Fix.** Joins, renewals and a scheduler's own certificate use the median. `init` and `token create` ask no scheduler for the time, and keep the local clock.
+
+**Test.** `TestCertificatesAreIssuedByTheMedianClock`.
