@@ -78,6 +78,12 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 
 func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker) (*pb.Change, error) {
 	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, AllowShrink: options.AllowShrink}
+	if !options.DryRun && !options.hasRecordedBeginning {
+		var err error
+		if request.Beginning, err = c.fetchBeginning(ctx, marker.startedAt); err != nil {
+			return nil, err
+		}
+	}
 	response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
 		if !options.hasRecordedBeginning {
 			request.ImportHash, request.ElapsedMicroseconds = hashChunks(additions, options.Replace), getElapsedMicroseconds(marker.startedAt)

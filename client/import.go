@@ -164,13 +164,20 @@ func (c *Client) validateBatches(ctx context.Context, batches []*pb.SubmitChange
 // submitBatches stops after the first batch that has a refused change.
 func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
 	var changes []*pb.Change
+	var beginning *pb.HistoryPosition
+	if !options.DryRun {
+		var err error
+		if beginning, err = c.fetchBeginning(ctx, options.marker.startedAt); err != nil {
+			return nil, err
+		}
+	}
 	chunkCount := 0
 	for _, request := range batches {
 		batch := request.Changes
 		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
 		response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
 			if !options.DryRun && (len(changes) == 0 || options.marker.isRerun) {
-				request.ElapsedMicroseconds = getElapsedMicroseconds(options.marker.startedAt)
+				request.Beginning, request.ElapsedMicroseconds = beginning, getElapsedMicroseconds(options.marker.startedAt)
 			}
 			return service.SubmitChanges(ctx, request)
 		}, request)

@@ -34,6 +34,7 @@ type mockScheduler struct {
 	createUpload   func(*pb.CreateUploadRequest) *pb.CreateUploadResponse
 	completeUpload func(*pb.CompleteUploadRequest)
 	backup         func(send func(data string)) error
+	getBeginning   func() *pb.HistoryPosition
 	getLastCall    func() uint64
 	checkOrder     func(previousCall uint64) error
 	drainNode      func(*pb.DrainNodeRequest) error
@@ -69,7 +70,10 @@ func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.L
 	return &pb.ListChunksResponse{Chunks: m.chunks}, nil
 }
 
-func (m mockScheduler) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+func (m mockScheduler) ListChanges(_ context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	if m.getBeginning != nil && request.ElapsedMicroseconds != 0 {
+		return &pb.ListChangesResponse{Beginning: m.getBeginning()}, nil
+	}
 	return &pb.ListChangesResponse{Changes: m.changes}, nil
 }
 

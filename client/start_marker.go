@@ -111,7 +111,7 @@ func (m *startMarker) getStartTime() time.Time {
 // recordOutcome keeps the file after a transient failure. A refused call is no first run.
 func (m *startMarker) recordOutcome(ctx context.Context, err error) {
 	defer m.stopHashing()
-	isTransient := err != nil && (ctx.Err() != nil || errors.Is(err, ErrUnavailable) || isCredentialsRefusal(err))
+	isTransient := isTransientFailure(ctx, err)
 	if !isTransient {
 		m.stopHashing()
 	}

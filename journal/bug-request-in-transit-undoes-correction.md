@@ -6,6 +6,10 @@
 
 **Cause.** The leader subtracts the command's age from the time at which the whole request has arrived.
 
-**Fix.** Open, and not tried. The client could get its beginning from a small call first, as a put does, at one more round trip for each command.
+**Fix.** The client gets its beginning from a small `ListChanges` call first, and the leader uses the earlier of the two. A call of over 0.5 s is repeated, up to three in total.
 
-**Tests.** `TestSubmissionPrecedesAChangeDuringItsTransit` is expected to fail.
+**Cost.** One more round trip for each import or deletion.
+
+**Open.** The transit time of the fastest call remains. A scheduler cannot tell a slow request from a later command with a slow response. To count the whole round trip would date a correction too early, so that an older command could replace it.
+
+**Tests.** `TestSubmissionsCarryTheBeginningOfAFastCall`, `TestDelayedSubmissionKeepsACorrectionAfterItsBeginning`. `TestSubmissionPrecedesAChangeDuringItsTransit` is expected to fail.

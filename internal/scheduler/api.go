@@ -56,7 +56,7 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*stat
 func (d *driver) stampCommand(command *pb.Command) {
 	// The field would stop a scheduler that a rolling upgrade has not reached.
 	if d.machine.State().HasVersion2() {
-		command.UnixMilliseconds = time.Now().UnixMilli()
+		command.UnixMilliseconds = d.timeline.clock.ConvertToMedianClock(time.Now()).UnixMilli()
 	}
 }
 

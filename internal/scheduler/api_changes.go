@@ -213,6 +213,10 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 			return nil, err
 		}
 	}
+	start, err := computeStartTime(request.GetElapsedMicroseconds())
+	if err != nil {
+		return nil, err
+	}
 	return readLinearizable(ctx, s.server, func(now time.Duration) (*pb.ListChangesResponse, error) {
 		if request.GetOldestPending() {
 			return s.listOldestChanges(request, getCaller(ctx).CanPublish, now)
@@ -220,6 +224,9 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 		response, err := s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
 		if len(response.GetChanges()) > 0 || response.GetNextBeforeId() != 0 {
 			response.RecordsBeginnings = s.machine.State().HasVersion3()
+		}
+		if err == nil && request.GetElapsedMicroseconds() != 0 {
+			response.Beginning = s.timeline.findPosition(s.machine.State(), start).ToProto()
 		}
 		return response, err
 	})

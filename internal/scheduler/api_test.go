@@ -283,3 +283,17 @@ func TestBackupAndRestoreThroughFollower(t *testing.T) {
 	require.NoError(t, err)
 	assert.EqualValues(t, 10_000, restored.Change.AddedCount)
 }
+
+func TestDelayedSubmissionKeepsACorrectionAfterItsBeginning(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	_, follower := c.findLeader()
+	c.createDatasets(follower, "blocks")
+	page, err := follower.admin.ListChanges(ctx, &pb.ListChangesRequest{BeforeId: 1, Limit: 1, ElapsedMicroseconds: 1})
+	require.NoError(t, err)
+	correction := c.buildChange("blocks", 0, 1)
+	c.submitChange(follower, correction)
+	deletion := &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{End: correction.Add[0].End}}}
+	_, err = follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: deletion, CallId: "deletion", ImportHash: 1, ElapsedMicroseconds: 1, Beginning: page.Beginning})
+	assert.ErrorContains(t, err, "was submitted after it")
+}

@@ -12,9 +12,16 @@ import (
 // maxTimelineSamples covers about two days at 500 puts an hour.
 const maxTimelineSamples = 1 << 16
 
+// clusterClock relates the local wall clock to those of the other schedulers. See pki.Credentials.
+type clusterClock interface {
+	ConvertToMedianClock(localTime time.Time) time.Time
+	GetMaxClockLead() time.Duration
+}
+
 // historyTimeline maps this scheduler's monotonic clock to positions in the history. It dates
 // a put that began before its first call arrived.
 type historyTimeline struct {
+	clock clusterClock
 	// samples are in ascending order. Each time is that of a command, and each position the one after it.
 	samples []timelineSample
 	// storedCommands has the checksums of the commands that the log had at the scheduler's start, below command version 2.
@@ -62,7 +69,8 @@ func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds i
 		unixMilliseconds = now.UnixMilli() + 1
 	}
 	// A replayed command is older than now. One from a clock that is ahead is not newer.
-	age := min(max(now.Sub(time.UnixMilli(unixMilliseconds)), 0), now.Sub(last.time))
+	// The slowest clock gives the age, because too high an age would date a correction before a rerun's beginning.
+	age := min(max(now.Add(-t.clock.GetMaxClockLead()).Sub(time.UnixMilli(unixMilliseconds)), 0), now.Sub(last.time))
 	sample := timelineSample{position, now.Add(-age), last.sequenceSince}
 	if position.Sequence != last.position.Sequence {
 		sample.sequenceSince = sample.time
@@ -78,9 +86,10 @@ func (t *historyTimeline) findPosition(current *state.State, start time.Time) st
 		return t.samples[index].time.After(start) && t.samples[index].time.After(firstTime)
 	})
 	sample := t.samples[count-1]
-	sample.position.UnixMicroseconds = start.UnixMicro()
+	medianStart := t.clock.ConvertToMedianClock(start)
+	sample.position.UnixMicroseconds = medianStart.UnixMicro()
 	if start.Before(firstTime) {
-		return current.RewindPosition(sample.position, start)
+		return current.RewindPosition(sample.position, medianStart)
 	}
 	return sample.position.AddDelay(start.Sub(sample.sequenceSince))
 }

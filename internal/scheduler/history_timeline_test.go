@@ -26,7 +26,7 @@ func TestTimelineFindsTheLastChangeBeforeAPutBegan(t *testing.T) {
 	} {
 		f, base := statetest.New(t, nil), time.Now()
 		getTime := func(minute int) time.Time { return base.Add(time.Duration(minute) * time.Minute) }
-		var timeline historyTimeline
+		timeline := historyTimeline{clock: offsetClock(0)}
 		timeline.resetSamples(f.State, getTime(test.restartMinute))
 		for _, minute := range []int{10, 20} {
 			command := state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
@@ -47,7 +47,7 @@ func TestTimelineFindsTheLastChangeBeforeAPutBegan(t *testing.T) {
 
 func TestChangeWithoutATimePrecedesEveryLaterPut(t *testing.T) {
 	f := statetest.NewAtVersion(t, 1, nil)
-	var timeline historyTimeline
+	timeline := historyTimeline{clock: offsetClock(0)}
 	timeline.resetSamples(f.State, time.Now())
 	change := f.Put(f.NewChunk(0, 10, 1))
 	timeline.recordCommand(f.State, 0, time.Now())
@@ -57,6 +57,7 @@ func TestChangeWithoutATimePrecedesEveryLaterPut(t *testing.T) {
 func TestChangeWithoutATimeIsDatedByItsApplicationUnlessItWasStored(t *testing.T) {
 	f, s := statetest.NewAtVersion(t, 1, nil), &server{}
 	s.machine, s.startTime = schedulercore.NewMachine(f.State), time.Now()
+	s.timeline.clock = offsetClock(0)
 	s.timeline.resetSamples(f.State, s.startTime)
 	s.addStoredCommand(1, nil)
 	for _, data := range [][]byte{nil, []byte("new")} {
@@ -71,13 +72,71 @@ func TestChangeWithoutATimeIsDatedByItsApplicationUnlessItWasStored(t *testing.T
 func TestSubmissionPrecedesAChangeDuringItsTransit(t *testing.T) {
 	testenv.ExpectFailure(t, "the beginning follows the correction")
 	f := statetest.New(t, nil)
-	var timeline historyTimeline
+	timeline := historyTimeline{clock: offsetClock(0)}
 	timeline.resetSamples(f.State, time.Now().Add(-time.Minute))
-	// The request was sent two seconds ago, and one second before the correction.
+	// The request has no beginning from a faster call. It was sent two seconds ago, and one second before the correction.
 	request, correctedAt := &pb.SubmitChangeRequest{ElapsedMicroseconds: 1}, time.Now().Add(-time.Second)
 	correction := f.Put(f.NewChunk(0, 10, 1))
 	timeline.recordCommand(f.State, correctedAt.UnixMilli(), correctedAt)
 	start, err := computeStartTime(request.GetElapsedMicroseconds())
 	assert.NoError(t, err)
 	assert.Less(t, timeline.findPosition(f.State, start).Change, correction.ID, "the beginning follows the correction")
+}
+
+// offsetClock is how far the local clock is ahead of all others.
+type offsetClock time.Duration
+
+func (c offsetClock) GetMaxClockLead() time.Duration { return max(time.Duration(c), 0) }
+
+func (c offsetClock) ConvertToMedianClock(localTime time.Time) time.Time {
+	return localTime.Add(-time.Duration(c))
+}
+
+func TestFastClockDoesNotDateACorrectionBeforeARerun(t *testing.T) {
+	f, now := statetest.New(t, nil), time.Now()
+	timeline := historyTimeline{clock: offsetClock(time.Hour)}
+	timeline.resetSamples(f.State, now.Add(-10*time.Minute))
+	submitCorrection(f, now.Add(-time.Hour))
+	timeline.recordCommand(f.State, now.Add(-time.Hour).UnixMilli(), now)
+	assert.Zero(t, timeline.findPosition(f.State, now.Add(-time.Second)).Change)
+	assert.EqualValues(t, 1, timeline.findPosition(f.State, now.Add(time.Second)).Change)
+	timeline.resetSamples(f.State, now.Add(time.Minute))
+	assert.Zero(t, timeline.findPosition(f.State, now.Add(-time.Second)).Change, "after a restart")
+}
+
+func TestRerunKeepsACorrectionThatARestartedLeaderDated(t *testing.T) {
+	// The restarted leader's wall clock has clockError, which no median corrects.
+	for _, clockError := range []time.Duration{0, -time.Hour} {
+		f, base := statetest.New(t, nil), time.Now().Add(-time.Minute)
+		f.Put(f.NewChunk(0, 10, 1))
+		submitImport := func(clock offsetClock, leaderStart, start time.Duration) error {
+			timeline := historyTimeline{clock: clock}
+			timeline.resetSamples(f.State, base.Add(leaderStart))
+			timeline.samples[0].position = state.HistoryPosition{Change: 1, Version: 1, Sequence: 1 << 32}
+			request := &pb.ChangeRequest{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}, ImportHash: uint64(start)}
+			command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
+			command.Call = &pb.Call{Beginning: timeline.findPosition(f.State, base.Add(start)).ToProto()}
+			command.GetSubmitChanges().ReceiptKeys = [][]byte{nil}
+			return f.MustRun(command).Submissions[0].Err
+		}
+		assert.NoError(t, submitImport(offsetClock(-clockError), 20*time.Second, 23*time.Second))
+		assert.ErrorContains(t, submitImport(0, 0, 12*time.Second), "is outdated", clockError)
+		assert.NoError(t, submitImport(offsetClock(-clockError), 20*time.Second, 24*time.Second))
+	}
+}
+
+func TestFastClockWithoutAMedianKeepsACorrectionFromBeforeItsStart(t *testing.T) {
+	testenv.ExpectFailure(t, "the beginning follows the correction")
+	// The local clock is an hour ahead. The command began two minutes ago, and one before the correction.
+	f, now := statetest.New(t, nil), time.Now()
+	submitCorrection(f, now.Add(-time.Hour-time.Minute))
+	timeline := historyTimeline{clock: offsetClock(0)}
+	timeline.resetSamples(f.State, now)
+	assert.Zero(t, timeline.findPosition(f.State, now.Add(-2*time.Minute)).Change, "the beginning follows the correction")
+}
+
+func submitCorrection(f *statetest.Fixture, submittedAt time.Time) {
+	command := state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
+	command.UnixMilliseconds = submittedAt.UnixMilli()
+	f.MustRun(command)
 }

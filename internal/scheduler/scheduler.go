@@ -199,6 +199,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.startTime, s.timer = time.Now(), time.NewTimer(0)
 	s.streams = map[schedulercore.StreamID]*outbox{}
 	s.machine = schedulercore.NewMachine(state.New())
+	s.timeline.clock = s.credentials
 	s.timeline.resetSamples(s.machine.State(), s.startTime)
 	s.core = schedulercore.New(schedulercore.Config{
 		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: time.Now,

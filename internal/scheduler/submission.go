@@ -45,6 +45,7 @@ type submissionRequest interface {
 	GetAllowShrink() bool
 	GetImportHash() uint64
 	GetElapsedMicroseconds() int64
+	GetBeginning() *pb.HistoryPosition
 }
 
 // listReceiptKeys has an empty key for a request with neither a call ID nor an idempotency key.
@@ -86,7 +87,7 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 				return nil, err
 			}
 		}
-		if beginning := s.findHistoryPosition(start); call != nil {
+		if beginning := s.findHistoryPosition(start).LimitTo(submission.GetBeginning()); call != nil {
 			call.Beginning = beginning.ToProto()
 		} else {
 			s.refuseOutdatedRequests(requests, refusals, beginning)

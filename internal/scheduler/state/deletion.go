@@ -63,7 +63,7 @@ func (s *State) precedesEmptyDeletion(version *Version, importHash uint64) bool 
 	return found && !wasSubmitted && !version.hasSameBytes(current) && slices.ContainsFunc(ids, func(id uint64) bool {
 		entry, _ := s.history.deletions.Get(id)
 		position := entry.beginning
-		return beginning.beganBefore(tombstone{change: position.GetChange(), sequence: position.GetSequence(), unixMicroseconds: position.GetUnixMicroseconds()})
+		return beginning.mayPrecede(tombstone{change: position.GetChange(), sequence: position.GetSequence(), unixMicroseconds: position.GetUnixMicroseconds()})
 	})
 }
 

@@ -132,8 +132,35 @@ func (p HistoryPosition) toTombstone(key contentKey) tombstone {
 	return tombstone{key: key, change: p.Change, version: p.Version, sequence: p.Sequence, unixMicroseconds: p.UnixMicroseconds}
 }
 
-// beganBefore compares beginnings. Wall clocks decide only if one precedes the timeline of its scheduler, and so has no sequence.
+// maxDelayError covers the resolution of the median clock, and a follower's usual lag.
+const maxDelayError = 2 * time.Second
+
+// beganBefore is isOrderedBefore, unless the wall clocks contradict the sequences. Two leaders may have issued
+// those, and each counts the delay from its own application of a command, which a restart or a lag postpones.
 func (t tombstone) beganBefore(other tombstone) bool {
+	if !t.isOrderedBefore(other) {
+		return false
+	}
+	if t.sequence == 0 || other.sequence == 0 || t.unixMicroseconds == 0 || other.unixMicroseconds == 0 ||
+		other.sequence&maxDelayMilliseconds == maxDelayMilliseconds {
+		return true
+	}
+	// The time of a command is rounded up to a millisecond.
+	interval := time.UnixMicro(other.unixMicroseconds).Sub(time.UnixMicro(t.unixMicroseconds))
+	if interval < -time.Millisecond {
+		return false
+	}
+	return t.sequence>>delayBits != other.sequence>>delayBits ||
+		(interval-time.Duration(other.sequence-t.sequence)*time.Millisecond).Abs() <= maxDelayError
+}
+
+// mayPrecede also holds if the order is in doubt.
+func (t tombstone) mayPrecede(other tombstone) bool {
+	return t.isOrderedBefore(other) || other.isOrderedBefore(t) && !other.beganBefore(t)
+}
+
+// isOrderedBefore compares beginnings. Wall clocks decide only if one precedes the timeline of its scheduler, and so has no sequence.
+func (t tombstone) isOrderedBefore(other tombstone) bool {
 	if t.sequence != 0 && other.sequence != 0 {
 		return t.sequence < other.sequence
 	}
@@ -196,7 +223,7 @@ func (s *State) recordConfirmations(change *Change) {
 // precedesConfirmation reports whether version was never submitted, and a forced change named current after beginning.
 func (s *State) precedesConfirmation(version, current *Version, beginning tombstone) bool {
 	confirmation, found := s.history.tombstones.Get(tombstone{key: current.getConfirmationKey()})
-	if !found || !beginning.beganBefore(confirmation) {
+	if !found || !beginning.mayPrecede(confirmation) {
 		return false
 	}
 	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})

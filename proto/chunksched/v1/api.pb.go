@@ -1237,8 +1237,10 @@ type SubmitChangeRequest struct {
 	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
 	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With elapsed_microseconds: that of a ListChangesResponse. The earlier of the two beginnings counts.
+	Beginning     *HistoryPosition `protobuf:"bytes,20,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitChangeRequest) Reset() {
@@ -1320,6 +1322,13 @@ func (x *SubmitChangeRequest) GetElapsedMicroseconds() int64 {
 	return 0
 }
 
+func (x *SubmitChangeRequest) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
+	}
+	return nil
+}
+
 type SubmitChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -1378,6 +1387,8 @@ type SubmitChangesRequest struct {
 	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
 	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
+	// With elapsed_microseconds: that of a ListChangesResponse. The earlier of the two beginnings counts.
+	Beginning *HistoryPosition `protobuf:"bytes,20,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	// Sets ChangeRequest.import_key, as allow_shrink does.
 	ImportKey     string `protobuf:"bytes,8,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1461,6 +1472,13 @@ func (x *SubmitChangesRequest) GetElapsedMicroseconds() int64 {
 		return x.ElapsedMicroseconds
 	}
 	return 0
+}
+
+func (x *SubmitChangesRequest) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
+	}
+	return nil
 }
 
 func (x *SubmitChangesRequest) GetImportKey() string {
@@ -1686,8 +1704,10 @@ type ListChangesRequest struct {
 	OldestPending bool `protobuf:"varint,5,opt,name=oldest_pending,json=oldestPending,proto3" json:"oldest_pending,omitempty"`
 	// Selects the changes that are pending, or that ended at most this long ago.
 	SinceMilliseconds int64 `protobuf:"varint,6,opt,name=since_milliseconds,json=sinceMilliseconds,proto3" json:"since_milliseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in CreateUploadRequest. Ignored with oldest_pending.
+	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
@@ -1762,6 +1782,13 @@ func (x *ListChangesRequest) GetSinceMilliseconds() int64 {
 	return 0
 }
 
+func (x *ListChangesRequest) GetElapsedMicroseconds() int64 {
+	if x != nil {
+		return x.ElapsedMicroseconds
+	}
+	return 0
+}
+
 type ListChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -1769,8 +1796,10 @@ type ListChangesResponse struct {
 	NextBeforeId uint64 `protobuf:"varint,2,opt,name=next_before_id,json=nextBeforeId,proto3" json:"next_before_id,omitempty"`
 	// Every scheduler orders a change by its elapsed_microseconds. Not set with oldest_pending, or without changes.
 	RecordsBeginnings bool `protobuf:"varint,20,opt,name=records_beginnings,json=recordsBeginnings,proto3" json:"records_beginnings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The position at the start of the request's elapsed_microseconds.
+	Beginning     *HistoryPosition `protobuf:"bytes,21,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChangesResponse) Reset() {
@@ -1822,6 +1851,13 @@ func (x *ListChangesResponse) GetRecordsBeginnings() bool {
 		return x.RecordsBeginnings
 	}
 	return false
+}
+
+func (x *ListChangesResponse) GetBeginning() *HistoryPosition {
+	if x != nil {
+		return x.Beginning
+	}
+	return nil
 }
 
 type CancelChangeRequest struct {
@@ -4519,7 +4555,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\"\x18\n" +
-	"\x16CompleteUploadResponse\"\x93\x02\n" +
+	"\x16CompleteUploadResponse\"\xd1\x02\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
@@ -4529,9 +4565,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
 	"\vimport_hash\x18\x06 \x01(\x06R\n" +
 	"importHash\x121\n" +
-	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\"E\n" +
+	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\x12<\n" +
+	"\tbeginning\x18\x14 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xb5\x02\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xf3\x02\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
@@ -4541,7 +4578,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
 	"\vimport_hash\x18\x06 \x01(\x06R\n" +
 	"importHash\x121\n" +
-	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\x12\x1d\n" +
+	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\x12<\n" +
+	"\tbeginning\x18\x14 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\x12\x1d\n" +
 	"\n" +
 	"import_key\x18\b \x01(\tR\timportKey\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
@@ -4555,18 +4593,20 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xda\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x8d\x02\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x1b\n" +
 	"\tbefore_id\x18\x03 \x01(\x04R\bbeforeId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\x12-\n" +
-	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\"\x9b\x01\n" +
+	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\x121\n" +
+	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\"\xd9\x01\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
 	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\x12-\n" +
-	"\x12records_beginnings\x18\x14 \x01(\bR\x11recordsBeginnings\"]\n" +
+	"\x12records_beginnings\x18\x14 \x01(\bR\x11recordsBeginnings\x12<\n" +
+	"\tbeginning\x18\x15 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"]\n" +
 	"\x13CancelChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12\x1d\n" +
@@ -4915,92 +4955,95 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	68, // 12: chunksched.v1.CreateUploadResponse.beginning:type_name -> chunksched.v1.HistoryPosition
 	64, // 13: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
 	69, // 14: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	66, // 15: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	69, // 16: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	23, // 17: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	66, // 18: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	66, // 19: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	66, // 20: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	66, // 21: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	67, // 22: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	32, // 23: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	67, // 24: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	70, // 25: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	33, // 26: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	71, // 27: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	72, // 28: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	73, // 29: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	32, // 30: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	41, // 31: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	40, // 32: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	38, // 33: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	39, // 34: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	41, // 35: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	41, // 36: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 37: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	47, // 38: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	74, // 39: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	75, // 40: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	76, // 41: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	76, // 42: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	76, // 43: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 44: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 45: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 46: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 47: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 48: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 49: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 50: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 51: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 52: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	21, // 53: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	24, // 54: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	26, // 55: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	28, // 56: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	30, // 57: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	34, // 58: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	36, // 59: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	42, // 60: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	44, // 61: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	48, // 62: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	50, // 63: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	52, // 64: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	54, // 65: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	56, // 66: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	58, // 67: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	60, // 68: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	62, // 69: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 70: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 71: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 72: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 73: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 74: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 75: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 76: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 77: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 78: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	22, // 79: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	25, // 80: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	27, // 81: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	29, // 82: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	31, // 83: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	35, // 84: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	37, // 85: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	43, // 86: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	45, // 87: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	49, // 88: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	51, // 89: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	53, // 90: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	55, // 91: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	57, // 92: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	59, // 93: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	61, // 94: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	63, // 95: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	70, // [70:96] is the sub-list for method output_type
-	44, // [44:70] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	68, // 15: chunksched.v1.SubmitChangeRequest.beginning:type_name -> chunksched.v1.HistoryPosition
+	66, // 16: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	69, // 17: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	68, // 18: chunksched.v1.SubmitChangesRequest.beginning:type_name -> chunksched.v1.HistoryPosition
+	23, // 19: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	66, // 20: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	66, // 21: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	66, // 22: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	68, // 23: chunksched.v1.ListChangesResponse.beginning:type_name -> chunksched.v1.HistoryPosition
+	66, // 24: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	67, // 25: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	32, // 26: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	67, // 27: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	70, // 28: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	33, // 29: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	71, // 30: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	72, // 31: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	73, // 32: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	32, // 33: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	41, // 34: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	40, // 35: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	38, // 36: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	39, // 37: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	41, // 38: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	41, // 39: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	46, // 40: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	47, // 41: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	74, // 42: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	75, // 43: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	76, // 44: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	76, // 45: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	76, // 46: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 47: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 48: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 49: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 50: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 51: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 52: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 53: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 54: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 55: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	21, // 56: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	24, // 57: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	26, // 58: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	28, // 59: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	30, // 60: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	34, // 61: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	36, // 62: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	42, // 63: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	44, // 64: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	48, // 65: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	50, // 66: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	52, // 67: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	54, // 68: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	56, // 69: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	58, // 70: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	60, // 71: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	62, // 72: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 73: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 74: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 75: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 76: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 77: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 78: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 79: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 80: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 81: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	22, // 82: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	25, // 83: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	27, // 84: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	29, // 85: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	31, // 86: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	35, // 87: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	37, // 88: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	43, // 89: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	45, // 90: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	49, // 91: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	51, // 92: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	53, // 93: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	55, // 94: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	57, // 95: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	59, // 96: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	61, // 97: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	63, // 98: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	73, // [73:99] is the sub-list for method output_type
+	47, // [47:73] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
