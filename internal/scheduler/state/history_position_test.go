@@ -262,3 +262,17 @@ func TestForcedAdditionOfTheCurrentChunkOutdatesAnEarlierPut(t *testing.T) {
 	f.requireRefusal(newAddition(earlier), "is outdated")
 	f.requireAddition(f.beginUpload(f.NewChunk(0, 10, 1)))
 }
+
+func TestFormerlyEmptyDeletionThatRemovesARebuiltChunkOutdatesEarlierJobs(t *testing.T) {
+	testenv.ExpectFailure(t, "An error is expected but got nil")
+	f := newRerunFixture(t)
+	first, second := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+	f.requireAddition(first)
+	f.requireAddition(second)
+	f.recreateDataset(0)
+	f.requireRefusal(newReplacement(0, 10), "has no chunk")
+	f.recreateDataset(0)
+	f.requireAddition(first)
+	require.EqualValues(t, 1, f.publishRequest(newReplacement(0, 10)).GetRemovedCount())
+	f.requireRefusal(newAddition(second), "is outdated")
+}
