@@ -9,3 +9,5 @@
 **Fix.** Joins, renewals and a scheduler's own certificate use the median. `init` and `token create` ask no scheduler for the time, and keep the local clock.
 
 **Test.** `TestCertificatesAreIssuedByTheMedianClock`.
+
+**Side effect.** The first clock polls are now faster. `TestFileOriginRefusesTheFirstReadOfARevokedName` counted them as polls of the revoked names, so it read too early and failed. It now counts only `FindRevoked` calls; its assertions are unchanged.

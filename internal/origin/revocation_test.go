@@ -13,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
 func TestFileOriginRefusesTheFirstReadOfARevokedName(t *testing.T) {
@@ -27,7 +28,10 @@ func TestFileOriginRefusesTheFirstReadOfARevokedName(t *testing.T) {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		callCount.Add(1)
+		// The origin also polls the scheduler's clock.
+		if request.URL.Path == chunkschedv1connect.IdentityServiceFindRevokedProcedure {
+			callCount.Add(1)
+		}
 		mux.ServeHTTP(writer, request)
 	}))
 	config := origin.Config{DataDirectory: t.TempDir(), JoinToken: cluster.CreateToken(pki.RoleOrigin, "origin", schedulerAddress)}
