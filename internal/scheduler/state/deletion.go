@@ -19,7 +19,7 @@ type deletion struct {
 	// ranges are disjoint, in key order and never modified.
 	ranges []keyRange
 	// submitVersion and abortVersion are the last version issued at the submission and at
-	// the abort, if there was one.
+	// the abort, if there was one. In a rebuild, submitVersion is that of the request's first run.
 	submitVersion, abortVersion uint64
 	// previousRun is the change that this one repeats after its abort or the dataset's deletion, or zero.
 	previousRun uint64
@@ -32,6 +32,7 @@ const firstEmptyDeletionID = 1 << 63
 
 // recordEmptyDeletion takes a deletion that found no chunk.
 func (s *State) recordEmptyDeletion(change *Change) {
+	s.recordFirstDeletionRun(change.Dataset, change.request, nil)
 	beginning, found := s.findReplacementBeginning(change)
 	if !found {
 		return
@@ -84,13 +85,14 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 	if earlier, isRepeated := s.findEarlierReplacement(change); isRepeated && s.findNewerRemoval(change, earlier) == nil {
 		_, hasEmptiedKeys := s.history.deletions.Get(earlier.change)
 		// earlier.change may be a forced run that followed the first one.
-		isFirstRunEmpty := !hasEmptiedKeys || run.change == 0 && earlier.sequence != earlier.change && len(change.Removes) == 0
-		if isUnforcedDeletion && isFirstRunEmpty && earlier.sequence != 0 && earlier.sequence <= change.Dataset.deletedBy {
+		isFirstRunEmpty := !hasEmptiedKeys || run.change == 0 && earlier.sequence != earlier.change
+		removesChunks := isDeletion && len(change.Removes) > 0
+		if isUnforcedDeletion && isFirstRunEmpty && !removesChunks && earlier.sequence != 0 && earlier.sequence <= change.Dataset.deletedBy {
 			// In a rebuild it counts as of its first run, which found no chunk and so outdated none.
 			return
 		}
 		mayInherit := s.HasVersion3() && !change.isConditional && s.PendingChange(earlier.change) != nil
-		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit && !isForcedDeletion {
+		if s.isInEffect(change.Dataset, earlier.change) && !mayInherit && !isForcedDeletion && !removesChunks {
 			return
 		}
 		entry.previousRun = run.change
@@ -99,12 +101,17 @@ func (s *State) recordDeletion(change *Change, run tombstone) {
 		}
 	}
 	if entry.ranges = change.Dataset.findEmptyRanges(change.request.GetReplace()); len(entry.ranges) > 0 {
+		beginning, hasBeginning := s.findReplacementBeginning(change)
+		if isUnforcedDeletion && run.sequence <= change.Dataset.deletedBy {
+			entry.submitVersion = run.version
+			beginning, hasBeginning = s.history.tombstones.Get(tombstone{key: getRequestBeginningKey(change.Dataset, run.key)})
+		}
 		s.addDeletion(change.ID, entry)
 		if firstRun, found := s.findEarlierReplacement(change); found && isForcedDeletion {
 			firstRun.key = getForcedDeletionKey(change.Dataset, change.ID)
 			s.history.tombstones.Set(firstRun)
 		}
-		if beginning, found := s.findReplacementBeginning(change); found {
+		if hasBeginning {
 			beginning.key = getDeletionBeginningKey(change.Dataset, change.ID)
 			s.history.tombstones.Set(beginning)
 		}
@@ -171,10 +178,7 @@ func (s *State) findLaterDeletion(version *Version, earlierID uint64) uint64 {
 	dataset := version.Dataset
 	for _, changeID := range dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy) {
 		entry, _ := s.history.deletions.Get(changeID)
-		if entry.submitVersion < earlierID {
-			break
-		}
-		if s.isInEffect(dataset, changeID) && !s.followsAbortedRun(entry, earlierID) {
+		if entry.submitVersion >= earlierID && s.isInEffect(dataset, changeID) && !s.followsAbortedRun(entry, earlierID) {
 			return changeID
 		}
 	}

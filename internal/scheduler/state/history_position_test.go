@@ -264,7 +264,6 @@ func TestForcedAdditionOfTheCurrentChunkOutdatesAnEarlierPut(t *testing.T) {
 }
 
 func TestFormerlyEmptyDeletionThatRemovesARebuiltChunkOutdatesEarlierJobs(t *testing.T) {
-	testenv.ExpectFailure(t, "An error is expected but got nil")
 	f := newRerunFixture(t)
 	first, second := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
 	f.requireAddition(first)

@@ -52,6 +52,20 @@ func (s *State) recordRun(change *Change) tombstone {
 	return entry
 }
 
+func getRequestBeginningKey(dataset *Dataset, requestKey contentKey) contentKey {
+	return hashContents("request beginning", dataset, requestKey[:])
+}
+
+// recordFirstDeletionRun dates a deletion whose first run may make no change. position is its beginning, or nil
+// for the current command. It ignores a deliberate request, and returns the new tombstones.
+func (s *State) recordFirstDeletionRun(dataset *Dataset, request *pb.ChangeRequest, position *pb.HistoryPosition) []tombstone {
+	if len(request.GetAdd()) > 0 || len(request.GetReplace()) == 0 || isDeliberate(request) {
+		return nil
+	}
+	key := s.getRequestKey(dataset, request)
+	return s.recordFirstRun(key, getRequestBeginningKey(dataset, key), s.getCommandPosition().LimitTo(position))
+}
+
 // wasRequestedAfter reports whether version is newer than the first run that earlier records. If that
 // run preceded the dataset's deletion, a version of a rebuild has the age of its own request's first run.
 func (s *State) wasRequestedAfter(version *Version, earlier tombstone) bool {

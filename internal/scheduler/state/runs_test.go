@@ -108,3 +108,44 @@ func TestRebuildDatesADeletionByItsEmptyFirstRunDespiteAForcedOne(t *testing.T) 
 		assert.EqualValues(t, 1, f.publishRequest(forced).GetRemovedCount())
 	}
 }
+
+func TestNewDeletionInARebuildIsNotDatedByAnotherRequestOfItsRange(t *testing.T) {
+	f := newRerunFixture(t)
+	wide, narrow, conditional := f.failChunk(0, 10), f.NewChunk(5, 10, 1), newReplacement(0, 10)
+	conditional.ExpectedVersions = []uint64{0}
+	f.requireRefusal(conditional, "has no chunk")
+	f.requireAddition(narrow)
+	f.recreateDataset(0)
+	f.requireAddition(wide)
+	require.EqualValues(t, 1, f.publishRequest(newReplacement(0, 10)).GetRemovedCount())
+	f.reloadCheckpoint()
+	f.requireRefusal(newAddition(narrow), deletedRangeMessage)
+}
+
+func TestEveryRebuildDatesAFormerlyEmptyDeletionByItsFirstRun(t *testing.T) {
+	f := newRerunFixture(t)
+	first, second, last := f.failChunk(0, 10), f.failChunk(0, 10), newImportPart(1, f.NewChunk(0, 10, 1))
+	f.requireRefusal(newReplacement(0, 10), "has no chunk")
+	f.publishRequest(last)
+	for range 3 {
+		f.recreateDataset(0)
+		f.requireAddition(first)
+		require.EqualValues(t, 1, f.publishRequest(newReplacement(0, 10)).GetRemovedCount())
+		f.reloadCheckpoint()
+		f.requireRefusal(newAddition(second), deletedRangeMessage)
+		require.EqualValues(t, 1, f.publishRequest(last).GetAddedCount())
+	}
+}
+
+func TestRebuildOrdersADeletionAndAnImportByTheirBeginnings(t *testing.T) {
+	for importMinute, isOutdated := range map[int]bool{1: true, 3: false} {
+		f := newRerunFixture(t)
+		original := f.NewChunk(0, 10, 1)
+		f.requireAddition(original)
+		f.recreateDataset(0)
+		f.requireAddition(original)
+		require.EqualValues(t, 1, f.submitRerun(newReplacement(0, 10), 2).Change.GetRemovedCount())
+		f.reloadCheckpoint()
+		assert.Equal(t, isOutdated, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), importMinute).Err != nil, "minute %d", importMinute)
+	}
+}

@@ -37,7 +37,8 @@ func (s *State) recordEarlierBeginning(request *pb.ChangeRequest, position *pb.H
 	if err != nil || dataset == nil || request.GetImportHash() == 0 {
 		return nil
 	}
-	return s.recordBeginning(getImportKey(dataset, request.GetImportHash()), dataset, adds, request.GetReplace(), position)
+	added := s.recordBeginning(getImportKey(dataset, request.GetImportHash()), dataset, adds, request.GetReplace(), position)
+	return append(added, s.recordFirstDeletionRun(dataset, request, position)...)
 }
 
 // withdrawBeginnings follows the refusal of request. That is no first run, unless the beginnings are its cause.
@@ -55,20 +56,23 @@ func (s *State) withdrawBeginnings(request *pb.ChangeRequest, beginnings []tombs
 // recordBeginning returns the new tombstones.
 func (s *State) recordBeginning(key contentKey, dataset *Dataset, adds []*Version, replace []*pb.KeyRange, position *pb.HistoryPosition) (added []tombstone) {
 	beginning := s.getCommandPosition().LimitTo(position)
-	entries := []tombstone{beginning.toTombstone(key)}
-	if len(replace) > 0 {
-		firstRun := tombstone{key: getReplacementKey(dataset, adds, replace), version: beginning.Version, sequence: beginning.Change + 1}
-		if _, found := s.history.tombstones.Get(firstRun); !found {
-			entries = append(entries, firstRun, beginning.toTombstone(getReplacementBeginningKey(dataset, firstRun.key)))
-		}
+	if _, found := s.history.tombstones.Get(tombstone{key: key}); !found {
+		added = append(added, s.addFirstTombstone(beginning.toTombstone(key)))
 	}
-	for _, entry := range entries {
-		if _, found := s.history.tombstones.Get(entry); !found {
-			s.history.tombstones.Set(entry)
-			added = append(added, entry)
-		}
+	if len(replace) > 0 {
+		replacementKey := getReplacementKey(dataset, adds, replace)
+		added = append(added, s.recordFirstRun(replacementKey, getReplacementBeginningKey(dataset, replacementKey), beginning)...)
 	}
 	return added
+}
+
+// recordFirstRun stores a run without a change, and its beginning, unless runKey has a tombstone. It returns the new tombstones.
+func (s *State) recordFirstRun(runKey, beginningKey contentKey, beginning HistoryPosition) []tombstone {
+	firstRun := tombstone{key: runKey, version: beginning.Version, sequence: beginning.Change + 1}
+	if _, found := s.history.tombstones.Get(firstRun); found {
+		return nil
+	}
+	return []tombstone{s.addFirstTombstone(firstRun), s.addFirstTombstone(beginning.toTombstone(beginningKey))}
 }
 
 func getImportKey(dataset *Dataset, importHash uint64) contentKey {
