@@ -79,7 +79,11 @@ func (c *cluster) rerunChanges(outdated publication) {
 	c.checkError(os.WriteFile(filepath.Join(c.directory, "manifest.jsonl"), manifest, 0o644))
 	c.waitUntil("the import is answered", func() bool {
 		_, err := c.tryCommand(c.ctx, "chunk import events manifest.jsonl --priority bulk")
-		return err == nil || strings.Contains(err.Error(), "nothing was imported, because every chunk was skipped")
+		if err == nil || strings.Contains(err.Error(), "nothing was imported, because every chunk was skipped") {
+			return true
+		}
+		c.t.Logf("the repeated import failed: %v", err)
+		return false
 	})
 }
 
