@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -235,4 +236,20 @@ func TestRetriedJobThatDeletesWithForceAndThenImportsSkipsNothing(t *testing.T) 
 			assert.EqualValues(t, 2, f.publishRequest(newForcedRequest(request)).GetAddedCount())
 		})
 	}
+}
+
+func TestImportThatBeginsAfterTwoForcedDeletionsSkipsAnEarlierChunk(t *testing.T) {
+	f := newRerunFixture(t)
+	deletion, chunk := newForcedRequest(newReplacement(0, 10)), f.NewChunk(0, 10, 1)
+	for _, addition := range []*pb.ChunkSpec{chunk, f.NewChunk(0, 10, 1)} {
+		f.requireAddition(addition)
+		f.publishRequest(deletion)
+	}
+	request := newImport(chunk, f.NewChunk(10, 20, 1))
+	request.Dataset, request.ImportHash = statetest.DatasetName, 1
+	command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
+	command.Call, command.GetSubmitChanges().ReceiptKeys = &pb.Call{Beginning: f.GetHistoryPosition().ToProto()}, [][]byte{nil}
+	submission := f.MustRun(command).Submissions[0]
+	require.NoError(t, submission.Err)
+	assert.EqualValues(t, 1, submission.Change.GetSkippedCount())
 }

@@ -125,6 +125,7 @@ func (s *State) isBetweenForcedDeletions(version *Version, importHash uint64) bo
 	beginning, hasBeginning := s.history.tombstones.Get(tombstone{key: getImportKey(dataset, importHash)})
 	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
 		firstRun, isForced := s.history.tombstones.Get(tombstone{key: getForcedDeletionKey(dataset, changeID)})
-		return isForced && (firstRun.version < entry.version || hasBeginning && firstRun.sequence < changeID && firstRun.sequence <= beginning.change+1)
+		beginsBetweenRuns := hasBeginning && firstRun.sequence < changeID && firstRun.sequence <= beginning.change+1 && beginning.change < changeID
+		return isForced && (firstRun.version < entry.version || beginsBetweenRuns)
 	})
 }
