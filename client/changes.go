@@ -41,6 +41,8 @@ type ChangeOptions struct {
 
 	// hasRecordedBeginning is set by Put, unless the schedulers are below command version 3.
 	hasRecordedBeginning bool
+	// sample is set by BeginChange.
+	sample *historySample
 	// These are the fields of pb.ChangeRequest.
 	skipOutdated, newObjects, detectedFormats bool
 }
@@ -67,9 +69,9 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 // Submit commits one atomic change that adds objects already in the origin. An
 // addition replaces the chunk that has exactly its range.
 func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (change *pb.Change, err error) {
-	importHash := hashChunks(additions, options.Replace)
-	marker := c.openSubmissionMarker(dataset, importHash, options)
-	if err = c.refuseUnorderedSubmission(ctx, dataset, additions, options, marker); err == nil {
+	options = c.BeginChange(ctx, dataset, options)
+	marker := c.openSubmissionMarker(dataset, hashChunks(additions, options.Replace), options, additions...)
+	if err = c.orderSubmission(ctx, c.newSubmissionCheck(ctx, dataset, additions, options, marker), marker.earlierMarkers); err == nil {
 		change, err = c.submitChange(ctx, dataset, additions, options, marker)
 	}
 	marker.recordOutcome(ctx, err)

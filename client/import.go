@@ -47,7 +47,8 @@ type ImportOptions struct {
 // later change has replaced or deleted is counted in Change.SkippedCount. An atomic
 // import with such a chunk is refused, and so is any import of only such chunks.
 func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) (changes []*pb.Change, err error) {
-	options.marker = c.openSubmissionMarker(dataset, hashChunks(chunks, options.Replace), options.ChangeOptions)
+	options.ChangeOptions = c.BeginChange(ctx, dataset, options.ChangeOptions)
+	options.marker = c.openSubmissionMarker(dataset, hashChunks(chunks, options.Replace), options.ChangeOptions, chunks...)
 	defer func() { options.marker.recordOutcome(ctx, err) }()
 	if !options.AllowShrink {
 		if err := c.refuseIncompleteImport(ctx, dataset, chunks, options); err != nil {
@@ -57,10 +58,11 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 	validation := options
 	validation.DryRun = true
 	previewChanges := func() ([]*pb.Change, error) { return c.submitImport(ctx, dataset, chunks, validation) }
-	if err := c.refuseUnorderedRerun(ctx, dataset, options.ChangeOptions, options.marker, previewChanges); err != nil {
+	if err := c.orderSubmission(ctx, newOrderCheck(dataset, options.ChangeOptions, options.marker, previewChanges), options.marker.earlierMarkers); err != nil {
 		return nil, err
 	}
 	changes, err = c.submitImport(ctx, dataset, chunks, options)
+	options.marker.isPartlySubmitted = err != nil && len(changes) > 0
 	skippedCount := 0
 	for _, change := range changes {
 		skippedCount += int(change.GetSkippedCount())
@@ -174,6 +176,14 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 	chunkCount := 0
 	for _, request := range batches {
 		batch := request.Changes
+		// The validation, or an earlier batch, may have stalled.
+		check := newOrderCheck(batch[0].Dataset, options.ChangeOptions, options.marker, func() ([]*pb.Change, error) {
+			return c.validateBatches(ctx, []*pb.SubmitChangesRequest{proto.CloneOf(request)}, options)
+		})
+		check.ownChanges = changes
+		if err := c.refuseUnorderedCommand(ctx, check); err != nil {
+			return changes, err
+		}
 		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
 		response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
 			if !options.DryRun && (len(changes) == 0 || options.marker.isRerun) {

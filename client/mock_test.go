@@ -34,6 +34,7 @@ type mockScheduler struct {
 	createUpload   func(*pb.CreateUploadRequest) *pb.CreateUploadResponse
 	completeUpload func(*pb.CompleteUploadRequest)
 	backup         func(send func(data string)) error
+	listChanges    func() []*pb.Change
 	getBeginning   func() *pb.HistoryPosition
 	getLastCall    func() uint64
 	checkOrder     func(previousCall uint64) error
@@ -73,6 +74,9 @@ func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.L
 func (m mockScheduler) ListChanges(_ context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
 	if m.getBeginning != nil && request.ElapsedMicroseconds != 0 {
 		return &pb.ListChangesResponse{Beginning: m.getBeginning()}, nil
+	}
+	if m.listChanges != nil {
+		return &pb.ListChangesResponse{Changes: m.listChanges()}, nil
 	}
 	return &pb.ListChangesResponse{Changes: m.changes}, nil
 }

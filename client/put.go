@@ -47,6 +47,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
+	options.ChangeOptions = c.BeginChange(ctx, dataset, options.ChangeOptions)
 	marker := c.openPutMarker(ctx, dataset, object, options)
 	change, err := c.putObject(ctx, dataset, object, options, marker)
 	marker.recordOutcome(ctx, err)
@@ -125,7 +126,7 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 			return nil, err
 		}
 		marker.removeFile()
-	} else if err := c.refuseUnorderedSubmission(ctx, dataset, []*pb.ChunkSpec{chunk}, validation, marker); err != nil {
+	} else if err := c.refuseUnorderedCommand(ctx, c.newSubmissionCheck(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions, marker)); err != nil {
 		return nil, err
 	}
 	if addsVersion {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -11,11 +12,13 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/origin"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // markerTimeout is how long the hashing for a marker continues after the context of Put has ended.
@@ -31,6 +34,11 @@ type startMarker struct {
 	paths     []string
 	startedAt time.Time
 	isRerun   bool
+	// records has the result of hashRecord for each chunk of a submission.
+	records        []byte
+	earlierMarkers []earlierMarker
+	// isPartlySubmitted means that the schedulers have recorded only some of those chunks.
+	isPartlySubmitted bool
 }
 
 // openPutMarker hashes in the background, because the put's own hashing needs an answer of a scheduler.
@@ -72,12 +80,16 @@ func computeDecompressedDigest(ctx context.Context, file File) (string, error) {
 	return hex.EncodeToString(hash.Sum(nil)), nil
 }
 
-// openSubmissionMarker takes the result of hashChunks.
-func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options ChangeOptions) *startMarker {
+// openSubmissionMarker takes the result of hashChunks, and its chunks.
+func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options ChangeOptions, chunks ...*pb.ChunkSpec) *startMarker {
 	marker := &startMarker{startedAt: cmp.Or(options.StartedAt, time.Now()), stopHashing: func() {}}
 	// Put sets newObjects, and has its own marker.
 	if c.config.credentialsDirectory != "" && !options.DryRun && !options.newObjects {
+		for _, chunk := range chunks {
+			marker.records = append(marker.records, hashRecord(chunk)...)
+		}
 		marker.openFile(filepath.Join(c.config.credentialsDirectory, fmt.Sprintf("change-%s_%016x", url.PathEscape(dataset), importHash)))
+		marker.earlierMarkers = marker.findEarlierMarkers(chunks)
 	}
 	return marker
 }
@@ -87,9 +99,19 @@ func getElapsedMicroseconds(startedAt time.Time) int64 {
 	return max(time.Since(startedAt), time.Since(startedAt.Round(0)), time.Microsecond).Microseconds()
 }
 
+func encodeMarker(startedAt time.Time, records []byte) []byte {
+	return slices.Concat([]byte(startedAt.UTC().Format(time.RFC3339Nano)+"\n"), records)
+}
+
+func readMarkerFile(path string) (startedAt time.Time, records []byte, err error) {
+	content, _ := os.ReadFile(path) // The parser refuses empty content.
+	text, records, _ := bytes.Cut(content, []byte("\n"))
+	startedAt, err = time.Parse(time.RFC3339Nano, string(text))
+	return startedAt, records, err
+}
+
 func (m *startMarker) openFile(path string) {
-	text, _ := os.ReadFile(path)
-	firstStart, err := time.Parse(time.RFC3339Nano, string(text))
+	firstStart, _, err := readMarkerFile(path)
 	outdatedPaths := []string{path}
 	if err == nil && !firstStart.After(m.startedAt) {
 		outdatedPaths = nil
@@ -98,7 +120,7 @@ func (m *startMarker) openFile(path string) {
 		m.startedAt, m.isRerun, outdatedPaths = firstStart, true, m.paths
 	}
 	for _, outdatedPath := range outdatedPaths {
-		_ = os.WriteFile(outdatedPath, []byte(m.startedAt.Format(time.RFC3339Nano)), 0o600)
+		_ = os.WriteFile(outdatedPath, encodeMarker(m.startedAt, m.records), 0o600)
 	}
 	m.paths = append(m.paths, path)
 }
@@ -108,15 +130,20 @@ func (m *startMarker) getStartTime() time.Time {
 	return m.startedAt
 }
 
-// recordOutcome keeps the file after a transient failure. A refused call is no first run.
+// recordOutcome keeps the file after a transient failure. A refused call is no first run, unless its beginning is the cause.
 func (m *startMarker) recordOutcome(ctx context.Context, err error) {
 	defer m.stopHashing()
-	isTransient := isTransientFailure(ctx, err)
-	if !isTransient {
+	isFirstRun := isTransientFailure(ctx, err) || errors.As(err, new(unorderedError)) || m.isPartlySubmitted
+	if !isFirstRun {
 		m.stopHashing()
 	}
-	if m.hashing.Wait(); err == nil || !isTransient && !m.isRerun {
+	if m.hashing.Wait(); err == nil || !isFirstRun && !m.isRerun {
 		m.removeFile()
+	}
+	if err == nil {
+		for _, earlier := range m.earlierMarkers {
+			earlier.removeSharedRecords()
+		}
 	}
 }
 

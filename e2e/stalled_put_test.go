@@ -111,10 +111,12 @@ func TestRerunOfAnUnrecordedPutOnAnotherMachineKeepsALaterCorrection(t *testing.
 	w.checkRerunOfUnrecordedPut(func() { require.NoError(t, os.Remove(w.listPutMarkers()[0])) })
 }
 
-func (w workspace) listPutMarkers() []string {
+func (w workspace) listPutMarkers() []string { return w.listMarkers("put-*") }
+
+func (w workspace) listMarkers(pattern string) []string {
 	config, err := clientfile.Read(w.getPath("cluster", "client.yaml"))
 	require.NoError(w.t, err)
-	paths, err := filepath.Glob(filepath.Join(config.Credentials, "put-*"))
+	paths, err := filepath.Glob(filepath.Join(config.Credentials, pattern))
 	require.NoError(w.t, err)
 	return paths
 }

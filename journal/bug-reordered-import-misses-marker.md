@@ -6,6 +6,6 @@
 
 **Cause.** The marker's name hashed the chunks in the caller's order.
 
-**Fix.** They are sorted. A manifest with other records is still a new command, and [finds no marker](bug-stalled-put-overwrites-correction.md); a marker for each chunk was not tried.
+**Fix.** They are sorted. A manifest with other records needed [another fix](bug-changed-manifest-misses-marker.md).
 
 **Tests.** `TestReorderedChunksFindTheirMarker`.

@@ -112,7 +112,7 @@ func parsePriority(text string) (pb.ChangePriority, error) {
 	return 0, errors.New("expected normal or bulk")
 }
 
-// submitChanges completes f.options, and then acts like produceChanges.
+// submitChanges completes f.options for the dataset in the first argument, and then acts like produceChanges.
 func (f *submitFlags) submitChanges(call invocation, submit changeProducer) (changes []*pb.Change, err error) {
 	if f.options.ExpectedVersions, err = parseEach(f.expectedVersions, parseID); err != nil {
 		return nil, fmt.Errorf("--expect: %w", err)
@@ -120,7 +120,7 @@ func (f *submitFlags) submitChanges(call invocation, submit changeProducer) (cha
 	if f.options.Replace, err = parseEach(f.replacedRanges, parseRange); err != nil {
 		return nil, fmt.Errorf("--replace: %w", err)
 	}
-	f.wait, f.options.StartedAt = f.wait && !f.options.DryRun, time.Now()
+	f.wait, f.options = f.wait && !f.options.DryRun, call.client.BeginChange(call.Context(), call.arguments[0], f.options)
 	return f.produceChanges(call, submit)
 }
 

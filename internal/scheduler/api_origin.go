@@ -22,6 +22,8 @@ const (
 	defaultCollectionAge = 30 * 24 * time.Hour
 	// maxUploadRanges bounds the log entry of an upload.
 	maxUploadRanges = 10_000
+	// maxImportedChunks bounds the log entry of CreateUploadRequest.imported_chunks.
+	maxImportedChunks = 2000
 )
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
@@ -36,6 +38,9 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 		return nil, state.Errorf(state.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
 	}
 	request.Beginning = s.findHistoryPosition(start).LimitTo(request.GetBeginning()).ToProto()
+	if request.GetRecordOnly() && len(request.GetImportedChunks()) > 0 {
+		return &pb.CreateUploadResponse{}, s.recordImportedChunks(ctx, request)
+	}
 	if request.GetRecordOnly() {
 		return &pb.CreateUploadResponse{}, s.recordUploadTarget(ctx, request)
 	}
@@ -76,6 +81,21 @@ func (s apiService) recordUploadTarget(ctx context.Context, request *pb.CreateUp
 		return state.Errorf(state.Invalid, "record_only needs keys, and a sha256 of 64 hexadecimal digits")
 	}
 	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: buildUploadTarget(request)}}})
+	return err
+}
+
+func (s apiService) recordImportedChunks(ctx context.Context, request *pb.CreateUploadRequest) error {
+	if count := len(request.GetImportedChunks()); count > maxImportedChunks {
+		return state.Errorf(state.Invalid, "imported_chunks has %d chunks, expected at most %d", count, maxImportedChunks)
+	}
+	target := &pb.UploadTarget{Dataset: request.GetDataset(), Beginning: request.GetBeginning()}
+	for _, chunk := range request.GetImportedChunks() {
+		// The submission refuses any other length, with a better message.
+		if len(chunk.GetSha256()) == 2*sha256.Size {
+			target.ImportedChunks = append(target.ImportedChunks, &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Sha256: chunk.GetSha256()})
+		}
+	}
+	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: target}}})
 	return err
 }
 

@@ -113,7 +113,12 @@ func (s *State) wasSubmittedBefore(status *pb.Change, start time.Time) bool {
 // mayFollowRepeatedChange reports whether version was never submitted, and its import began before the upgrade to
 // command version 3, or between a restored backup and the last repetition. A change of that time may repeat an older one.
 func (s *State) mayFollowRepeatedChange(version *Version, importHash uint64) bool {
-	beginning, found := s.history.tombstones.Get(tombstone{key: getImportKey(version.Dataset, importHash)})
+	return s.mayBeginningFollowRepeatedChange(version, getImportKey(version.Dataset, importHash)) ||
+		s.mayBeginningFollowRepeatedChange(version, version.getEarlierImportKey())
+}
+
+func (s *State) mayBeginningFollowRepeatedChange(version *Version, beginningKey contentKey) bool {
+	beginning, found := s.history.tombstones.Get(tombstone{key: beginningKey})
 	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
 	precedesRepetition := s.restoreStart != nil && beginning.change >= s.restoreStart.GetChange()
 	if end := s.restoreEnd; precedesRepetition && end != nil {

@@ -55,49 +55,101 @@ func TestRerunsAreOrderedByTheirBeginnings(t *testing.T) {
 
 // repeatDiscardedRequest submits request at minute 10, restores an earlier backup at minute 20, and repeats request.
 func (f rerunFixture) repeatDiscardedRequest(t *testing.T, request *pb.ChangeRequest, areDisksLost bool) {
+	f.discardRequest(t, request, getTestTime(10).UnixMilli(), areDisksLost)
+	f.submitPending(request)
+}
+
+// discardRequest submits request at unixMilliseconds, and restores an earlier backup at minute 20.
+func (f rerunFixture) discardRequest(t *testing.T, request *pb.ChangeRequest, unixMilliseconds int64, areDisksLost bool) {
 	f.requireAddition(f.NewChunk(0, 10, 1))
 	backup := encodeBackup(t, f.State)
 	request.Dataset = statetest.DatasetName
 	command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
-	command.UnixMilliseconds = getTestTime(10).UnixMilli()
+	command.UnixMilliseconds = unixMilliseconds
 	require.NoError(t, f.MustRun(command).Submissions[0].Err)
 	if areDisksLost {
 		f.State = newEmptyFixture(t, "empty", state.CommandVersion).State
 	}
 	restoreAt(f.Fixture, backup, 20*time.Minute)
 	f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
-	f.submitPending(request)
+}
+
+// beginImport records that an import of chunk began at minute, like submitRerun, and never arrived.
+func (f rerunFixture) beginImport(chunk *pb.ChunkSpec, minute int) {
+	beginning := &pb.HistoryPosition{Change: 1, Version: 1, UnixMicroseconds: getTestTime(minute).UnixMicro()}
+	target := &pb.UploadTarget{Dataset: statetest.DatasetName, ImportedChunks: []*pb.ChunkSpec{chunk}, Beginning: beginning}
+	f.MustRun(&pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: target}}})
 }
 
 func TestImportIsNeverSkippedForARepeatedChange(t *testing.T) {
+	// The discarded change is at minute 10, and the restore at minute 20.
 	for name, test := range map[string]struct {
-		minute                                   int
-		areDisksLost, hasNewChange, isApplicable bool
+		minute                                                              int
+		areDisksLost, isUndated, isUnrecognized, hasNewChange, isApplicable bool
 	}{
-		"after the restore":              {minute: 25, isApplicable: true},
-		"after the discarded change":     {minute: 15, isApplicable: true},
-		"before the discarded change":    {minute: 5},
-		"on empty disks":                 {minute: 15, areDisksLost: true},
-		"after a restore on empty disks": {minute: 25, areDisksLost: true},
-		"before a new change":            {minute: 25, hasNewChange: true},
+		"after the restore":                    {minute: 25, isApplicable: true},
+		"after the discarded change":           {minute: 15, isApplicable: true},
+		"before the discarded change":          {minute: 5},
+		"without the discarded change's time":  {minute: 15, isUndated: true},
+		"after the restore, without that time": {minute: 25, isUndated: true, isApplicable: true},
+		"before an unrecognized change":        {minute: 15, isUnrecognized: true},
+		"in the pause, before such a change":   {minute: 25, isUnrecognized: true},
+		"on empty disks":                       {minute: 15, areDisksLost: true},
+		"after a restore on empty disks":       {minute: 25, areDisksLost: true},
+		"before a new change":                  {minute: 25, hasNewChange: true},
+		"before a new change on empty disks":   {minute: 25, areDisksLost: true, hasNewChange: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			f := newRerunFixture(t)
-			f.repeatDiscardedRequest(t, newAddition(f.NewChunk(0, 10, 1)), test.areDisksLost)
-			f.admitPublishers()
-			if test.hasNewChange {
-				f.Put(f.NewChunk(0, 10, 1))
-			}
-			f.reloadCheckpoint()
-			submission := f.submitRerun(newImportPart(1, f.NewChunk(0, 10, 1)), test.minute)
-			if !test.isApplicable && !test.hasNewChange {
-				assert.ErrorContains(t, submission.Err, "is outdated")
-				return
-			}
-			require.NoError(t, submission.Err)
-			assert.Equal(t, test.isApplicable, submission.Change.GetAddedCount() == 1)
-		})
+		for _, variant := range []string{"pending repetition", "visible repetition", "changed manifest"} {
+			t.Run(name+"/"+variant, func(t *testing.T) {
+				f := newRerunFixture(t)
+				discarded, discardedAt := newAddition(f.NewChunk(0, 10, 1)), getTestTime(10).UnixMilli()
+				if test.isUndated {
+					discardedAt = 0
+				}
+				f.discardRequest(t, discarded, discardedAt, test.areDisksLost)
+				if test.isUnrecognized {
+					discarded = newAddition(f.NewChunk(0, 10, 1))
+				}
+				if repetition := f.submitPending(discarded); variant != "pending repetition" {
+					for index, worker := range f.workers {
+						f.workers[index] = f.Connect(f.Register(worker.Name, worker.Operator, worker.Spec.GetCapacity()))
+					}
+					require.True(t, f.tryComplete(repetition))
+				}
+				f.admitPublishers()
+				if test.hasNewChange {
+					f.Put(f.NewChunk(0, 10, 1))
+				}
+				f.reloadCheckpoint()
+				chunk := f.NewChunk(0, 10, 1)
+				var submission state.Submission
+				if variant == "changed manifest" {
+					f.beginImport(chunk, test.minute)
+					submission.Change, submission.Err = f.Submit(newImportPart(1, chunk))
+				} else {
+					submission = f.submitRerun(newImportPart(1, chunk), test.minute)
+				}
+				if !test.isApplicable && !test.hasNewChange {
+					assert.ErrorContains(t, submission.Err, "is outdated")
+					return
+				}
+				require.NoError(t, submission.Err)
+				assert.Equal(t, test.isApplicable, submission.Change.GetAddedCount() == 1)
+				assert.Equal(t, test.hasNewChange, submission.Change.GetSkippedCount() == 1)
+			})
+		}
 	}
+}
+
+func TestChunkOfAnEarlierManifestPrecedesAnEmptyDeletion(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 2).Err, "has no chunk")
+	chunk := f.NewChunk(10, 20, 1)
+	f.beginImport(chunk, 1)
+	f.reloadCheckpoint()
+	assert.ErrorContains(t, f.submitRerun(newImport(chunk), 3).Err, "a deletion of its keys began after")
+	assert.NoError(t, f.submitRerun(newImport(f.NewChunk(10, 20, 1)), 4).Err)
 }
 
 func TestRewindPositionPassesAnyNumberOfChanges(t *testing.T) {
@@ -274,4 +326,15 @@ func TestFormerlyEmptyDeletionThatRemovesARebuiltChunkOutdatesEarlierJobs(t *tes
 	f.requireAddition(first)
 	require.EqualValues(t, 1, f.publishRequest(newReplacement(0, 10)).GetRemovedCount())
 	f.requireRefusal(newAddition(second), "is outdated")
+}
+
+func TestMoveInAChangedManifestKeepsALaterMove(t *testing.T) {
+	testenv.ExpectFailure(t, "the rerun replaced the URL")
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	f.requireAddition(chunk)
+	f.requireAddition(copyWithURL(chunk, "http://origin.test/later"))
+	earlier := copyWithURL(chunk, "http://origin.test/earlier")
+	f.beginImport(earlier, 1)
+	assert.Zero(t, f.publishRequest(newImportPart(1, earlier)).GetAddedCount(), "the rerun replaced the URL")
 }

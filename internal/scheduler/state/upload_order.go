@@ -20,6 +20,9 @@ func (v *Version) getUploadKey() contentKey {
 // recordUploadBeginning stores the position of the target. It ignores a target whose
 // submission would be refused, so that the publisher can remove the cause and try again.
 func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
+	if dataset := s.Dataset(target.GetDataset()); dataset != nil {
+		s.recordChunkBeginnings(dataset, target.GetImportedChunks(), s.getCommandPosition().LimitTo(target.GetBeginning()).toTombstone(contentKey{}))
+	}
 	version := &Version{Dataset: s.Dataset(target.GetDataset()), Start: target.GetKeys().GetStart(), End: target.GetKeys().GetEnd()}
 	if version.Dataset == nil || version.Start >= version.End || parseDigest(&version.SHA256, "sha256", target.GetSha256()) != nil {
 		return
@@ -28,6 +31,24 @@ func (s *State) recordUploadBeginning(target *pb.UploadTarget) {
 		return
 	}
 	s.recordBeginning(version.getUploadKey(), version.Dataset, []*Version{version}, target.GetReplace(), target.GetBeginning())
+}
+
+// getEarlierImportKey has an entry if the version was in an import that failed. Unlike the upload key, it has none for a put.
+func (v *Version) getEarlierImportKey() contentKey {
+	return hashContents("earlier import", v.Dataset, v.appendContents(nil))
+}
+
+// recordChunkBeginnings dates chunks of an import that no change has added, so that another manifest cannot renew them.
+func (s *State) recordChunkBeginnings(dataset *Dataset, chunks []*pb.ChunkSpec, beginning tombstone) {
+	for _, chunk := range chunks {
+		version := &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd()}
+		if parseDigest(&version.SHA256, "sha256", chunk.GetSha256()) != nil {
+			continue
+		}
+		for _, beginning.key = range []contentKey{version.getUploadKey(), version.getEarlierImportKey()} {
+			s.addFirstTombstone(beginning)
+		}
+	}
 }
 
 // recordEarlierBeginning precedes a request whose job began at position. It returns the new tombstones.
@@ -50,6 +71,9 @@ func (s *State) withdrawBeginnings(request *pb.ChangeRequest, beginnings []tombs
 		for _, entry := range beginnings {
 			s.history.tombstones.Set(entry)
 		}
+		dataset := s.Dataset(request.GetDataset())
+		beginning, _ := s.history.tombstones.Get(tombstone{key: getImportKey(dataset, request.GetImportHash())}) // recordEarlierBeginning has set it.
+		s.recordChunkBeginnings(dataset, request.GetAdd(), beginning)
 	}
 }
 
@@ -90,6 +114,11 @@ func (s *State) recordImportBeginning(change *Change) {
 	if importHash != 0 {
 		beginning.key = getImportKey(change.Dataset, importHash)
 		beginning = s.addFirstTombstone(beginning)
+		for _, version := range change.skipped {
+			entry := beginning
+			entry.key = version.getUploadKey()
+			s.addFirstTombstone(entry)
+		}
 	}
 	firstRun, wasDiscarded := s.findDiscardedEntry(beginning.key)
 	if !wasDiscarded {

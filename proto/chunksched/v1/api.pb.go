@@ -827,9 +827,12 @@ type CreateUploadRequest struct {
 	// that time counts as a later one.
 	ElapsedMicroseconds int64 `protobuf:"varint,10,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
 	// With keys: that of an earlier response in this job. The earlier of the two beginnings counts.
-	Beginning     *HistoryPosition `protobuf:"bytes,11,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Beginning *HistoryPosition `protobuf:"bytes,11,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	// With record_only, instead of keys: at most 2,000 chunks of an import that began elapsed_microseconds ago, of
+	// which only the range and sha256 count. It needs records_beginnings in a response of ListChanges.
+	ImportedChunks []*ChunkSpec `protobuf:"bytes,12,rep,name=imported_chunks,json=importedChunks,proto3" json:"imported_chunks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateUploadRequest) Reset() {
@@ -935,6 +938,13 @@ func (x *CreateUploadRequest) GetElapsedMicroseconds() int64 {
 func (x *CreateUploadRequest) GetBeginning() *HistoryPosition {
 	if x != nil {
 		return x.Beginning
+	}
+	return nil
+}
+
+func (x *CreateUploadRequest) GetImportedChunks() []*ChunkSpec {
+	if x != nil {
+		return x.ImportedChunks
 	}
 	return nil
 }
@@ -4511,7 +4521,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\xb4\x03\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\xf7\x03\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4527,7 +4537,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x11record_on_failure\x18\t \x01(\bR\x0frecordOnFailure\x121\n" +
 	"\x14elapsed_microseconds\x18\n" +
 	" \x01(\x03R\x13elapsedMicroseconds\x12<\n" +
-	"\tbeginning\x18\v \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"\xb1\x02\n" +
+	"\tbeginning\x18\v \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\x12A\n" +
+	"\x0fimported_chunks\x18\f \x03(\v2\x18.chunksched.v1.ChunkSpecR\x0eimportedChunks\"\xb1\x02\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4930,8 +4941,8 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*Change)(nil),                 // 66: chunksched.v1.Change
 	(*KeyRange)(nil),               // 67: chunksched.v1.KeyRange
 	(*HistoryPosition)(nil),        // 68: chunksched.v1.HistoryPosition
-	(*ChangeRequest)(nil),          // 69: chunksched.v1.ChangeRequest
-	(*ChunkSpec)(nil),              // 70: chunksched.v1.ChunkSpec
+	(*ChunkSpec)(nil),              // 69: chunksched.v1.ChunkSpec
+	(*ChangeRequest)(nil),          // 70: chunksched.v1.ChangeRequest
 	(Liveness)(0),                  // 71: chunksched.v1.Liveness
 	(ReplicaState)(0),              // 72: chunksched.v1.ReplicaState
 	(Reason)(0),                    // 73: chunksched.v1.Reason
@@ -4951,99 +4962,100 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	67, // 8: chunksched.v1.CreateUploadRequest.keys:type_name -> chunksched.v1.KeyRange
 	67, // 9: chunksched.v1.CreateUploadRequest.replace:type_name -> chunksched.v1.KeyRange
 	68, // 10: chunksched.v1.CreateUploadRequest.beginning:type_name -> chunksched.v1.HistoryPosition
-	16, // 11: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	68, // 12: chunksched.v1.CreateUploadResponse.beginning:type_name -> chunksched.v1.HistoryPosition
-	64, // 13: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	69, // 14: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	68, // 15: chunksched.v1.SubmitChangeRequest.beginning:type_name -> chunksched.v1.HistoryPosition
-	66, // 16: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	69, // 17: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	68, // 18: chunksched.v1.SubmitChangesRequest.beginning:type_name -> chunksched.v1.HistoryPosition
-	23, // 19: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	66, // 20: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	66, // 21: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	66, // 22: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	68, // 23: chunksched.v1.ListChangesResponse.beginning:type_name -> chunksched.v1.HistoryPosition
-	66, // 24: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	67, // 25: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	32, // 26: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	67, // 27: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	70, // 28: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	33, // 29: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	71, // 30: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	72, // 31: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	73, // 32: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	32, // 33: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	41, // 34: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	40, // 35: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	38, // 36: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	39, // 37: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	41, // 38: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	41, // 39: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 40: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	47, // 41: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	74, // 42: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	75, // 43: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	76, // 44: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	76, // 45: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	76, // 46: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 47: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 48: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 49: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 50: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 51: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 52: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 53: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 54: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 55: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	21, // 56: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	24, // 57: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	26, // 58: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	28, // 59: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	30, // 60: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	34, // 61: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	36, // 62: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	42, // 63: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	44, // 64: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	48, // 65: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	50, // 66: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	52, // 67: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	54, // 68: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	56, // 69: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	58, // 70: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	60, // 71: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	62, // 72: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 73: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 74: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 75: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 76: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 77: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 78: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 79: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 80: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 81: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	22, // 82: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	25, // 83: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	27, // 84: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	29, // 85: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	31, // 86: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	35, // 87: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	37, // 88: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	43, // 89: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	45, // 90: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	49, // 91: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	51, // 92: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	53, // 93: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	55, // 94: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	57, // 95: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	59, // 96: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	61, // 97: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	63, // 98: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	73, // [73:99] is the sub-list for method output_type
-	47, // [47:73] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	69, // 11: chunksched.v1.CreateUploadRequest.imported_chunks:type_name -> chunksched.v1.ChunkSpec
+	16, // 12: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	68, // 13: chunksched.v1.CreateUploadResponse.beginning:type_name -> chunksched.v1.HistoryPosition
+	64, // 14: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	70, // 15: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	68, // 16: chunksched.v1.SubmitChangeRequest.beginning:type_name -> chunksched.v1.HistoryPosition
+	66, // 17: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	70, // 18: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	68, // 19: chunksched.v1.SubmitChangesRequest.beginning:type_name -> chunksched.v1.HistoryPosition
+	23, // 20: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	66, // 21: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	66, // 22: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	66, // 23: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	68, // 24: chunksched.v1.ListChangesResponse.beginning:type_name -> chunksched.v1.HistoryPosition
+	66, // 25: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	67, // 26: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	32, // 27: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	67, // 28: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	69, // 29: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	33, // 30: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	71, // 31: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	72, // 32: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	73, // 33: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	32, // 34: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	41, // 35: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	40, // 36: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	38, // 37: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	39, // 38: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	41, // 39: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	41, // 40: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	46, // 41: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	47, // 42: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	74, // 43: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	75, // 44: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	76, // 45: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	76, // 46: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	76, // 47: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 48: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 49: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 50: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 51: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 52: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 53: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 54: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 55: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 56: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	21, // 57: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	24, // 58: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	26, // 59: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	28, // 60: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	30, // 61: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	34, // 62: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	36, // 63: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	42, // 64: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	44, // 65: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	48, // 66: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	50, // 67: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	52, // 68: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	54, // 69: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	56, // 70: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	58, // 71: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	60, // 72: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	62, // 73: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 74: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 75: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 76: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 77: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 78: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 79: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 80: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 81: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 82: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	22, // 83: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	25, // 84: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	27, // 85: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	29, // 86: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	31, // 87: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	35, // 88: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	37, // 89: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	43, // 90: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	45, // 91: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	49, // 92: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	51, // 93: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	53, // 94: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	55, // 95: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	57, // 96: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	59, // 97: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	61, // 98: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	63, // 99: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	74, // [74:100] is the sub-list for method output_type
+	48, // [48:74] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }

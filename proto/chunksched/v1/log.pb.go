@@ -1285,9 +1285,11 @@ type UploadTarget struct {
 	Keys    *KeyRange              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
 	Replace []*KeyRange            `protobuf:"bytes,4,rep,name=replace,proto3" json:"replace,omitempty"`
 	// Not set selects the position of this command.
-	Beginning     *HistoryPosition `protobuf:"bytes,5,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Beginning *HistoryPosition `protobuf:"bytes,5,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	// Instead of keys: chunks of an import, with only their range and sha256.
+	ImportedChunks []*ChunkSpec `protobuf:"bytes,6,rep,name=imported_chunks,json=importedChunks,proto3" json:"imported_chunks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UploadTarget) Reset() {
@@ -1351,6 +1353,13 @@ func (x *UploadTarget) GetReplace() []*KeyRange {
 func (x *UploadTarget) GetBeginning() *HistoryPosition {
 	if x != nil {
 		return x.Beginning
+	}
+	return nil
+}
+
+func (x *UploadTarget) GetImportedChunks() []*ChunkSpec {
+	if x != nil {
+		return x.ImportedChunks
 	}
 	return nil
 }
@@ -2169,13 +2178,14 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"contentUrl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x129\n" +
-	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\xde\x01\n" +
+	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\xa1\x02\n" +
 	"\fUploadTarget\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12+\n" +
 	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
 	"\areplace\x18\x04 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12<\n" +
-	"\tbeginning\x18\x05 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"Z\n" +
+	"\tbeginning\x18\x05 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\x12A\n" +
+	"\x0fimported_chunks\x18\x06 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x0eimportedChunks\"Z\n" +
 	"\x0eCollectUploads\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
 	"\x16older_than_nanoseconds\x18\x02 \x01(\x03R\x14olderThanNanoseconds\"\x1e\n" +
@@ -2312,13 +2322,14 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*LeaderTimers)(nil),          // 27: chunksched.v1.LeaderTimers
 	(*ChangeRequest)(nil),         // 28: chunksched.v1.ChangeRequest
 	(*KeyRange)(nil),              // 29: chunksched.v1.KeyRange
-	(Reason)(0),                   // 30: chunksched.v1.Reason
-	(Liveness)(0),                 // 31: chunksched.v1.Liveness
-	(ChunkFormat)(0),              // 32: chunksched.v1.ChunkFormat
-	(ObjectState)(0),              // 33: chunksched.v1.ObjectState
-	(ReplicaState)(0),             // 34: chunksched.v1.ReplicaState
-	(*WorkerSpec)(nil),            // 35: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 36: chunksched.v1.Change
+	(*ChunkSpec)(nil),             // 30: chunksched.v1.ChunkSpec
+	(Reason)(0),                   // 31: chunksched.v1.Reason
+	(Liveness)(0),                 // 32: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 33: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 34: chunksched.v1.ObjectState
+	(ReplicaState)(0),             // 35: chunksched.v1.ReplicaState
+	(*WorkerSpec)(nil),            // 36: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 37: chunksched.v1.Change
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -2351,25 +2362,26 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	29, // 27: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
 	29, // 28: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
 	25, // 29: chunksched.v1.UploadTarget.beginning:type_name -> chunksched.v1.HistoryPosition
-	18, // 30: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 31: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	30, // 32: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	31, // 33: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	19, // 34: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	32, // 35: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	33, // 36: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	34, // 37: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
-	35, // 38: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	22, // 39: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	36, // 40: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 41: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 42: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	21, // 43: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	43, // [43:44] is the sub-list for method output_type
-	42, // [42:43] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	30, // 30: chunksched.v1.UploadTarget.imported_chunks:type_name -> chunksched.v1.ChunkSpec
+	18, // 31: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 32: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	31, // 33: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	32, // 34: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	19, // 35: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	33, // 36: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	34, // 37: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	35, // 38: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
+	36, // 39: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	22, // 40: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	37, // 41: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	3,  // 42: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 43: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	21, // 44: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	44, // [44:45] is the sub-list for method output_type
+	43, // [43:44] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
