@@ -99,9 +99,10 @@ type Core struct {
 	// resynchronization from a lagging scheduler.
 	head *snapshot.Snapshot
 	// transfer is the full snapshot being received, or nil.
-	transfer  *snapshot.Snapshot
-	freshness freshness
-	isolation isolation
+	transfer      *snapshot.Snapshot
+	freshness     freshness
+	recentNumbers recentNumbers
+	isolation     isolation
 
 	connected      bool
 	welcomed       bool
@@ -244,6 +245,7 @@ func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
 	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
+	c.recentNumbers = nil
 	c.selector.SetSnapshot(empty)
 }
 
@@ -309,6 +311,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
 	if isAcknowledged {
 		c.acknowledgedAt, c.contactBackoff = now, 0
+		c.recentNumbers.addSample(c.current.Number(), c.freshness.newestAt, c.settings.Retention())
 	}
 	c.selector.startDisputeProbes(heartbeat.GetDisputedWorkers(), c.output.Probe, c.isolation.random, now)
 	if heartbeat.GetReportNow() {

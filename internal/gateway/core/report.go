@@ -98,6 +98,7 @@ func (c *Core) sendReport(now time.Duration) {
 		// The scheduler may be restoring a backup that lacks some.
 		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes(), Incomplete: c.current.AreRevocationsUnknown()}
 		report.FormerHistoryStart = c.findRetentionStart(now)
+		report.FormerRecentNumber = c.recentNumbers.findOldest(now, c.settings.Retention())
 	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
 		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -60,4 +61,21 @@ func TestGatewayReportsItsRetainedVersionsForOneRetention(t *testing.T) {
 	h.connect("cluster")
 	assert.NotNil(t, h.getLastReport().GetFormerRevocations())
 	assert.Nil(t, h.getLastReport().FormerHistoryStart)
+}
+
+func TestGatewayReportsTheOldestNumberOfTheLastRetention(t *testing.T) {
+	first := buildFleet(t, 3, 1)
+	second, delta := advanceSnapshot(t, first, &pb.SnapshotDelta{})
+	h, retention := newServingHarness(first), first.Settings().Retention()
+	reportAfter := func(duration time.Duration) uint64 {
+		h.advanceTime(duration)
+		h.connect("cluster")
+		return h.getLastReport().GetFormerRecentNumber()
+	}
+	assert.Equal(t, first.Number(), reportAfter(retention/2))
+	h.deliver(delta)
+	h.acknowledge(h.getLastReport().Sequence, second.Number())
+	assert.Equal(t, first.Number(), reportAfter(retention/2))
+	assert.Equal(t, second.Number(), reportAfter(time.Second))
+	assert.Zero(t, reportAfter(retention/2))
 }

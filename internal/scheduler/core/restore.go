@@ -40,6 +40,8 @@ type restoreProgress struct {
 	foreignCounter uint64
 	// firstRetainedNumber is above every replacement whose retention a gateway saw end, or zero.
 	firstRetainedNumber uint64
+	// recentNumber is the lowest GatewayReport.former_recent_number, or zero.
+	recentNumber uint64
 	// firstEpoch is the epoch at the start of the term.
 	firstEpoch uint64
 	// abandonedNumbers holds each operator's last number from an abandoned history.
@@ -73,6 +75,9 @@ func (l *leader) observeForeignNumber(number uint64) {
 func (l *leader) observeGatewayHistory(report *pb.GatewayReport) {
 	if l.state.IsRestoring() && report.FormerHistoryStart != nil {
 		l.restore.firstRetainedNumber = max(l.restore.firstRetainedNumber, report.GetFormerHistoryStart()+1)
+		if number := report.GetFormerRecentNumber(); number != 0 {
+			l.restore.recentNumber = min(cmp.Or(l.restore.recentNumber, number), number)
+		}
 	}
 }
 
@@ -169,7 +174,8 @@ func (l *leader) finishRestore(step *planner.Step) {
 }
 
 // findFirstRetainedNumber returns the first replacement whose versions are kept without a reported copy, or
-// zero for none. A gateway can miss an expiry, so the times of the backup's changes are a second bound.
+// zero for none. A gateway can miss an expiry, so the times of the backup's changes are a second bound,
+// except for the replacements that a gateway has timed itself.
 func (l *leader) findFirstRetainedNumber() uint64 {
 	gatewayBound := l.restore.firstRetainedNumber
 	if l.core.config.ReadWallClock == nil {
@@ -177,7 +183,7 @@ func (l *leader) findFirstRetainedNumber() uint64 {
 	}
 	lastExpired, firstRetained := l.state.FindReplacementsAround(l.core.config.ReadWallClock().Add(-l.state.Retention()))
 	if gatewayBound != 0 {
-		return max(gatewayBound, lastExpired+1)
+		return max(gatewayBound, min(lastExpired, cmp.Or(l.restore.recentNumber, lastExpired))+1)
 	}
 	for worker := range l.state.Workers() {
 		if !worker.Reconciled {

@@ -101,3 +101,27 @@ func TestRestoreWithAFastClockKeepsTheReplacedVersionOfAbsentHolders(t *testing.
 	testenv.ExpectFailure(t, "the version expired within its retention")
 	assert.NotNil(t, restoreWithAbsentHolders(t, time.Hour).getVersion(), "the version expired within its retention")
 }
+
+func TestRestoreWithAFastClockKeepsAReplacementThatAGatewayHasTimed(t *testing.T) {
+	for _, isRecent := range []bool{false, true} {
+		h := newHarness(t, 3)
+		h.submitChunkWithRoot(3, nil, trueRoot)
+		h.completeChunk(trueRoot, trueRoot, trueRoot)
+		h.deleteChunk()
+		h.runFor(3 * time.Second)
+		replacedAt := h.getVersion().ReplacedAt
+		report := &pb.GatewayReport{FormerHistoryStart: new(replacedAt - 1), FormerRecentNumber: replacedAt}
+		if isRecent {
+			report.FormerRecentNumber--
+		}
+		h.wallClockOffset = time.Hour
+		h.restoreBackup(h.encodeBackup(), state.New(), &pb.RestoreOptions{})
+		for index := range h.workers {
+			h.restartInEpoch(index, 0)
+		}
+		h.sendFirstGatewayReport(report)
+		h.runFor(time.Minute)
+		require.False(t, h.machine.State().IsRestoring())
+		assert.Equal(t, isRecent, h.getVersion() != nil)
+	}
+}

@@ -2223,6 +2223,9 @@ type GatewayReport struct {
 	// Set with former_revocations, unless the gateway's snapshot is older than the retention.
 	// Every version that was replaced up to this number has expired in that snapshot.
 	FormerHistoryStart *uint64 `protobuf:"varint,30,opt,name=former_history_start,json=formerHistoryStart,proto3,oneof" json:"former_history_start,omitempty"`
+	// Set with former_history_start. Unless it is zero, every higher number was committed within
+	// the last retention, by the gateway's settings and monotonic clock.
+	FormerRecentNumber uint64 `protobuf:"varint,70,opt,name=former_recent_number,json=formerRecentNumber,proto3" json:"former_recent_number,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2379,6 +2382,13 @@ func (x *GatewayReport) GetAppliedChecksum() uint64 {
 func (x *GatewayReport) GetFormerHistoryStart() uint64 {
 	if x != nil && x.FormerHistoryStart != nil {
 		return *x.FormerHistoryStart
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetFormerRecentNumber() uint64 {
+	if x != nil {
+		return x.FormerRecentNumber
 	}
 	return 0
 }
@@ -3916,7 +3926,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xa2\a\n" +
+	"\x06update\"\xd4\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3937,7 +3947,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12%\n" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12)\n" +
 	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\x125\n" +
-	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01B\x17\n" +
+	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01\x120\n" +
+	"\x14former_recent_number\x18F \x01(\x04R\x12formerRecentNumberB\x17\n" +
 	"\x15_former_history_startJ\x04\b(\x10)\"D\n" +
 	"\fRevokedNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1e\n" +
