@@ -34,6 +34,21 @@ func TestRevertedMachineLosesNoEntry(t *testing.T) {
 	})
 }
 
+// A leader that resumes from a snapshot of its memory has its term and log unchanged, and sees only a step
+// of the wall clock. It may have committed entries with holder since, which its next entry would replace.
+func TestRevertedLeaderLosesNoEntry(t *testing.T) {
+	testenv.ExpectFailure(t, "the reverted leader commits without the holder")
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		offsets := c.injectClockOffsets()
+		reverted, holder, _ := c.startAllWithMarks()
+		c.network.isolate(holder)
+		offsets[reverted.name].Store(int64(time.Minute))
+		time.Sleep(settleTime)
+		require.True(t, reverted.mayBeReverted())
+		require.Error(t, reverted.Barrier(t.Context()), "the reverted leader commits without the holder")
+	})
+}
+
 func TestRevertThatAPeerCanObserveLosesNoEntry(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		holder, reverted, lagging := c.startAllWithMarks()
