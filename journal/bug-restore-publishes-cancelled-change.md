@@ -8,8 +8,10 @@
 
 **Fix.** An in-place restore repeats the cancellations of the state that it replaces, except those by a dataset's deletion, which it undoes. After the loss of all disks the cancellation cannot be recovered: a change that has not started leaves nothing on any node, so the histories with and without its cancellation look the same.
 
-**Not tried.** That argument does not exclude a hold: the backup's pending changes could wait for `resume deletions`, so that the operator repeats a cancellation without a race. A change of step 4 that depends on a held one would wait too, so the procedure would have to change.
+So if the replaced state cannot know a change's outcome, the restore holds it: it downloads, but is published only at `resume deletions`. The operator repeats the cancellation without a race. A new change releases those that it depends on, because step 4 could not otherwise wait for it.
 
-**Cost.** A restore cannot undo a cancellation: submit the change again.
+**What remains.** A cancellation that the operator does not repeat is lost, like any other call after the backup. Cancelling all pending changes instead would lose acknowledged ones that the backup has.
 
-**Tests.** `TestInPlaceRestoreKeepsACancellation`, `TestRestoreOfADeletedDatasetResumesItsPendingChanges`. `TestRestoreOnEmptyDisksKeepsACancellation` is expected to fail.
+**Cost.** A restore cannot undo a cancellation: submit the change again. After the loss of all disks, the backup's pending changes become visible later.
+
+**Tests.** `TestInPlaceRestoreKeepsACancellation`, `TestRestoreOfADeletedDatasetResumesItsPendingChanges`, `TestCancellationCanBeRepeatedUntilDeletionsAreResumed`, `TestRepeatedChangeReleasesOnlyItsDependencies`, `TestInPlaceRestoreHoldsOnlyTheChangesThatTheSchedulersLack`, `TestHeldChangeIsPublishedOnceItIsReleased`. `TestRestoreOnEmptyDisksKeepsACancellation` is expected to fail.

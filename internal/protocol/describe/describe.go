@@ -94,7 +94,7 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		warnings = append(warnings, "too few nodes have reported the revocations that followed the backup: repeat them")
 	}
 	if status.GetPublishersPaused() {
-		warnings = append(warnings, "publishers are paused: repeat the changes that followed the backup as an administrator, and then run 'resume deletions'")
+		warnings = append(warnings, "publishers are paused: repeat the cancellations and changes that followed the backup as an administrator, and then run 'resume deletions'")
 	}
 	if status.GetGateways() == 0 {
 		warnings = append(warnings, "no gateway is in contact")

@@ -288,6 +288,10 @@ func (p *Planner) publishChanges() {
 			}
 			continue
 		}
+		if change.IsHeld() {
+			// Its release makes it publishable again.
+			continue
+		}
 		if current.readySince == 0 {
 			current.readySince = p.now
 		}

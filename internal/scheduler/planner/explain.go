@@ -99,6 +99,9 @@ func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason st
 			return readyCount, fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, p.ExplainVersion(version))
 		}
 	}
+	if change.IsHeld() {
+		return readyCount, "waiting for 'resume deletions', because the restore may have discarded its cancellation"
+	}
 	if dependency := change.FindPendingDependency(); dependency != nil {
 		return readyCount, fmt.Sprintf("waiting for change %d, which overlaps it", dependency.ID)
 	}

@@ -165,6 +165,9 @@ func (s *State) applyUpdateSettings(values *pb.Settings) error {
 	if admitsPublishers {
 		s.arePublishersPaused, s.areRevocationsUnknown = false, false
 		s.restoreEnd = s.GetHistoryPosition().ToProto()
+		for change := range s.PendingChanges() {
+			s.releaseChange(change)
+		}
 	}
 	s.settings = updated
 	s.touchSettings()

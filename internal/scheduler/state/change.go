@@ -31,6 +31,8 @@ type Change struct {
 	requestedKeys, alteredKeys keySet
 	// isConditional means that it fails with a dependency, even one that it wholly replaces.
 	isConditional bool
+	// isHeld is described in restore_hold.go.
+	isHeld bool
 	// firstProtectedID, if not zero, is the oldest version whose removal this rerun must not inherit.
 	firstProtectedID uint64
 	// skippedCount additions of the request were outdated, the first for skipReason.

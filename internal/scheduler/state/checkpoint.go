@@ -184,7 +184,7 @@ func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*p
 
 func (c *Change) toRecord() *pb.PendingChangeRecord {
 	record := &pb.PendingChangeRecord{
-		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started,
+		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started, Held: c.isHeld,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects, NeedsRows: c.needsRows,
 		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, RevertTargets: c.revertTargets, Irreversible: c.isIrreversible,
 		RequestedRanges: encodeRanges(c.requestedKeys), AlteredRanges: encodeRanges(c.alteredKeys), Conditional: c.isConditional, FirstProtectedVersion: c.firstProtectedID,

@@ -69,6 +69,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 		if !isOtherCluster {
 			s.inheritDiscardedHistory(current)
 		}
+		s.holdPendingChanges(current)
 		s.markMissingObjects(options.GetMissingVersions())
 	}
 	// The revocations of empty schedulers are the operator's, and those of another cluster's backup are not.
@@ -287,7 +288,7 @@ func (s *State) loadVersion(record *pb.VersionRecord) (err error) {
 
 func (s *State) loadPendingChange(record *pb.PendingChangeRecord) (err error) {
 	change := &Change{
-		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), State: pb.ChangeState_CHANGE_STATE_PENDING,
+		ID: record.GetId(), Priority: record.GetPriority(), Started: record.GetStarted(), isHeld: record.GetHeld(), State: pb.ChangeState_CHANGE_STATE_PENDING,
 		skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(), NewObjects: record.GetNewObjects(), needsRows: record.GetNeedsRows(),
 		author: record.GetAuthor(), submittedAt: record.GetSubmittedAtUnixMilliseconds(), reverts: record.GetReverts(), revertTargets: record.GetRevertTargets(),
 		isIrreversible: record.GetIrreversible(), isConditional: record.GetConditional(), firstProtectedID: record.GetFirstProtectedVersion(),

@@ -156,7 +156,7 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 // canPublish checks the visibility rule, apart from the order of changes: each
 // addition has its floor of confirmed replicas on eligible workers of distinct operators.
 func (s *State) canPublish(change *Change) bool {
-	if s.restoring {
+	if s.restoring || change.isHeld {
 		return false
 	}
 	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed && replica.Worker.IsEligible() }

@@ -231,6 +231,7 @@ func (s *State) acceptChange(change *Change, receipts []receipt, recordsDeletion
 		s.supersedeDependencies(change)
 	}
 	s.linkChange(change)
+	s.releaseDependencies(change)
 	s.touchChange(change)
 	if len(change.Adds) == 0 && len(change.Removes) == 0 && len(change.dependencies) == 0 {
 		s.endChange(change, &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: s.number})

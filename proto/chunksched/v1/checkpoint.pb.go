@@ -1143,8 +1143,10 @@ type PendingChangeRecord struct {
 	Conditional bool `protobuf:"varint,19,opt,name=conditional,proto3" json:"conditional,omitempty"`
 	// If not zero, it is a rerun, and must not remove this version or a newer one.
 	FirstProtectedVersion uint64 `protobuf:"varint,20,opt,name=first_protected_version,json=firstProtectedVersion,proto3" json:"first_protected_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A restore may have discarded its cancellation, so it is not published yet.
+	Held          bool `protobuf:"varint,30,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingChangeRecord) Reset() {
@@ -1315,6 +1317,13 @@ func (x *PendingChangeRecord) GetFirstProtectedVersion() uint64 {
 		return x.FirstProtectedVersion
 	}
 	return 0
+}
+
+func (x *PendingChangeRecord) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // TombstoneRecord lets the state recognize a request that repeats earlier contents.
@@ -1919,7 +1928,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\x12-\n" +
 	"\x0fsize_difference\x18\x06 \x01(\x12B\x04\x88\xb5\x18\x03R\x0esizeDifference\x12D\n" +
 	"\fformer_state\x18\a \x01(\x0e2\x1b.chunksched.v1.ReplicaStateB\x04\x88\xb5\x18\x03R\vformerState\x12\x18\n" +
-	"\x04link\x18\b \x01(\bB\x04\x88\xb5\x18\x03R\x04link\"\xc2\x06\n" +
+	"\x04link\x18\b \x01(\bB\x04\x88\xb5\x18\x03R\x04link\"\xdc\x06\n" +
 	"\x13PendingChangeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
@@ -1944,7 +1953,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x10requested_ranges\x18\x11 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\x0frequestedRanges\x12D\n" +
 	"\x0ealtered_ranges\x18\x12 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\ralteredRanges\x12&\n" +
 	"\vconditional\x18\x13 \x01(\bB\x04\x88\xb5\x18\x03R\vconditional\x12<\n" +
-	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\"\xaa\x01\n" +
+	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\x12\x18\n" +
+	"\x04held\x18\x1e \x01(\bB\x04\x88\xb5\x18\x03R\x04held\"\xaa\x01\n" +
 	"\x0fTombstoneRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
