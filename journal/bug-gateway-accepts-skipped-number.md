@@ -10,8 +10,8 @@
 
 **Cost.** A client that has seen a lost number gets one error, whose header has the new number. So does one that waits for the next snapshot across a power loss that lost nothing: its request equals that for a correction in the first lost commit.
 
-**Earlier releases.** Their gateways ignore the ranges, and accept every lower `min_snapshot`. That is open. Closing their streams after a skip was tried and withdrawn: with the needless skip below, it cut them off in a rolling upgrade without any fault (`TestRollingUpgradeFromTheRelease`). Commit 9fc2979 has that rule, which can return once the needless skip is fixed.
+**Earlier releases.** Their gateways ignore the ranges, and accept every lower `min_snapshot`. After a skip the schedulers close their streams, with an error that asks for the upgrade. One with a lost number keeps its stream, as a witness. The cost is that they stay stale after a power loss until they are upgraded.
 
-**Open.** After a rolling upgrade from b376605 no disk has proof, so a scheduler that is elected before a barrier has acknowledged its reports skips needlessly (`TestRollingRestartWithoutMarksLosesNoCommit`). Counting a disk as complete if both peers were serving at its start was not tried.
+**Needless skips.** That rule was withdrawn once, because it cut gateways off in a rolling upgrade from b376605, after which no disk has proof. Now a disk also counts as complete if both peers were serving at its start, neither recovered together with it, and its log has since come to include their logs.
 
-**Tests.** `TestSkippedNumberIsRefusedAsSinceAndMinSnapshot`, `TestSnapshotsListSkippedNumbersUntilARestore`, `TestOutdatedGatewayRefusesASkippedNumber`.
+**Tests.** `TestSkippedNumberIsRefusedAsSinceAndMinSnapshot`, `TestSnapshotsListSkippedNumbersUntilARestore`, `TestOutdatedGatewayRefusesASkippedNumber`, `TestSkipClosesOnlyTheStreamsOfOutdatedGateways`, `TestRollingRestartWithoutMarksLosesNoCommit`, `TestRollingRebootOfEachLeaderLosesNoCommit`, `TestPeerThatRecoveredAtTheSameTimeProvesNoCommit`, `TestServingPeersProveNoCommitThatTheLogLacks`.

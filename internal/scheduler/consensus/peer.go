@@ -88,7 +88,8 @@ func (n *Node) pollPeer(p *peer) {
 			p.client.CloseIdleConnections()
 		}
 		interval := n.getTimeouts().election
-		if !isClosed(n.recovery.ready) {
+		// The end of a peer's recovery can change MayHaveLostCommits, which the next failover reads.
+		if !isClosed(n.recovery.ready) || err == nil && status.State == StateRecovering {
 			interval = n.getTimeouts().retry
 		}
 		if !ctxtime.Sleep(n.ctx, interval) {

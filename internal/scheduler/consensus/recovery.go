@@ -3,7 +3,11 @@ package consensus
 import (
 	"crypto/rand"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
+
+	"github.com/hashicorp/raft"
 )
 
 // diskEvidence is what a starting node knows about its disk. The text is shown to the operator.
@@ -70,6 +74,10 @@ type recovery struct {
 	// highestTerm is constant once answered is closed.
 	highestTerm uint64
 	readyAfter  position
+	// firstAnswers holds each peer's first answer to this process.
+	firstAnswers map[string]*nodeStatus
+	// hasInheritedCommits is the result of hasLogOfServingPeers at the end of the recovery.
+	hasInheritedCommits bool
 }
 
 func newRecovery(name, historyID string, s *store) (*recovery, error) {
@@ -88,6 +96,8 @@ func newRecovery(name, historyID string, s *store) (*recovery, error) {
 		positions:   map[string]position{},
 		highestTerm: max(term, last.Term),
 		readyAfter:  last,
+
+		firstAnswers: map[string]*nodeStatus{},
 	}
 	if r.evidence != evidenceMark {
 		s.mark.deactivate(s.mark.listPaths(historyID)...)
@@ -121,18 +131,53 @@ func (r *recovery) isDiskProven() bool {
 	return r.hasProof
 }
 
-// mayHaveLostEntries is false after a confirmed mark, and at the bootstrap, when all logs had only the membership entry.
+// mayHaveLostEntries is false after a confirmed mark, after catching up with two serving peers,
+// and at the bootstrap, when all logs had only the membership entry.
 func (r *recovery) mayHaveLostEntries() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isBootstrap := isClosed(r.answered) && r.readyAfter.Index <= 1
-	return !r.isMarkConfirmed && !isBootstrap
+	return !r.isMarkConfirmed && !r.hasInheritedCommits && !isBootstrap
+}
+
+func (r *recovery) listFirstAnswers() []*nodeStatus {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Values(r.firstAnswers))
+}
+
+// hasLogOfServingPeers reports whether both peers served before this process started, and the log up to applied
+// continues the later of their logs. Every earlier commit is in that one, so it does not matter what this disk had lost.
+func (n *Node) hasLogOfServingPeers(applied position) bool {
+	var last position
+	answers := n.recovery.listFirstAnswers()
+	for _, answer := range answers {
+		// A peer that has recovered together with this process may have lost the same commits.
+		if !answer.State.isServing() || slices.Contains(answer.FirstPeerProcessIDs, n.processID) {
+			return false
+		}
+		last = maxPosition(last, answer.Last)
+	}
+	if len(answers) < memberCount-1 || last.Index > applied.Index {
+		return false
+	}
+	var entry raft.Log
+	return last.Term == applied.Term || n.store.GetLog(last.Index, &entry) == nil && entry.Term == last.Term
+}
+
+func (r *recovery) setInheritedCommits(hasInherited bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasInheritedCommits = hasInherited
 }
 
 // recordAnswer handles the answer to a query that announced the incarnation sent.
 func (r *recovery) recordAnswer(sent incarnation, answer *nodeStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.firstAnswers[answer.Name] == nil && !isClosed(r.ready) {
+		r.firstAnswers[answer.Name] = answer
+	}
 	if sent.ID != r.incarnation.ID {
 		return
 	}
@@ -219,6 +264,7 @@ func (n *Node) recordApplied(applied position) {
 		n.fail(fmt.Errorf("create the recovery mark: %w", err))
 		return
 	}
+	n.recovery.setInheritedCommits(n.hasLogOfServingPeers(applied))
 	n.awaitsComparison.Store(n.findOlderLeader() != nil)
 	close(n.recovery.ready)
 }

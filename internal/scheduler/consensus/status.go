@@ -67,8 +67,10 @@ type nodeStatus struct {
 	MinUpdateCount uint64 `json:"min_update_count"`
 	// HistoryID is empty on an empty disk, and from an earlier release.
 	HistoryID string `json:"history_id"`
-	// IsDiskComplete means that the process is known to have started with every entry that its name had stored.
+	// IsDiskComplete means that the process is known to have every committed entry that its name had stored.
 	IsDiskComplete bool `json:"is_disk_complete"`
+	// FirstPeerProcessIDs names the processes that first answered during this one's recovery.
+	FirstPeerProcessIDs []string `json:"first_peer_process_ids,omitempty"`
 	// UnreachableLeader names the leader if only the other follower accepts this node's connections.
 	UnreachableLeader string `json:"unreachable_leader,omitempty"`
 }
@@ -93,6 +95,9 @@ func (n *Node) buildStatus() *nodeStatus {
 	}
 	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = !n.recovery.mayHaveLostEntries()
+	for _, answer := range n.recovery.listFirstAnswers() {
+		status.FirstPeerProcessIDs = append(status.FirstPeerProcessIDs, answer.ProcessID)
+	}
 	if leader := n.unreachableLeader.Load(); leader != nil {
 		status.UnreachableLeader = leader.name
 	}

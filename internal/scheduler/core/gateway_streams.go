@@ -93,10 +93,11 @@ func (c *Core) withholdsSnapshots() bool { return c.state.IsRestoring() || c.sta
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
 // it or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.withholdsSnapshots() || c.state.Number() < stream.applied || c.closeOutdatedGateway(stream) {
+	if c.withholdsSnapshots() || c.state.Number() < stream.applied {
 		return
 	}
-	if c.state.IsSkippedNumber(stream.applied) || c.isLostSnapshot(stream.applied, stream.appliedChecksum) {
+	// An outdated gateway keeps its stream if its reports can show a loss.
+	if c.state.IsSkippedNumber(stream.applied) || c.isLostSnapshot(stream.applied, stream.appliedChecksum) || c.closeOutdatedGateway(stream) {
 		return
 	}
 	// An earlier release would answer from the empty cluster, which a later one knows not to do.
@@ -130,16 +131,13 @@ func (c *Core) expireSharedSnapshot() {
 
 func (c *Core) pushDelta(commit *Commit) {
 	c.expireSharedSnapshot()
-	if len(commit.Datasets) > 0 {
-		for _, stream := range slices.Clone(c.gateways.all) {
-			c.closeOutdatedGateway(stream)
-		}
-	}
+	mayOutdateGateways := len(commit.Datasets) > 0 || len(commit.Delta.GetSkippedRanges()) > 0
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
-	for _, stream := range c.gateways.all {
+	for _, stream := range slices.Clone(c.gateways.all) {
 		switch {
 		case !stream.isSynchronized:
 			c.synchronizeGateway(stream)
+		case mayOutdateGateways && c.closeOutdatedGateway(stream):
 		case commit.isOversized:
 			c.output.SendSnapshot(stream.id, commit.Snapshot)
 		default:

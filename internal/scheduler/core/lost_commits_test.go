@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -163,7 +162,6 @@ func TestSnapshotsListSkippedNumbersUntilARestore(t *testing.T) {
 }
 
 func TestOutdatedGatewayRefusesASkippedNumber(t *testing.T) {
-	testenv.ExpectFailure(t, "the gateway's history includes the skipped numbers")
 	h := newHarness(t, 3)
 	kept := h.commitNumber()
 	h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{SkipUnixMilliseconds: restoreTime.UnixMilli()}}})
@@ -173,4 +171,25 @@ func TestOutdatedGatewayRefusesASkippedNumber(t *testing.T) {
 	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "outdated", hello, h.now))
 	h.runFor(10 * time.Second)
 	assert.True(t, len(h.fullSnapshots) == 0 || h.machine.Snapshot().HistoryStart() > kept+1, "the gateway's history includes the skipped numbers")
+}
+
+func TestSkipClosesOnlyTheStreamsOfOutdatedGateways(t *testing.T) {
+	h := newHarness(t, 3)
+	hello := newHello(h.commitNumber())
+	for hello.FeatureLevel = range uint32(3) {
+		require.NoError(t, h.core.OpenGatewayStream(schedulercore.StreamID(gatewayStream+hello.FeatureLevel), "gateway", hello, h.now))
+	}
+	h.gatewayUpdates = nil
+	h.apply(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{SkipUnixMilliseconds: restoreTime.UnixMilli()}}})
+	require.ErrorContains(t, h.closed[gatewayStream], "upgrade it")
+	require.ErrorContains(t, h.closed[gatewayStream+1], "upgrade it")
+	require.NoError(t, h.closed[gatewayStream+2])
+	assert.Len(t, h.gatewayUpdates, 1)
+
+	// An outdated gateway can still show a loss.
+	hello.FeatureLevel, hello.Applied = 1, hello.Applied+1
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream+3, "witness", hello, h.now))
+	h.core.ReceiveGatewayReport(gatewayStream+3, &pb.GatewayReport{Sequence: 1, Applied: hello.Applied}, h.now)
+	h.runFor(2 * time.Second)
+	assert.NotEmpty(t, h.getStatus().GetLostCommits())
 }

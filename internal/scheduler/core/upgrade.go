@@ -99,8 +99,14 @@ func newOutdatedGatewayError(name string) error {
 	return state.Errorf(state.Conflict, "gateway %q would serve a deleted dataset as an empty one: upgrade it first", name)
 }
 
-// closeOutdatedGateway covers a gateway that CheckDatasetDeletion did not know. It reports whether it closed the stream.
+// closeOutdatedGateway refuses a gateway that would ignore skipped numbers, or that
+// CheckDatasetDeletion did not know. It reports whether it closed the stream.
 func (c *Core) closeOutdatedGateway(stream *gatewayStream) bool {
+	if stream.featureLevel < restoreFeatureLevel && c.state.HasSkippedNumbers() {
+		c.closeStream(stream.id, state.Errorf(state.Conflict,
+			"gateway %q would accept the snapshot numbers that the schedulers skipped after a possible loss of commits: upgrade it", stream.name))
+		return true
+	}
 	if stream.featureLevel >= proofsFeatureLevel {
 		return false
 	}

@@ -58,6 +58,9 @@ func (s *State) listSkips() []*pb.EpochChange {
 	return nil
 }
 
+// HasSkippedNumbers reports whether IsSkippedNumber is true for any number.
+func (s *State) HasSkippedNumbers() bool { return len(s.listSkips()) > 0 }
+
 // encodeSkippedRanges returns the value of SnapshotDelta.skipped_ranges.
 func (s *State) encodeSkippedRanges() (bounds []uint64) {
 	for _, skip := range s.listSkips() {
