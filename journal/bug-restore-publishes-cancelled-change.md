@@ -14,4 +14,4 @@ So if the replaced state cannot know a change's outcome, the restore holds it: i
 
 **Cost.** A restore cannot undo a cancellation: submit the change again. After the loss of all disks, the backup's pending changes become visible later.
 
-**Tests.** `TestInPlaceRestoreKeepsACancellation`, `TestRestoreOfADeletedDatasetResumesItsPendingChanges`, `TestCancellationCanBeRepeatedUntilDeletionsAreResumed`, `TestRepeatedChangeReleasesOnlyItsDependencies`, `TestInPlaceRestoreHoldsOnlyTheChangesThatTheSchedulersLack`, `TestHeldChangeIsPublishedOnceItIsReleased`. `TestRestoreOnEmptyDisksKeepsACancellation` is expected to fail.
+**Tests.** `TestInPlaceRestoreKeepsACancellation`, `TestRestoreOfADeletedDatasetResumesItsPendingChanges`, `TestCancellationCanBeRepeatedUntilDeletionsAreResumed`, `TestRepeatedChangeReleasesOnlyItsDependencies`, `TestInPlaceRestoreHoldsOnlyTheChangesThatTheSchedulersLack`, `TestHeldChangeIsPublishedOnceItIsReleased`, `TestPendingChangesOfABackupWaitForTheRepeatedCancellations`. `TestRestoreOnEmptyDisksKeepsACancellation` is expected to fail.
