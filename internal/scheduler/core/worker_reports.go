@@ -55,7 +55,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		tracker.offeredBelow = 0
 	}
 	tracker.report = nil
-	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0
+	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0 || slices.ContainsFunc(report.GetFailures(), isLinkFailure)
 	if hasDifferences || !worker.Reconciled || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		tracker.report = report
 		t.markChanged(tracker)
@@ -67,6 +67,10 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
 		l.requestCycle(now)
 	}
+}
+
+func isLinkFailure(failure *pb.DownloadFailure) bool {
+	return failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK
 }
 
 func (l *leader) isDeadAndRevoked(tracker *workerTracker) bool {
@@ -195,7 +199,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker *state.Worker, r
 	}
 	for _, failure := range report.GetFailures() {
 		version := l.state.Version(failure.GetVersion())
-		if failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK && version != nil && version.CanChargeLink(worker) {
+		if isLinkFailure(failure) && version != nil && version.CanChargeLink(worker) {
 			add(state.OpChargeLink, version.ID, 0)
 		}
 	}
