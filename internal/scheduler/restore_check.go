@@ -88,7 +88,7 @@ func (s *server) checkRestoredObject(ctx context.Context, version *state.Version
 	}
 	// The size cannot show that an object was repaired after the backup.
 	check := schedulercore.ObjectCheck{ReadsContents: version.Object == state.ObjectWrong, IsPublished: true}
-	check.Spec, check.KeyField = version.ToSpec(), version.Dataset.KeyField
+	check.Spec, check.KeyField = version.ToSpec(), version.GetKeyField()
 	for attempt := 1; ; attempt++ {
 		err := s.readObject(s.ctx, check, &pb.ObjectReport{})
 		if errors.Is(err, errOtherContents) || format.IsInvalid(err) {

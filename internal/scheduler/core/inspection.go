@@ -23,7 +23,7 @@ type StoredChunk struct {
 }
 
 func describeStoredChunk(version *state.Version) StoredChunk {
-	return StoredChunk{Version: version.ID, Spec: version.ToSpec(), KeyField: version.Dataset.KeyField}
+	return StoredChunk{Version: version.ID, Spec: version.ToSpec(), KeyField: version.GetKeyField()}
 }
 
 // ObjectCheck requests a check of the existence and the size of a version's object.

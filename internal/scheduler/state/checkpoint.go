@@ -70,6 +70,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		if s.HasVersion3() {
 			checkpoint.header.DatasetKeyGenerations = append(checkpoint.header.DatasetKeyGenerations, dataset.keyGeneration)
 			checkpoint.header.DatasetExplicitFormats = append(checkpoint.header.DatasetExplicitFormats, dataset.hasExplicitFormat)
+			checkpoint.header.FormerKeyFields = append(checkpoint.header.FormerKeyFields, dataset.formerKeyFields...)
 		}
 	}
 	for worker := range s.Workers() {

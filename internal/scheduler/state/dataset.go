@@ -41,6 +41,8 @@ type Dataset struct {
 	// keyGeneration is part of its tombstones' keys. It follows deletedBy only below command
 	// version 3, where a deletion discards the tombstones.
 	keyGeneration uint64
+	// formerKeyFields are those of the deleted datasets of this name, oldest first. Its elements are immutable.
+	formerKeyFields []*pb.FormerKeyField
 
 	// head is the catalog with all pending changes applied, by start key.
 	head btree.Map[int64, *Version]
@@ -133,6 +135,9 @@ func (s *State) applyCreateDataset(definition *pb.Dataset) error {
 		return nil
 	}
 	if deleted, found := s.datasets.Get(dataset.Name); found {
+		if s.HasVersion3() && deleted.KeyField != dataset.KeyField {
+			deleted.formerKeyFields = append(deleted.formerKeyFields, &pb.FormerKeyField{Dataset: deleted.Name, KeyField: deleted.KeyField, LastVersion: s.lastVersion})
+		}
 		deleted.KeyField, deleted.Replicas, deleted.Format, deleted.isDeleted = dataset.KeyField, dataset.Replicas, dataset.Format, false
 		dataset = deleted
 	}

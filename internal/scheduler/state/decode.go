@@ -227,6 +227,13 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 		}
 		s.datasets.Set(loaded.Name, loaded)
 	}
+	for _, former := range header.GetFormerKeyFields() {
+		dataset, err := s.RequireDatasetRecord(former.GetDataset())
+		if err != nil {
+			return err
+		}
+		dataset.formerKeyFields = append(dataset.formerKeyFields, former)
+	}
 	s.settings, err = settings.FromProto(header.GetSettings())
 	return err
 }

@@ -101,6 +101,17 @@ func (v *Version) IsLive() bool { return v.Phase <= Visible }
 // Floor is the replica floor of a live version.
 func (v *Version) Floor() int { return v.Dataset.Replicas }
 
+// GetKeyField returns the key field that the version was submitted with. It differs
+// from Dataset.KeyField if the dataset has since been created again with another one.
+func (v *Version) GetKeyField() string {
+	for _, former := range v.Dataset.formerKeyFields {
+		if v.ID <= former.GetLastVersion() {
+			return former.GetKeyField()
+		}
+	}
+	return v.Dataset.KeyField
+}
+
 // FindReplica returns the record of the worker, or nil. The pointer is valid
 // until the next Apply.
 func (v *Version) FindReplica(worker *Worker) *Replica {
@@ -151,7 +162,7 @@ func (v *Version) ToSpec() *pb.ChunkSpec {
 
 // ToDownloadOrder describes a live version to a worker.
 func (v *Version) ToDownloadOrder(reason pb.Reason, number uint64) *pb.DownloadOrder {
-	return &pb.DownloadOrder{Dataset: v.Dataset.Name, KeyField: v.Dataset.KeyField, Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.HasPublishedBytes()}
+	return &pb.DownloadOrder{Dataset: v.Dataset.Name, KeyField: v.GetKeyField(), Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.HasPublishedBytes()}
 }
 
 // HasPublishedBytes reports whether the version is no longer pending, or restores a chunk that was visible.

@@ -332,6 +332,8 @@ type CheckpointHeader struct {
 	DatasetKeyGenerations []uint64 `protobuf:"varint,30,rep,packed,name=dataset_key_generations,json=datasetKeyGenerations,proto3" json:"dataset_key_generations,omitempty"`
 	// For each of datasets, whether an administrator set its format.
 	DatasetExplicitFormats []bool `protobuf:"varint,31,rep,packed,name=dataset_explicit_formats,json=datasetExplicitFormats,proto3" json:"dataset_explicit_formats,omitempty"`
+	// By dataset, and then oldest first.
+	FormerKeyFields []*FormerKeyField `protobuf:"bytes,90,rep,name=former_key_fields,json=formerKeyFields,proto3" json:"former_key_fields,omitempty"`
 	// The last change ID of any other cluster that a restore has replaced.
 	LastAmbiguousChange uint64 `protobuf:"varint,40,opt,name=last_ambiguous_change,json=lastAmbiguousChange,proto3" json:"last_ambiguous_change,omitempty"`
 	// The names of the removed workers that an administrator had drained, oldest first.
@@ -544,6 +546,13 @@ func (x *CheckpointHeader) GetDatasetExplicitFormats() []bool {
 	return nil
 }
 
+func (x *CheckpointHeader) GetFormerKeyFields() []*FormerKeyField {
+	if x != nil {
+		return x.FormerKeyFields
+	}
+	return nil
+}
+
 func (x *CheckpointHeader) GetLastAmbiguousChange() uint64 {
 	if x != nil {
 		return x.LastAmbiguousChange
@@ -669,6 +678,68 @@ func (x *EpochChange) GetRaised() bool {
 	return false
 }
 
+// FormerKeyField is the key field of a deleted dataset that was created again with another one.
+type FormerKeyField struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Dataset  string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	KeyField string                 `protobuf:"bytes,2,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
+	// The cluster's last version ID when the dataset was created again.
+	LastVersion   uint64 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerKeyField) Reset() {
+	*x = FormerKeyField{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerKeyField) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerKeyField) ProtoMessage() {}
+
+func (x *FormerKeyField) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerKeyField.ProtoReflect.Descriptor instead.
+func (*FormerKeyField) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FormerKeyField) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *FormerKeyField) GetKeyField() string {
+	if x != nil {
+		return x.KeyField
+	}
+	return ""
+}
+
+func (x *FormerKeyField) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
 // CommitTime states that a number had been applied at an elapsed time.
 type CommitTime struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -680,7 +751,7 @@ type CommitTime struct {
 
 func (x *CommitTime) Reset() {
 	*x = CommitTime{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +763,7 @@ func (x *CommitTime) String() string {
 func (*CommitTime) ProtoMessage() {}
 
 func (x *CommitTime) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +776,7 @@ func (x *CommitTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTime.ProtoReflect.Descriptor instead.
 func (*CommitTime) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitTime) GetNumber() uint64 {
@@ -740,7 +811,7 @@ type WorkerRecord struct {
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +823,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +836,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkerRecord) GetId() uint32 {
@@ -866,7 +937,7 @@ type VersionRecord struct {
 
 func (x *VersionRecord) Reset() {
 	*x = VersionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +949,7 @@ func (x *VersionRecord) String() string {
 func (*VersionRecord) ProtoMessage() {}
 
 func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +962,7 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
 func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VersionRecord) GetId() uint64 {
@@ -1032,7 +1103,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1115,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1128,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaRecord) GetWorker() uint32 {
@@ -1151,7 +1222,7 @@ type PendingChangeRecord struct {
 
 func (x *PendingChangeRecord) Reset() {
 	*x = PendingChangeRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1234,7 @@ func (x *PendingChangeRecord) String() string {
 func (*PendingChangeRecord) ProtoMessage() {}
 
 func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1247,7 @@ func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingChangeRecord.ProtoReflect.Descriptor instead.
 func (*PendingChangeRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingChangeRecord) GetId() uint64 {
@@ -1342,7 +1413,7 @@ type TombstoneRecord struct {
 
 func (x *TombstoneRecord) Reset() {
 	*x = TombstoneRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1425,7 @@ func (x *TombstoneRecord) String() string {
 func (*TombstoneRecord) ProtoMessage() {}
 
 func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1438,7 @@ func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
 func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TombstoneRecord) GetKey() []byte {
@@ -1424,7 +1495,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1507,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1520,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeletionRecord) GetChange() uint64 {
@@ -1513,7 +1584,7 @@ type ReceiptRecord struct {
 
 func (x *ReceiptRecord) Reset() {
 	*x = ReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1596,7 @@ func (x *ReceiptRecord) String() string {
 func (*ReceiptRecord) ProtoMessage() {}
 
 func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1609,7 @@ func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRecord.ProtoReflect.Descriptor instead.
 func (*ReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReceiptRecord) GetKeyHigh() uint64 {
@@ -1581,7 +1652,7 @@ type CallReceiptRecord struct {
 
 func (x *CallReceiptRecord) Reset() {
 	*x = CallReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1664,7 @@ func (x *CallReceiptRecord) String() string {
 func (*CallReceiptRecord) ProtoMessage() {}
 
 func (x *CallReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1677,7 @@ func (x *CallReceiptRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceiptRecord.ProtoReflect.Descriptor instead.
 func (*CallReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CallReceiptRecord) GetCall() *Call {
@@ -1635,7 +1706,7 @@ type ChangeDetails struct {
 
 func (x *ChangeDetails) Reset() {
 	*x = ChangeDetails{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1718,7 @@ func (x *ChangeDetails) String() string {
 func (*ChangeDetails) ProtoMessage() {}
 
 func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1731,7 @@ func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDetails.ProtoReflect.Descriptor instead.
 func (*ChangeDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeDetails) GetStatus() *Change {
@@ -1689,7 +1760,7 @@ type ChangeContents struct {
 
 func (x *ChangeContents) Reset() {
 	*x = ChangeContents{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1772,7 @@ func (x *ChangeContents) String() string {
 func (*ChangeContents) ProtoMessage() {}
 
 func (x *ChangeContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1785,7 @@ func (x *ChangeContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeContents.ProtoReflect.Descriptor instead.
 func (*ChangeContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeContents) GetAdded() []*VersionRecord {
@@ -1749,7 +1820,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1832,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1845,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UploadRecord) GetUrl() string {
@@ -1840,7 +1911,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
 	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
 	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\xcc\v\n" +
+	"\x06record\"\x9d\f\n" +
 	"\x10CheckpointHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -1870,7 +1941,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\vlost_number\x18\x1d \x01(\x04B\x04\x88\xb5\x18\x03R\n" +
 	"lostNumber\x12<\n" +
 	"\x17dataset_key_generations\x18\x1e \x03(\x04B\x04\x88\xb5\x18\x03R\x15datasetKeyGenerations\x12>\n" +
-	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\x128\n" +
+	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\x12O\n" +
+	"\x11former_key_fields\x18Z \x03(\v2\x1d.chunksched.v1.FormerKeyFieldB\x04\x88\xb5\x18\x03R\x0fformerKeyFields\x128\n" +
 	"\x15last_ambiguous_change\x18( \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastAmbiguousChange\x12-\n" +
 	"\x0fdrained_workers\x182 \x03(\tB\x04\x88\xb5\x18\x03R\x0edrainedWorkers\x12+\n" +
 	"\x0erestore_forced\x18< \x01(\bB\x04\x88\xb5\x18\x03R\rrestoreForced\x125\n" +
@@ -1884,7 +1956,11 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\vEpochChange\x12'\n" +
 	"\x0fprevious_number\x18\x01 \x01(\x04R\x0epreviousNumber\x12!\n" +
 	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
-	"\x06raised\x18\x03 \x01(\bR\x06raised\"U\n" +
+	"\x06raised\x18\x03 \x01(\bR\x06raised\"j\n" +
+	"\x0eFormerKeyField\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
+	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
@@ -2004,85 +2080,87 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
 	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
 	(*EpochChange)(nil),         // 2: chunksched.v1.EpochChange
-	(*CommitTime)(nil),          // 3: chunksched.v1.CommitTime
-	(*WorkerRecord)(nil),        // 4: chunksched.v1.WorkerRecord
-	(*VersionRecord)(nil),       // 5: chunksched.v1.VersionRecord
-	(*ReplicaRecord)(nil),       // 6: chunksched.v1.ReplicaRecord
-	(*PendingChangeRecord)(nil), // 7: chunksched.v1.PendingChangeRecord
-	(*TombstoneRecord)(nil),     // 8: chunksched.v1.TombstoneRecord
-	(*DeletionRecord)(nil),      // 9: chunksched.v1.DeletionRecord
-	(*ReceiptRecord)(nil),       // 10: chunksched.v1.ReceiptRecord
-	(*CallReceiptRecord)(nil),   // 11: chunksched.v1.CallReceiptRecord
-	(*ChangeDetails)(nil),       // 12: chunksched.v1.ChangeDetails
-	(*ChangeContents)(nil),      // 13: chunksched.v1.ChangeContents
-	(*UploadRecord)(nil),        // 14: chunksched.v1.UploadRecord
-	(*Change)(nil),              // 15: chunksched.v1.Change
-	(*StageChunks)(nil),         // 16: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 17: chunksched.v1.Settings
-	(*Dataset)(nil),             // 18: chunksched.v1.Dataset
-	(*HistoryPosition)(nil),     // 19: chunksched.v1.HistoryPosition
-	(*Registration)(nil),        // 20: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 21: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 22: chunksched.v1.ChunkFormat
-	(*Patch)(nil),               // 23: chunksched.v1.Patch
-	(ObjectState)(0),            // 24: chunksched.v1.ObjectState
-	(ReplicaState)(0),           // 25: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 26: chunksched.v1.Reason
-	(ChangePriority)(0),         // 27: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),            // 28: chunksched.v1.KeyRange
-	(*Call)(nil),                // 29: chunksched.v1.Call
-	(*CallOutcome)(nil),         // 30: chunksched.v1.CallOutcome
+	(*FormerKeyField)(nil),      // 3: chunksched.v1.FormerKeyField
+	(*CommitTime)(nil),          // 4: chunksched.v1.CommitTime
+	(*WorkerRecord)(nil),        // 5: chunksched.v1.WorkerRecord
+	(*VersionRecord)(nil),       // 6: chunksched.v1.VersionRecord
+	(*ReplicaRecord)(nil),       // 7: chunksched.v1.ReplicaRecord
+	(*PendingChangeRecord)(nil), // 8: chunksched.v1.PendingChangeRecord
+	(*TombstoneRecord)(nil),     // 9: chunksched.v1.TombstoneRecord
+	(*DeletionRecord)(nil),      // 10: chunksched.v1.DeletionRecord
+	(*ReceiptRecord)(nil),       // 11: chunksched.v1.ReceiptRecord
+	(*CallReceiptRecord)(nil),   // 12: chunksched.v1.CallReceiptRecord
+	(*ChangeDetails)(nil),       // 13: chunksched.v1.ChangeDetails
+	(*ChangeContents)(nil),      // 14: chunksched.v1.ChangeContents
+	(*UploadRecord)(nil),        // 15: chunksched.v1.UploadRecord
+	(*Change)(nil),              // 16: chunksched.v1.Change
+	(*StageChunks)(nil),         // 17: chunksched.v1.StageChunks
+	(*Settings)(nil),            // 18: chunksched.v1.Settings
+	(*Dataset)(nil),             // 19: chunksched.v1.Dataset
+	(*HistoryPosition)(nil),     // 20: chunksched.v1.HistoryPosition
+	(*Registration)(nil),        // 21: chunksched.v1.Registration
+	(*WorkerStatus)(nil),        // 22: chunksched.v1.WorkerStatus
+	(ChunkFormat)(0),            // 23: chunksched.v1.ChunkFormat
+	(*Patch)(nil),               // 24: chunksched.v1.Patch
+	(ObjectState)(0),            // 25: chunksched.v1.ObjectState
+	(ReplicaState)(0),           // 26: chunksched.v1.ReplicaState
+	(Reason)(0),                 // 27: chunksched.v1.Reason
+	(ChangePriority)(0),         // 28: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),            // 29: chunksched.v1.KeyRange
+	(*Call)(nil),                // 30: chunksched.v1.Call
+	(*CallOutcome)(nil),         // 31: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
-	4,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
-	5,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
-	7,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	15, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	15, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
-	10, // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	16, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
-	8,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
-	9,  // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
-	14, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
-	11, // 11: chunksched.v1.CheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceiptRecord
-	17, // 12: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	18, // 13: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	3,  // 14: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
-	2,  // 15: chunksched.v1.CheckpointHeader.epoch_changes:type_name -> chunksched.v1.EpochChange
-	19, // 16: chunksched.v1.CheckpointHeader.restore_start:type_name -> chunksched.v1.HistoryPosition
-	19, // 17: chunksched.v1.CheckpointHeader.restore_end:type_name -> chunksched.v1.HistoryPosition
-	20, // 18: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	21, // 19: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	22, // 20: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	6,  // 21: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	22, // 22: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	23, // 23: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
-	24, // 24: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
-	25, // 25: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	26, // 26: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	25, // 27: chunksched.v1.ReplicaRecord.former_state:type_name -> chunksched.v1.ReplicaState
-	27, // 28: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	5,  // 29: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
-	28, // 30: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
-	28, // 31: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
-	28, // 32: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	19, // 33: chunksched.v1.DeletionRecord.beginning:type_name -> chunksched.v1.HistoryPosition
-	29, // 34: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
-	30, // 35: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
-	15, // 36: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	5,  // 37: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	5,  // 38: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	5,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
+	6,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
+	8,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
+	16, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
+	16, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
+	11, // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
+	17, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
+	9,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
+	10, // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
+	15, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
+	12, // 11: chunksched.v1.CheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceiptRecord
+	18, // 12: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
+	19, // 13: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
+	4,  // 14: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
+	3,  // 15: chunksched.v1.CheckpointHeader.former_key_fields:type_name -> chunksched.v1.FormerKeyField
+	2,  // 16: chunksched.v1.CheckpointHeader.epoch_changes:type_name -> chunksched.v1.EpochChange
+	20, // 17: chunksched.v1.CheckpointHeader.restore_start:type_name -> chunksched.v1.HistoryPosition
+	20, // 18: chunksched.v1.CheckpointHeader.restore_end:type_name -> chunksched.v1.HistoryPosition
+	21, // 19: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	22, // 20: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	23, // 21: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
+	7,  // 22: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	23, // 23: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	24, // 24: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
+	25, // 25: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
+	26, // 26: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	27, // 27: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	26, // 28: chunksched.v1.ReplicaRecord.former_state:type_name -> chunksched.v1.ReplicaState
+	28, // 29: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
+	6,  // 30: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
+	29, // 31: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
+	29, // 32: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
+	29, // 33: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
+	20, // 34: chunksched.v1.DeletionRecord.beginning:type_name -> chunksched.v1.HistoryPosition
+	30, // 35: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
+	31, // 36: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
+	16, // 37: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
+	6,  // 38: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
+	6,  // 39: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -2114,7 +2192,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
