@@ -246,7 +246,7 @@ func (p *Planner) failChange(task *task, message string) {
 func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	version, current := task.version, task.change
 	var confirmed []*state.Worker
-	for _, worker := range c.holders {
+	for _, worker := range slices.Concat(c.holders, c.drainingHolders) {
 		if !p.fleet.getNode(worker).isHeard {
 			// It may have died while there was no leader.
 			p.markDirty(task)
@@ -266,7 +266,7 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	}
 	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified)
 	p.updatePriority(current)
-	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.incoming), 0))
+	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
 	if current.readyCount == int64(len(current.change.Adds)) {
 		p.admission.publishable.Set(current.change.ID, current)
 	}

@@ -143,6 +143,10 @@ func (p *Planner) relaxPlacement(r *request) bool {
 }
 
 func (p *Planner) canRepeatOperator(r *request) bool {
+	if r.version.Phase == state.Pending {
+		// Its publication needs distinct operators, so that copy would release no draining holder.
+		return false
+	}
 	if r.reason == drain || p.state.IsRestoring() {
 		return !p.canAwaitOperator(r)
 	}

@@ -8,10 +8,10 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestDrainEndsWhileAChangeIsPending(t *testing.T) {
-	testenv.ExpectFailure(t, "the drained worker has replicas")
 	h := newHarness(t)
 	h.setFloor(2)
 	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
@@ -40,4 +40,65 @@ func TestDrainEndsWithOneRemainingOperator(t *testing.T) {
 	h.runCycles(300)
 	require.Len(t, workers[1].Versions, 1)
 	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
+}
+
+func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(2)
+	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
+	holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
+	version := h.AddVisible(0, 10, chunkSize, workers[0], holder)
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+	h.runCycles(400)
+	require.Contains(t, listWorkers(version, state.Listed), holder, "require_agreement needs two operators")
+	assert.Contains(t, h.planner.ExplainVersion(version), "outside the operators [a]")
+	h.addWorkersOfOperator("c", 1, 10*chunkSize)
+	h.runUntil(100, func() bool { return len(holder.Versions) == 0 })
+}
+
+// newStalledChange returns a change of floor 2 whose first chunk is confirmed on two
+// workers of distinct operators, and whose second chunk's downloads never end.
+func newStalledChange(t *testing.T, priority pb.ChangePriority) (*harness, *state.Change, []*state.Worker) {
+	h := newHarness(t)
+	h.setFloor(2)
+	holders, stalled := h.AddWorkers(2, chunkSize), h.AddWorkers(2, 5*chunkSize)
+	status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize), h.NewChunk(1, 2, 5*chunkSize)}, Priority: priority})
+	require.NoError(t, err)
+	change := h.PendingChange(status.GetId())
+	h.Start(change)
+	h.Place(change.Adds[0], holders...)
+	h.stalled[stalled[0]], h.stalled[stalled[1]] = true, true
+	h.runCycles(5)
+	return h, change, holders
+}
+
+func TestDrainReplacesACopyOfAPendingVersionThatHasItsFloor(t *testing.T) {
+	for _, priority := range []pb.ChangePriority{pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED, pb.ChangePriority_CHANGE_PRIORITY_BULK} {
+		t.Run(priority.String(), func(t *testing.T) {
+			h, change, holders := newStalledChange(t, priority)
+			h.AddWorkers(1, chunkSize)
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+			h.runUntil(100, func() bool {
+				require.GreaterOrEqual(t, change.Adds[0].CountEligible(state.Confirmed), 2)
+				return len(holders[0].Versions) == 0
+			})
+			require.True(t, change.IsPending())
+			assert.Equal(t, 1, h.assignedCount[pb.Reason_REASON_DRAIN])
+			clear(h.stalled)
+			h.runUntilVisible(200, change)
+		})
+	}
+}
+
+func TestChangeIsPublishedOnADrainingHolderWithoutAReplacement(t *testing.T) {
+	h, change, holders := newStalledChange(t, pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED)
+	h.addWorkersOfOperator(holders[1].Operator, 1, chunkSize)
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+	for range 400 {
+		h.runCycles(1)
+		require.True(t, change.Started)
+		require.ElementsMatch(t, holders, listWorkers(change.Adds[0], state.Confirmed))
+	}
+	clear(h.stalled)
+	h.runUntilVisible(200, change)
 }

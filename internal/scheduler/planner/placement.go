@@ -140,7 +140,8 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(r.excludedOperators)))
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
-	if task.change != nil && !r.isExtra {
+	// A change does not wait for the replacement of a draining holder.
+	if task.change != nil && !r.isExtra && r.reason != drain {
 		p.resolveStarvation(task.change, r)
 	}
 	if isEmergency(r.reason) && !task.isAwaitingSpace {

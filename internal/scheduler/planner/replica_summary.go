@@ -11,6 +11,9 @@ import (
 type replicaSummary struct {
 	// holders have a complete copy that is expected to stay.
 	holders []*state.Worker
+	// drainingHolders have a complete copy of a pending version. It counts toward
+	// the publication until a replacement is complete.
+	drainingHolders []*state.Worker
 	// incoming are expected to finish a download. stragglers have a download too, but
 	// are silent, lagging, broken or late.
 	incoming, stragglers []*state.Worker
@@ -87,8 +90,12 @@ func (p *Planner) addCopy(c *replicaSummary, task *task, worker *state.Worker) {
 	}
 	switch {
 	case task.version.Phase == state.Pending:
-		// Nothing waits for repair_delay before the change is visible.
-		if isReporting && worker.IsEligible() {
+		switch {
+		case !isReporting || !worker.IsEligible():
+			// Nothing waits for repair_delay before the change is visible.
+		case worker.Draining:
+			c.drainingHolders = append(c.drainingHolders, worker)
+		default:
 			c.holders = append(c.holders, worker)
 		}
 	case p.fleet.getNode(worker).connection.isFlapping:
@@ -123,10 +130,12 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*state.Wo
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.Phase == state.Pending {
-		if count < p.getPendingTarget(task) || lacksOperators {
+		switch target := p.getPendingTarget(task); {
+		case count+len(c.drainingHolders) < target || len(listOperators(c.holders, c.drainingHolders, incoming)) < floor:
 			return task.change.reason
-		}
-		if count == floor {
+		case count < target || lacksOperators:
+			return drain
+		case count == floor:
 			return getSpareReason(task)
 		}
 		return noReason

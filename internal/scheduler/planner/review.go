@@ -34,6 +34,8 @@ func (p *Planner) review(task *task) {
 	c := p.classifyReplicas(task)
 	if version.Phase == state.Visible {
 		p.updateListing(task, &c)
+	} else if task.change != nil {
+		p.retireDrainingCopies(task, &c)
 	}
 	p.markStragglers(task, &c)
 	p.releaseOriginShares(task, &c)
@@ -137,6 +139,29 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	}
 	if surplus := p.selectSurplusReplica(task, c); surplus != nil {
 		p.emit(task, state.OpRetire, surplus, noReason)
+	}
+}
+
+// retireDrainingCopies retires each draining worker's copy of a pending version that adds
+// no operator to the floor, so that the drain does not wait for the rest of the change.
+func (p *Planner) retireDrainingCopies(task *task, c *replicaSummary) {
+	version := task.version
+	if !hasDrainingCopy(version) {
+		return
+	}
+	isHolder := func(replica *state.Replica) bool {
+		return replica.State == state.Confirmed && slices.Contains(c.holders, replica.Worker)
+	}
+	for _, replica := range version.Replicas {
+		worker := replica.Worker
+		if replica.State != state.Confirmed || !worker.Draining || worker.Liveness == state.Dead {
+			continue
+		}
+		operatorCount := version.CountOperators(func(other *state.Replica) bool { return other.Worker == worker || isHolder(other) })
+		if version.CountOperators(isHolder) >= min(version.Floor(), operatorCount) {
+			p.emit(task, state.OpRetire, worker, noReason)
+			c.drainingHolders = removeWorker(c.drainingHolders, worker)
+		}
 	}
 }
 

@@ -107,7 +107,7 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 	if !hasMarked {
 		return
 	}
-	if task.version.Phase == state.Visible || len(c.holders) == 0 {
+	if task.version.Phase == state.Visible || len(c.holders)+len(c.drainingHolders) == 0 {
 		// When the origin is slow for everyone, a replacement gains nothing.
 		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
 		task.replacementCount++

@@ -1,0 +1,11 @@
+# Open: a drain does not end if one operator would remain
+
+**Found by** a developer (a model).
+
+**Symptom.** Only the other holder's operator has space for a drained worker's replica. The copy is made, but the drain does not end.
+
+**Cause.** `keepsOperators` refuses a retirement that takes a chunk from two operators to one.
+
+**Why it stays.** With one operator, every engine query of the chunk fails with `no_agreement`. Accepting that operator's answer alone would let it forge the answer. So the drain can end only by breaking reads or their verification, and waiting is the least harm. The README and docs/planner.md said only that a drain repeats an operator; both now state this rule.
+
+**Tests.** `TestDrainEndsWithOneRemainingOperator` is expected to fail. `TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace` shows that the drain gives its reason, and ends once another operator joins.
