@@ -210,10 +210,20 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	if waited := current.recordNoSpace(p.now); waited > 3*p.state.Retention() {
 		a.releaseClaim(current)
 	} else if waited > p.state.Retention() {
-		a.setStarved(current)
+		p.updateStarved(current)
 	}
 	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(getFootprint(change)), change.Dataset.Replicas) +
 		p.describeUnusableWorkers()
+}
+
+// updateStarved gives the change the first claim to the space that deletions free. While a
+// pause or a stalled watermark blocks them, the claim would only delay the changes that fit.
+func (p *Planner) updateStarved(current *changeTask) {
+	if p.settings.AreDeletionsPaused() || p.state.Watermark() < p.step.ExpiredNumber {
+		p.admission.clearStarved(current)
+	} else {
+		p.admission.setStarved(current)
+	}
 }
 
 // hasBlockedDependency reports whether a dependency is unstarted, lacks disk space, or

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
@@ -23,7 +22,6 @@ func (h *harness) requireAppendsStart(runCycle func()) {
 }
 
 func TestWaitingChangeBlocksNothingWhileDeletionsAreBlocked(t *testing.T) {
-	testenv.ExpectFailure(t, "the append is pending")
 	for _, cause := range []string{"pause", "watermark"} {
 		t.Run(cause, func(t *testing.T) {
 			h := newHarness(t)
@@ -49,7 +47,6 @@ func TestWaitingChangeBlocksNothingWhileDeletionsAreBlocked(t *testing.T) {
 }
 
 func TestStartedChangeBlocksNothingWhileDeletionsArePaused(t *testing.T) {
-	testenv.ExpectFailure(t, "the append is pending")
 	h, _ := newFragmentedChange(t)
 	h.SetSetting("pause_deletions", "true")
 	h.runCycles(15)

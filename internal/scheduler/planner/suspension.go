@@ -69,7 +69,7 @@ func (p *Planner) resolveStarvation(current *changeTask, r *request) {
 		return
 	}
 	p.suspendDependents(current)
-	a.setStarved(current)
+	p.updateStarved(current)
 	if a.starved != current {
 		return
 	}
