@@ -30,6 +30,11 @@ const (
 	maxMovesPerStep  = 256
 	maxSourcesTried  = 4
 	maxReplicasTried = 16
+
+	// The placement rules can forbid every move from the fullest workers, or to the emptiest.
+	// So a failed search also tries this many of the others, round robin.
+	maxFurtherSources      = 32
+	maxFurtherDestinations = 16
 )
 
 // balancer decides whether balance moves are worth their bytes. Under churn,
@@ -46,6 +51,8 @@ type balancer struct {
 	idleUntil time.Duration
 	// largestBlockedSize is the highest among the demands that the current step left waiting.
 	largestBlockedSize int64
+	// destinationCursor is the index in fleet.available at which moveToFurtherDestinations continues.
+	destinationCursor int
 }
 
 // canRebalance ignores the pause during a restore, which only relists: its floors need free space on enough operators.
@@ -75,25 +82,57 @@ func (p *Planner) balanceFill() {
 			failedOperators = append(failedOperators, operator)
 		}
 	}
+	if len(failedOperators) > 0 {
+		moveCount += p.moveToFurtherDestinations(maxMovesPerStep - moveCount)
+	}
 	b.idleUntil = p.now + p.settings.Cycle/2
 	if moveCount == 0 {
 		b.idleUntil = p.now + p.settings.HeartbeatInterval
 	}
 }
 
-// listMoveDestinations returns the idle workers that need filling, or to which the fullest could shed.
+// listMoveDestinations returns the emptiest idle workers that checkDestination accepts.
 func (p *Planner) listMoveDestinations() (destinations []*node) {
-	f := &p.fleet
-	meanFill := f.getMeanFill()
-	fullest, _ := f.members.Max()
-	f.available.Scan(func(item indexItem) bool {
-		canShed := fullest.key > getSheddingFill(meanFill, item.key)
-		if canShed || p.needsFilling(item.node) {
+	p.fleet.available.Scan(func(item indexItem) bool {
+		isDestination, hasMore := p.checkDestination(item.node)
+		if isDestination {
 			destinations = append(destinations, item.node)
 		}
-		return (canShed || item.key < meanFill*filledRatio) && len(destinations) < maxMovesPerStep
+		return hasMore && len(destinations) < maxMovesPerStep
 	})
 	return destinations
+}
+
+// checkDestination reports whether the worker needs filling or the fullest could shed
+// to it, and whether that can hold for a fuller worker.
+func (p *Planner) checkDestination(current *node) (isDestination, hasMore bool) {
+	meanFill := p.fleet.getMeanFill()
+	fullest, _ := p.fleet.members.Max()
+	canShed := fullest.key > getSheddingFill(meanFill, current.entry.fill)
+	return canShed || p.needsFilling(current), canShed || current.entry.fill < meanFill*filledRatio
+}
+
+// moveToFurtherDestinations starts up to maxMoveCount moves from destinationCursor on, and returns their number.
+func (p *Planner) moveToFurtherDestinations(maxMoveCount int) (moveCount int) {
+	b := &p.balancer
+	for failureCount := 0; failureCount < maxFurtherDestinations && moveCount < maxMoveCount && !p.step.IsFull(); {
+		item, hasMore := p.fleet.available.GetAt(b.destinationCursor)
+		isDestination := false
+		if hasMore {
+			isDestination, hasMore = p.checkDestination(item.node)
+		}
+		if !hasMore {
+			b.destinationCursor = 0
+			break
+		}
+		if isDestination && p.moveTo(item.node) {
+			moveCount++
+		} else {
+			failureCount++
+			b.destinationCursor++
+		}
+	}
+	return moveCount
 }
 
 // evaluateInflow compares the recent inflow with what the underfilled workers lack.
@@ -147,27 +186,48 @@ func (p *Planner) needsFilling(current *node) bool {
 	return current.isBelowBand && current.entry.fill < meanFill*filledRatio && (p.balancer.isFilling || isOverdue)
 }
 
-// moveTo starts a move from one of the fullest workers, and reports whether it found one.
+// moveTo starts a move, preferably from one of the fullest workers, and reports whether it found one.
 func (p *Planner) moveTo(destination *node) bool {
 	minSourceFill, needsFilling := p.fleet.getMeanFill(), p.needsFilling(destination)
 	if !needsFilling {
 		minSourceFill = getSheddingFill(minSourceFill, destination.entry.fill)
 	}
+	isSource := func(source *node) bool {
+		return (needsFilling || p.isAboveBand(source) || source.isAboveCapacity()) && source.worker.IsEligible()
+	}
 	var sources []*node
-	p.fleet.members.Reverse(func(item indexItem) bool {
-		isSource := needsFilling || p.isAboveBand(item.node) || item.node.isAboveCapacity()
-		if item.key > minSourceFill && isSource && item.node.worker.IsEligible() {
+	members := p.fleet.members
+	members.Reverse(func(item indexItem) bool {
+		if item.key > minSourceFill && isSource(item.node) {
 			sources = append(sources, item.node)
 		}
 		return item.key > minSourceFill && len(sources) < maxSourcesTried
 	})
-	for _, source := range sources {
-		for range min(maxReplicasTried, len(source.worker.Versions)) {
-			source.moveCursor = (source.moveCursor + 1) % len(source.worker.Versions)
-			version := source.worker.Versions[source.moveCursor]
-			if p.canMove(version, source, destination) && p.startMove(version, source, destination) {
-				return true
-			}
+	if slices.ContainsFunc(sources, func(source *node) bool { return p.moveReplica(source, destination) }) {
+		return true
+	}
+	for range maxFurtherSources {
+		item, exists := members.GetAt(members.Len() - 1 - destination.sourceCursor)
+		if !exists || item.key <= minSourceFill {
+			destination.sourceCursor = 0
+			break
+		}
+		// After a move the cursor stays, so the next search does not repeat the failures before it.
+		if isSource(item.node) && !slices.Contains(sources, item.node) && p.moveReplica(item.node, destination) {
+			return true
+		}
+		destination.sourceCursor++
+	}
+	return false
+}
+
+// moveReplica tries the source's next maxReplicasTried replicas, and reports whether it started a move.
+func (p *Planner) moveReplica(source, destination *node) bool {
+	for range min(maxReplicasTried, len(source.worker.Versions)) {
+		source.moveCursor = (source.moveCursor + 1) % len(source.worker.Versions)
+		version := source.worker.Versions[source.moveCursor]
+		if p.canMove(version, source, destination) && p.startMove(version, source, destination) {
+			return true
 		}
 	}
 	return false

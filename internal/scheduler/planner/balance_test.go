@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -20,7 +19,6 @@ func (h *harness) addWorkersOfOperator(operator string, count int, capacity int6
 }
 
 func TestBalanceContinuesIfTheFullestWorkersCannotShed(t *testing.T) {
-	testenv.ExpectFailure(t, "(?i)cycles|less than")
 	for _, smallCount := range []int{4, 50} {
 		t.Run(fmt.Sprint(smallCount), func(t *testing.T) {
 			h := newHarness(t)
@@ -41,7 +39,6 @@ func TestBalanceContinuesIfTheFullestWorkersCannotShed(t *testing.T) {
 }
 
 func TestBalanceContinuesIfTheEmptiestWorkersCannotReceive(t *testing.T) {
-	testenv.ExpectFailure(t, "(?i)cycles|less than")
 	for _, operatorCount := range []int{1, 30} {
 		t.Run(fmt.Sprint(operatorCount), func(t *testing.T) {
 			h := newHarness(t)

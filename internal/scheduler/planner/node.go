@@ -73,6 +73,8 @@ type node struct {
 	isBelowBand                     bool
 	// moveCursor rotates through Worker.Versions in search of replicas to move.
 	moveCursor int
+	// sourceCursor rotates through fleet.members, fullest first, in search of moves to this worker.
+	sourceCursor int
 
 	isStale     bool
 	entry       indexEntry
