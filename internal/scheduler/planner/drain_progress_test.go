@@ -43,17 +43,25 @@ func TestDrainEndsWithOneRemainingOperator(t *testing.T) {
 }
 
 func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
-	h := newHarness(t)
-	h.setFloor(2)
-	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
-	holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
-	version := h.AddVisible(0, 10, chunkSize, workers[0], holder)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
-	h.runCycles(400)
-	require.Contains(t, listWorkers(version, state.Listed), holder, "require_agreement needs two operators")
-	assert.Contains(t, h.planner.ExplainVersion(version), "outside the operators [a]")
-	h.addWorkersOfOperator("c", 1, 10*chunkSize)
-	h.runUntil(100, func() bool { return len(holder.Versions) == 0 })
+	for _, event := range []string{"join", "stop"} {
+		t.Run(event, func(t *testing.T) {
+			h := newHarness(t)
+			h.setFloor(2)
+			workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
+			holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
+			version := h.AddVisible(0, 10, chunkSize, workers[0], holder)
+			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+			h.runCycles(400)
+			require.Contains(t, listWorkers(version, state.Listed), holder, "require_agreement needs two operators")
+			assert.Contains(t, h.planner.ExplainVersion(version), "outside the operators [a]")
+			if event == "join" {
+				h.addWorkersOfOperator("c", 1, 10*chunkSize)
+			} else {
+				h.SetLiveness(holder, state.Dead)
+			}
+			h.runUntil(100, func() bool { return len(holder.Versions) == 0 })
+		})
+	}
 }
 
 // newStalledChange returns a change of floor 2 whose first chunk is confirmed on two
