@@ -62,7 +62,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 		return nil, err
 	}
 	changes, err = c.submitImport(ctx, dataset, chunks, options)
-	options.marker.isPartlySubmitted = err != nil && len(changes) > 0
+	options.marker.hasPassedChecks = len(changes) > 0
 	skippedCount := 0
 	for _, change := range changes {
 		skippedCount += int(change.GetSkippedCount())

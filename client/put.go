@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -125,10 +126,10 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 		if _, err := c.createUpload(ctx, beginning, marker.getStartTime()); err != nil {
 			return nil, err
 		}
-		marker.removeFile()
 	} else if err := c.refuseUnorderedCommand(ctx, c.newSubmissionCheck(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions, marker)); err != nil {
 		return nil, err
 	}
+	marker.hasPassedChecks = true
 	if addsVersion {
 		job.permitUpload()
 	}
@@ -152,7 +153,12 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 			chunk.Format, options.detectedFormats = current.Chunk.Format, false
 		}
 	}
-	return c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
+	change, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
+	// Only this refusal shows that the schedulers still have the beginning: those that have lost their disks refuse too.
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && options.hasRecordedBeginning && strings.Contains(refusal.Message, " is outdated: ") {
+		marker.removeFile()
+	}
+	return change, err
 }
 
 func hasVisibleBytes(replaced replacedChunks, chunk *pb.ChunkSpec) bool {

@@ -24,8 +24,8 @@ import (
 // markerTimeout is how long the hashing for a marker continues after the context of Put has ended.
 const markerTimeout = 500 * time.Millisecond
 
-// startMarker is a file beside the credentials. It stores the beginning of a put or submission until a scheduler
-// has recorded it, so that a rerun has the date of a first run that reached no scheduler.
+// startMarker is a file beside the credentials. It stores the beginning of a put or submission until its
+// outcome is known, so that a rerun has the date of a first run of which the schedulers have no record.
 // A read-only directory fails no call.
 type startMarker struct {
 	hashing     sync.WaitGroup
@@ -37,8 +37,8 @@ type startMarker struct {
 	// records has the result of hashRecord for each chunk of a submission.
 	records        []byte
 	earlierMarkers []earlierMarker
-	// isPartlySubmitted means that the schedulers have recorded only some of those chunks.
-	isPartlySubmitted bool
+	// hasPassedChecks means that an upload has begun, or that a part of an import was submitted.
+	hasPassedChecks bool
 }
 
 // openPutMarker hashes in the background, because the put's own hashing needs an answer of a scheduler.
@@ -130,10 +130,10 @@ func (m *startMarker) getStartTime() time.Time {
 	return m.startedAt
 }
 
-// recordOutcome keeps the file after a transient failure. A refused call is no first run, unless its beginning is the cause.
+// recordOutcome keeps the file after a transient failure. A call that its checks refuse is no first run, unless its beginning is the cause.
 func (m *startMarker) recordOutcome(ctx context.Context, err error) {
 	defer m.stopHashing()
-	isFirstRun := isTransientFailure(ctx, err) || errors.As(err, new(unorderedError)) || m.isPartlySubmitted
+	isFirstRun := isTransientFailure(ctx, err) || errors.As(err, new(unorderedError)) || m.hasPassedChecks
 	if !isFirstRun {
 		m.stopHashing()
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** A put was dated by the commit that recorded it.
 
-**Fix.** Each attempt of `CreateUpload` states how long ago the put began, so the client's clock need not agree with the leader's. Each scheduler keeps the history's positions by its own monotonic clock, and the leader commits the position of that moment. Time in transit makes the estimate late, so the earlier of the put's two calls counts. For a moment before the scheduler's own start, it uses the wall-clock times of up to 4,096 earlier changes. Until the record is committed, the client stores the start in a file beside its credentials, for a rerun. Imports and deletions had the same fault, and their reruns now use such a file too.
+**Fix.** Each attempt of `CreateUpload` states how long ago the put began, so the client's clock need not agree with the leader's. Each scheduler keeps the history's positions by its own monotonic clock, and the leader commits the position of that moment. Time in transit makes the estimate late, so the earlier of the put's two calls counts. For a moment before the scheduler's own start, it uses the wall-clock times of up to 4,096 earlier changes. Until the submission, the client stores the start in a file beside its credentials, for a rerun. Imports and deletions had the same fault, and their reruns now use such a file too.
 
 Stored wall-clock times alone were rejected: after a clock is set back, they would refuse every correction of a recent change. So was a marker keyed by samples of the file: a correction of equal size would inherit the start of the put that it corrects.
 

@@ -36,17 +36,27 @@ def publish_values(
     uses_int96: bool = False,
 ) -> None:
     """Gives each value a chunk, in which first_column is not the key field."""
+    tables = [
+        pa.table([[-1], [key], values], [first_column, "height", "value"])
+        for key, values in enumerate(chunk_values)
+    ]
+    publish_tables(dataset, "height", tables, uses_int96)
+
+
+def publish_tables(
+    dataset: str, key_field: str, tables: list[pa.Table], uses_int96: bool = False
+) -> None:
+    """Gives each table a chunk whose only key is its index."""
     manifest = ""
-    for key, values in enumerate(chunk_values):
+    for key, table in enumerate(tables):
         path = Path(ORIGIN_DIRECTORY, f"{dataset}-{key}.parquet")
-        table = pa.table([[-1], [key], values], [first_column, "height", "value"])
         pq.write_table(table, path, use_deprecated_int96_timestamps=uses_int96)
         content = path.read_bytes()
         digest = hashlib.sha256(content).hexdigest()
         url = f"{ORIGIN_URL}/{path.name}"
         manifest += f"{key},{key + 1},{url},{len(content)},{digest}\n"
     for command in (
-        f"dataset create {dataset} --replicas 1 --key-field height",
+        f"dataset create {dataset} --replicas 1 --key-field {key_field}",
         f"chunk import {dataset} - --wait",
     ):
         subprocess.run(
@@ -126,6 +136,18 @@ def main() -> None:
         "durations", pa.array([1], pa.duration("s")), pa.array([1], pa.duration("ms"))
     )
     check_examples("durations", None, "duration[")
+    for dataset, key_type, nested_values in (
+        ("dotted-key", pa.int64(), [100, 0]),
+        ("decimal-key", pa.decimal128(4, 1), [0, 1]),
+    ):
+        tables = [
+            pa.table(
+                {"a": [{"b": nested}], "a.b": pa.array([key], key_type), "id": [key]}
+            )
+            for key, nested in enumerate(nested_values)
+        ]
+        publish_tables(dataset, "a.b", tables)
+        check_examples(dataset, '"id":0', None)
     proxy = HTTPServer(("127.0.0.1", 0), StaleProxy)
     Thread(target=proxy.serve_forever, daemon=True).start()
     check_examples("text", None, "stale", f"http://127.0.0.1:{proxy.server_port}")

@@ -81,7 +81,9 @@ def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
     names = reader.schema_arrow.names
     if len(set(names)) < len(names):
         raise ValueError(f"two of the columns {names} have the same name")
-    key_index = [column.path for column in reader.schema].index(key_field)
+    # The field b of a column a has the same path as a column named "a.b".
+    paths = [(column.path, column.name) for column in reader.schema]
+    key_index = paths.index((key_field, key_field))
     row_groups = []
     for index in range(reader.num_row_groups):
         keys = reader.metadata.row_group(index).column(key_index).statistics
@@ -95,6 +97,10 @@ def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
         )
         coarse = reader.read_row_groups(row_groups, use_threads=False)
         table = format_int96_timestamps(table, coarse)
+    if not pa.types.is_integer(table[key_field].type):
+        # Arrow refuses a bound that the key's type cannot hold.
+        mask = [start <= key < end for key in table[key_field].to_pylist()]
+        return table.filter(pa.array(mask, pa.bool_()))
     return table.filter((pc.field(key_field) >= start) & (pc.field(key_field) < end))
 
 

@@ -174,8 +174,9 @@ func (f *markFile) listPaths(historyID string) []string {
 	}
 	paths, _ := filepath.Glob(filepath.Join(f.directory, "*"+markExtension))
 	return slices.DeleteFunc(paths, func(path string) bool {
-		stored, _ := readMark(path)
-		return stored.Directory != f.content.Directory
+		stored, err := readMark(path)
+		// An I/O error may end later, whereas invalid JSON never becomes a proof.
+		return stored.Directory != f.content.Directory && !errors.As(err, new(*os.PathError))
 	})
 }
 

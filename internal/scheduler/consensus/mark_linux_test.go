@@ -231,3 +231,15 @@ func TestAbandonedMarkIsNotInherited(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyDiskInvalidatesAnUnreadableMark(t *testing.T) {
+	file := &markFile{directory: t.TempDir(), content: mark{Directory: "/data"}}
+	unreadablePath, foreignPath := file.getPath("history"), filepath.Join(file.directory, "foreign"+markExtension)
+	// Permissions would not stop root.
+	require.NoError(t, os.Symlink(unreadablePath, unreadablePath))
+	require.NoError(t, file.writeMark(foreignPath, mark{Directory: "/other"}))
+	file.deactivate(file.listPaths("")...)
+	paths, err := filepath.Glob(filepath.Join(file.directory, "*"))
+	require.NoError(t, err)
+	require.Equal(t, []string{foreignPath}, paths)
+}

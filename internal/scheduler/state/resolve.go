@@ -71,7 +71,7 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 		return change, nil
 	}
 
-	change.Adds, change.Removes = subtractIdentical(adds, matched), subtractIdentical(matched, adds)
+	change.Adds, change.Removes = s.subtractIdentical(adds, matched), s.subtractIdentical(matched, adds)
 	// The rerun of a job that has succeeded is no conflict.
 	if (len(change.Adds) > 0 || len(change.Removes) > 0) && !s.isRepair(change) {
 		if err := checkExpectedVersions(matched, request.GetExpectedVersions()); err != nil {
@@ -270,10 +270,14 @@ func matchRemovals(dataset *Dataset, adds []*Version, replace []*pb.KeyRange) ([
 // subtractIdentical returns the versions that have no twin in others with the
 // same range and object. Both are in key order. A version whose object is wrong is no
 // twin, so that publishing it again has the object checked and the replicas placed at once.
-func subtractIdentical(versions, others []*Version) []*Version {
+func (s *State) subtractIdentical(versions, others []*Version) []*Version {
 	return slices.DeleteFunc(slices.Clone(versions), func(version *Version) bool {
 		index, found := slices.BinarySearchFunc(others, version, compareStarts)
 		if !found || !others[index].isIdentical(version) {
+			return false
+		}
+		// Either root may be the mistaken one, which fails its change.
+		if s.HasVersion3() && version.Phase == Pending && others[index].Phase == Pending && version.HasOtherRoot(others[index].Root[:]) {
 			return false
 		}
 		return version.Object != ObjectWrong && others[index].Object != ObjectWrong

@@ -1,0 +1,28 @@
+package state_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+)
+
+func TestCorrectedRootReplacesAPendingVersion(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	mistaken := f.NewChunk(0, 10, 1)
+	corrected := proto.CloneOf(mistaken)
+	mistaken.Root, corrected.Root = strings.Repeat("1", 64), strings.Repeat("2", 64)
+	first, second := f.submitPending(newImport(mistaken)), f.submitPending(newImport(corrected))
+	require.Len(t, second.Adds, 1)
+	f.failChange(first)
+	require.Len(t, second.Adds, 1)
+	assert.EqualValues(t, 0x22, second.Adds[0].Root[0])
+	require.True(t, f.tryComplete(second))
+
+	// The root of a visible version has been checked.
+	assert.Zero(t, f.publishRequest(newImport(mistaken)).GetAddedCount())
+	assert.Zero(t, f.publishRequest(newImport(corrected)).GetAddedCount())
+}
