@@ -7,4 +7,4 @@
 - **Cost:** Such a gateway cannot read an unreplaced chunk whose holders are all disconnected.
 - **Test:** `TestIsolatedWorkerRefusesAVersionReplacedDuringItsDowntime`, `TestDisconnectedWorkerRefusesOnlyAnIsolatedGateway`, `TestDisconnectedHoldersServeOnlyWhileTheSchedulersAreDown`.
 - **Open:** `TestMissedCorrectionIsRefusedWhileNoSchedulerIsReachable` is expected to fail. If the schedulers stop after both nodes lost contact, the two see the same with and without a correction in between. Without one, the gateway must keep answering.
-- **Open, if most workers lose contact:** If the gateway reaches no worker that is still in contact, it and the holder get exactly the messages of stopped schedulers, so the same proof applies. If it reaches a minority in contact, their claims equal those of a minority that lies during an outage, because a contact age is not signed. To believe them would let those workers fail every read of the outage (`TestOneOperatorCannotTurnAnOutageIntoIsolation`). So today's protocol has no fix. A proof of contact that the leader signs over a gateway's nonce, relayed by a witness, would fix this second case; it was not attempted.
+- **Open, if the gateway reaches no worker in contact:** It and the holder then get exactly the messages of stopped schedulers, so the same proof applies. For a minority in contact, see [the later fix](bug-minority-in-contact-hides-correction.md).

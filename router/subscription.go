@@ -5,6 +5,7 @@ import (
 	"time"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -53,6 +54,9 @@ func (s *subscription) runTimers() {
 	s.handleEvent(func(now time.Duration) {
 		s.reads.drainCounts(s.core.CountReads)
 		s.core.Tick(now)
+		for _, relay := range s.core.TakeRelays() {
+			s.startChallenge(relay, s.core.View().ClusterID, s.core.Snapshot().Number())
+		}
 	})
 }
 
@@ -95,7 +99,7 @@ func (s *subscription) Reconnect(reason error) {
 // Probe implements gatewaycore.Output.
 func (s *subscription) Probe(worker *Worker) {
 	s.probes.Go(func() {
-		isReachable, header := (*Router)(s).probeWorker(s.runCtx, worker)
+		isReachable, header := (*Router)(s).runProbe(s.runCtx, newProbe(worker), workerapi.ContactAgeHeader)
 		contactAge, err := time.ParseDuration(header)
 		s.handleEvent(func(now time.Duration) {
 			s.core.ProbeFinished(worker.ID, isReachable, now)

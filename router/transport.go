@@ -72,17 +72,15 @@ func (r *Router) deleteObsoleteSessions() {
 	r.credentials.DeleteSessions(pki.RoleWorker, func(name string) bool { return !isMember[name] })
 }
 
-// probeWorker reports whether the worker answers its health endpoint, and returns its
-// workerapi.ContactAgeHeader, if any.
-func (r *Router) probeWorker(ctx context.Context, worker *Worker) (isReachable bool, contactAge string) {
+// runProbe reports whether the worker answers probe with 200, and returns the response's field headerName, if any.
+func (r *Router) runProbe(ctx context.Context, probe *attempt, headerName string) (isReachable bool, headerValue string) {
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
-	probe := newProbe(worker)
 	hasFinished := probe.runExchange(ctx, r.pool)
 	if !hasFinished || probe.response == nil {
 		return false, ""
 	}
 	defer probe.releaseConnection()
 	probe.drainBody(ctx)
-	return probe.response.StatusCode == http.StatusOK, probe.connection.GetField(workerapi.ContactAgeHeader)
+	return probe.response.StatusCode == http.StatusOK, probe.connection.GetField(headerName)
 }

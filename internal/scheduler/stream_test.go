@@ -85,6 +85,13 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	found, err := node.FindVersions(ctx, &pb.FindVersionsRequest{Sha256: []string{request.Add[0].Sha256}})
 	require.NoError(t, err)
 	assert.Len(t, found.Versions, 1)
+	c.waitUntil("a missed change is proven", func() bool {
+		missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange() - 1})
+		return err == nil && len(missed.Signature) > 0
+	})
+	missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange()})
+	require.NoError(t, err)
+	assert.Empty(t, missed.Signature, "the snapshot has every change")
 
 	scrapeMetrics := func(m *member) string {
 		_, body := c.sendHTTP(pkitest.NewHTTPClient(t, c.pki.Issue(pki.RoleAdmin, "admin"), pki.RoleScheduler, m.name), m, "/metrics", "")

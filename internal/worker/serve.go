@@ -14,6 +14,10 @@ import (
 
 // ServeHTTP serves a request that has passed authorization.
 func (w *worker) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == workerapi.MissedChangePath {
+		w.relayChallenge(writer, request)
+		return
+	}
 	w.queryServer.ServeHTTP(writer, request)
 }
 

@@ -53,6 +53,8 @@ type worker struct {
 	refusals               atomic.Pointer[storedRefusals]
 	// hasReceivedAssignment stays true across sessions.
 	hasReceivedAssignment atomic.Bool
+	// relayedCallCount counts the running calls of relayChallenge.
+	relayedCallCount atomic.Int32
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.

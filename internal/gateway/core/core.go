@@ -6,7 +6,7 @@
 //  1. open a stream to a scheduler at start, after Output.Reconnect and after a
 //     stream breaks, and call StreamOpened and StreamClosed;
 //  2. pass each message of the current stream to Receive;
-//  3. call Tick at NextDeadline, which any event can move;
+//  3. call Tick at NextDeadline, which any event can move, and then TakeRelays;
 //  4. take a View at the start of each query.
 //
 // Read is the state machine of one chunk read: replica choice, hedging and
@@ -132,7 +132,10 @@ func New(config Config, output Output, now time.Duration) *Core {
 		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site),
 		storedClusterID: config.ClusterID, settings: empty.Settings(), current: empty, head: empty,
 		freshness: newFreshness(config.Seed), reportedAt: now, earlyReportAt: timeline.Never, readsStartedAt: now,
-		isolation: isolation{random: rand.New(rand.NewPCG(config.Seed, 0)), roundEndsAt: timeline.Never, isInContact: map[uint32]bool{}},
+		isolation: isolation{
+			random: rand.New(rand.NewPCG(config.Seed, 0)), roundEndsAt: timeline.Never, isInContact: map[uint32]bool{},
+			search: missedChangeSearch{seed: config.Seed, provenAt: map[uint32]time.Duration{}},
+		},
 	}
 }
 

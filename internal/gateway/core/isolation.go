@@ -34,10 +34,11 @@ type isolation struct {
 	roundEndsAt time.Duration
 	// isInContact holds the answers of this round, by worker ID.
 	isInContact map[uint32]bool
-	// contactRoundCount counts the consecutive rounds in which most answers were positive.
+	// contactRoundCount counts the consecutive rounds in which most answers were positive, or search had a proof.
 	contactRoundCount int
 	// isOutdated lasts from the detection of isolation until the snapshot is current again.
 	isOutdated bool
+	search     missedChangeSearch
 }
 
 func (i *isolation) isIsolated() bool { return i.contactRoundCount >= isolationRounds }
@@ -71,11 +72,12 @@ func (c *Core) advanceIsolationRound(now time.Duration) {
 			contactCount++
 		}
 	}
+	hasMajorityContact := answerCount >= minWitnessAnswers && 2*contactCount > answerCount
+	hasMissedChange := !hasMajorityContact && c.advanceSearch(now)
 	switch {
-	case answerCount < minWitnessAnswers:
-	case 2*contactCount > answerCount:
+	case hasMajorityContact || hasMissedChange:
 		state.contactRoundCount++
-	default:
+	case answerCount >= minWitnessAnswers:
 		state.contactRoundCount = 0
 	}
 	state.isOutdated = state.isOutdated || state.isIsolated()

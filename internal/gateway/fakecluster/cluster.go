@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -83,6 +84,13 @@ func startCluster(t testing.TB, overrides map[string]string, areProofsRequired b
 // CreateToken returns a join token of the role gateway.
 func (c *Cluster) CreateToken() string {
 	return c.identities.CreateToken(pki.RoleGateway, "gateway-1", c.schedulerAddress)
+}
+
+// SignMissedChange returns the scheduler's proof for a gateway's challenge.
+func (c *Cluster) SignMissedChange(number, nonce uint64) []byte {
+	signature, err := c.identities.Authority.SignStatement(nodeprotocol.EncodeMissedChange(c.id, number, nonce))
+	require.NoError(c.t, err)
+	return signature
 }
 
 // Snapshot returns the newest snapshot.

@@ -3,6 +3,7 @@ package fakecluster
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
@@ -50,6 +51,8 @@ type Worker struct {
 	Replaced sync.Map
 	// IsDisconnected makes the worker refuse an isolated gateway.
 	IsDisconnected atomic.Bool
+	// RelayChallenge, if not nil, returns the signature for a request of workerapi.MissedChangePath.
+	RelayChallenge atomic.Pointer[func(snapshot, nonce uint64) []byte]
 
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
@@ -60,6 +63,7 @@ func (c *Cluster) startWorker(name string) *Worker {
 	worker := &Worker{Name: name, cluster: c}
 	mux := http.NewServeMux()
 	mux.HandleFunc(workerapi.ProbePath, worker.serveProbe)
+	mux.HandleFunc(workerapi.MissedChangePath, worker.serveChallenge)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}", worker.serveRead)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
 	worker.Address = pkitest.Serve(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux)
@@ -79,6 +83,14 @@ func (w *Worker) serveProbe(writer http.ResponseWriter, _ *http.Request) {
 		contactAge = time.Hour
 	}
 	writer.Header().Set(workerapi.ContactAgeHeader, contactAge.String())
+}
+
+func (w *Worker) serveChallenge(writer http.ResponseWriter, request *http.Request) {
+	if relay := w.RelayChallenge.Load(); relay != nil {
+		number, _ := strconv.ParseUint(request.URL.Query().Get(workerapi.SnapshotParameter), 10, 64)
+		nonce, _ := strconv.ParseUint(request.URL.Query().Get(workerapi.NonceParameter), 10, 64)
+		writer.Header().Set(workerapi.SignatureHeader, hex.EncodeToString((*relay)(number, nonce)))
+	}
 }
 
 func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {

@@ -7,6 +7,7 @@
 //	GET  /v1/versions/{id}/rows?from=&to=        its rows with keys in [from, to), without the first skip bytes
 //	POST /v1/versions/{id}/query?from=&to=       the answer of the worker's engine to the request body
 //	GET  /healthz                                200, with ContactAgeHeader; the reachability probe
+//	GET  /v1/missed-change?snapshot=&nonce=      200, with SignatureHeader if a scheduler proves a later change
 //
 // The unproven reads serve versions without a root, and callers of feature level 0.
 // Each GET has a Content-Length, and gives identical bytes on every replica, so a
@@ -31,6 +32,10 @@ const (
 	RowsSuffix    = "/rows"
 	QuerySuffix   = "/query"
 	ProbePath     = "/healthz"
+
+	MissedChangePath  = "/v1/missed-change"
+	SnapshotParameter = "snapshot"
+	NonceParameter    = "nonce"
 
 	FromParameter = "from"
 	ToParameter   = "to"
@@ -60,6 +65,9 @@ const (
 // the syntax of time.ParseDuration.
 const ContactAgeHeader = "Chunksched-Contact-Age"
 
+// SignatureHeader is ProveMissedChangeResponse.signature, in hexadecimal.
+const SignatureHeader = "Chunksched-Signature"
+
 // RefuseReplacedHeader carries the StaleQuery of a stale gateway's read.
 const RefuseReplacedHeader = "Chunksched-Refuse-Replaced"
 
@@ -69,8 +77,9 @@ const RefuseReplacedHeader = "Chunksched-Refuse-Replaced"
 type StaleQuery struct {
 	Snapshot uint64
 	Horizon  time.Duration
-	// IsIsolated means that the gateway has been cut off for a grace window, from schedulers that most
-	// workers reach. A worker then also refuses if it cannot tell, having had no assignment within Horizon.
+	// IsIsolated means that the gateway has been cut off for a grace window, from schedulers that most workers
+	// reach, or that have proven a later change. A worker then also refuses if it cannot tell, having
+	// had no assignment within Horizon.
 	IsIsolated bool
 }
 
@@ -125,4 +134,9 @@ func GetVersionPath(version uint64) string {
 // GetKeyRangePath returns the path and query of an endpoint that takes the keys [from, to).
 func GetKeyRangePath(version uint64, suffix string, from, to int64) string {
 	return GetVersionPath(version) + suffix + "?" + FromParameter + "=" + strconv.FormatInt(from, 10) + "&" + ToParameter + "=" + strconv.FormatInt(to, 10)
+}
+
+// GetMissedChangePath returns the path and query of a gateway's challenge.
+func GetMissedChangePath(snapshot, nonce uint64) string {
+	return fmt.Sprintf("%s?%s=%d&%s=%d", MissedChangePath, SnapshotParameter, snapshot, NonceParameter, nonce)
 }

@@ -87,6 +87,11 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	c.queueGatewayReport(report, confirmsChange, now)
 }
 
+// HasPublishedChangeAfter reports whether gateways are sent a change that the snapshot with number lacks.
+func (c *Core) HasPublishedChangeAfter(number uint64) bool {
+	return !c.withholdsSnapshots() && c.machine.routing.LastChange() > number
+}
+
 // withholdsSnapshots reports whether gateways keep routing by snapshots of another history.
 func (c *Core) withholdsSnapshots() bool { return c.state.IsRestoring() || c.state.HasLostCommits() }
 

@@ -1986,6 +1986,106 @@ func (x *FoundVersion) GetOrder() *DownloadOrder {
 	return nil
 }
 
+type ProveMissedChangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the gateway's snapshot.
+	Snapshot uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Random, and used once.
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveMissedChangeRequest) Reset() {
+	*x = ProveMissedChangeRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveMissedChangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveMissedChangeRequest) ProtoMessage() {}
+
+func (x *ProveMissedChangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveMissedChangeRequest.ProtoReflect.Descriptor instead.
+func (*ProveMissedChangeRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ProveMissedChangeRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *ProveMissedChangeRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+type ProveMissedChangeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The CA's signature of nodeprotocol.EncodeMissedChange. It is empty unless the
+	// scheduler has a recent commit, and a change became visible after the snapshot.
+	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveMissedChangeResponse) Reset() {
+	*x = ProveMissedChangeResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveMissedChangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveMissedChangeResponse) ProtoMessage() {}
+
+func (x *ProveMissedChangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveMissedChangeResponse.ProtoReflect.Descriptor instead.
+func (*ProveMissedChangeResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ProveMissedChangeResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type GatewayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
@@ -1999,7 +2099,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2111,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2124,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2083,7 +2183,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2195,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2208,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2232,7 +2332,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2344,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2357,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2404,7 +2504,7 @@ type RevokedNames struct {
 
 func (x *RevokedNames) Reset() {
 	*x = RevokedNames{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2516,7 @@ func (x *RevokedNames) String() string {
 func (*RevokedNames) ProtoMessage() {}
 
 func (x *RevokedNames) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2529,7 @@ func (x *RevokedNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedNames.ProtoReflect.Descriptor instead.
 func (*RevokedNames) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokedNames) GetNames() []string {
@@ -2456,7 +2556,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2568,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2581,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2501,7 +2601,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2613,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2626,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2589,7 +2689,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2701,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2714,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2779,7 +2879,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2891,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2904,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2902,7 +3002,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3014,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3027,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3010,7 +3110,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3122,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3135,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3131,7 +3231,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3243,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3256,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3219,7 +3319,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3331,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3344,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3327,7 +3427,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3439,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3452,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3422,7 +3522,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3534,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3547,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3472,7 +3572,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3584,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3597,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 type ProbeOriginRequest struct {
@@ -3510,7 +3610,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3622,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3635,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3553,7 +3653,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3665,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3678,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 // The fields are those of the leader's own check.
@@ -3595,7 +3695,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3707,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3720,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3670,7 +3770,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3782,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3795,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3727,7 +3827,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3839,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3852,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3914,7 +4014,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"\\\n" +
 	"\fFoundVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
-	"\x05order\x18\x02 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\x05order\"\x81\x01\n" +
+	"\x05order\x18\x02 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\x05order\"L\n" +
+	"\x18ProveMissedChangeRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"9\n" +
+	"\x19ProveMissedChangeResponse\x12\x1c\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x81\x01\n" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
@@ -4084,12 +4189,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x13FAILURE_KIND_OBJECT\x10\x01\x12\x15\n" +
 	"\x11FAILURE_KIND_DISK\x10\x02\x12\x17\n" +
 	"\x13FAILURE_KIND_ACCESS\x10\x03\x12\x15\n" +
-	"\x11FAILURE_KIND_LINK\x10\x042\xe9\x02\n" +
+	"\x11FAILURE_KIND_LINK\x10\x042\xd1\x03\n" +
 	"\vNodeService\x12M\n" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xe1\x02\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse\x12f\n" +
+	"\x11ProveMissedChange\x12'.chunksched.v1.ProveMissedChangeRequest\x1a(.chunksched.v1.ProveMissedChangeResponse2\xe1\x02\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
 	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12K\n" +
@@ -4110,69 +4216,71 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_chunksched_v1_node_proto_goTypes = []any{
-	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
-	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
-	(*Hello)(nil),                   // 2: chunksched.v1.Hello
-	(*Welcome)(nil),                 // 3: chunksched.v1.Welcome
-	(*SchedulerAddresses)(nil),      // 4: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),               // 5: chunksched.v1.Heartbeat
-	(*WorkerMessage)(nil),           // 6: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),            // 7: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),            // 8: chunksched.v1.Unregistered
-	(*Assignment)(nil),              // 9: chunksched.v1.Assignment
-	(*CommitAge)(nil),               // 10: chunksched.v1.CommitAge
-	(*AssignmentEntry)(nil),         // 11: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 12: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),            // 13: chunksched.v1.WorkerReport
-	(*CopyRoot)(nil),                // 14: chunksched.v1.CopyRoot
-	(*WorkerFault)(nil),             // 15: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 16: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 17: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 18: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 19: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 20: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 21: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 22: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 23: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 24: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
-	(*RevokedNames)(nil),            // 27: chunksched.v1.RevokedNames
-	(*ServingWorkers)(nil),          // 28: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 29: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 30: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 31: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 32: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 33: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 34: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 35: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 36: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 37: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 38: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 39: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 40: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 41: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 42: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 43: chunksched.v1.InspectWorkerResponse
-	nil,                             // 44: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 45: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 46: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 47: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 48: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 49: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 50: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 51: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 52: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 53: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 54: google.protobuf.Duration
-	(*Dataset)(nil),                 // 55: chunksched.v1.Dataset
-	(Liveness)(0),                   // 56: chunksched.v1.Liveness
-	(ObjectState)(0),                // 57: chunksched.v1.ObjectState
+	(WorkerFaultKind)(0),              // 0: chunksched.v1.WorkerFaultKind
+	(FailureKind)(0),                  // 1: chunksched.v1.FailureKind
+	(*Hello)(nil),                     // 2: chunksched.v1.Hello
+	(*Welcome)(nil),                   // 3: chunksched.v1.Welcome
+	(*SchedulerAddresses)(nil),        // 4: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),                 // 5: chunksched.v1.Heartbeat
+	(*WorkerMessage)(nil),             // 6: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),              // 7: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),              // 8: chunksched.v1.Unregistered
+	(*Assignment)(nil),                // 9: chunksched.v1.Assignment
+	(*CommitAge)(nil),                 // 10: chunksched.v1.CommitAge
+	(*AssignmentEntry)(nil),           // 11: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),             // 12: chunksched.v1.DownloadOrder
+	(*WorkerReport)(nil),              // 13: chunksched.v1.WorkerReport
+	(*CopyRoot)(nil),                  // 14: chunksched.v1.CopyRoot
+	(*WorkerFault)(nil),               // 15: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),               // 16: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),           // 17: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),          // 18: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),    // 19: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil),   // 20: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),       // 21: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),      // 22: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),              // 23: chunksched.v1.FoundVersion
+	(*ProveMissedChangeRequest)(nil),  // 24: chunksched.v1.ProveMissedChangeRequest
+	(*ProveMissedChangeResponse)(nil), // 25: chunksched.v1.ProveMissedChangeResponse
+	(*GatewayMessage)(nil),            // 26: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),             // 27: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),             // 28: chunksched.v1.GatewayReport
+	(*RevokedNames)(nil),              // 29: chunksched.v1.RevokedNames
+	(*ServingWorkers)(nil),            // 30: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),              // 31: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),             // 32: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),              // 33: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),             // 34: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),              // 35: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),               // 36: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),              // 37: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),              // 38: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                   // 39: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),    // 40: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),        // 41: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),       // 42: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),         // 43: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),      // 44: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),     // 45: chunksched.v1.InspectWorkerResponse
+	nil,                               // 46: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                               // 47: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                  // 48: chunksched.v1.Settings
+	(*WorkerStatus)(nil),              // 49: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),                 // 50: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),                 // 51: chunksched.v1.ChunkSpec
+	(Reason)(0),                       // 52: chunksched.v1.Reason
+	(*WorkerSpec)(nil),                // 53: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                  // 54: chunksched.v1.ChunkFormat
+	(TransferSource)(0),               // 55: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),       // 56: google.protobuf.Duration
+	(*Dataset)(nil),                   // 57: chunksched.v1.Dataset
+	(Liveness)(0),                     // 58: chunksched.v1.Liveness
+	(ObjectState)(0),                  // 59: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	46, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	48, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -4181,80 +4289,82 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	47, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	46, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	49, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	48, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
 	10, // 11: chunksched.v1.Assignment.commit_ages:type_name -> chunksched.v1.CommitAge
-	48, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	50, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	12, // 13: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	49, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	50, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	32, // 16: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	51, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	52, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	34, // 16: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	20, // 17: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	51, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	53, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	16, // 19: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	17, // 20: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	18, // 21: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	14, // 22: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
 	15, // 23: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	27, // 24: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	52, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	29, // 24: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	54, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	48, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
+	50, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
 	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	53, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	32, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	55, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	34, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	23, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	12, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,  // 33: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	26, // 34: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	28, // 34: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
 	3,  // 35: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	30, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	32, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	29, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	54, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	31, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	56, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	15, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	15, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	27, // 43: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	29, // 43: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
 	15, // 44: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	28, // 45: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	46, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	55, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	32, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	33, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	31, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	52, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	56, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	52, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	37, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	30, // 45: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	48, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	57, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	34, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	35, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	33, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	54, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	58, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	54, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	39, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	13, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	26, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	35, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	57, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	52, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	44, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	45, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	49, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	49, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	28, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	37, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	59, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	54, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	46, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	47, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	51, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	51, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
 	23, // 64: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
 	6,  // 65: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	26, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
 	19, // 67: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
 	21, // 68: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	34, // 69: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	39, // 70: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	41, // 71: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	42, // 72: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 73: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 74: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 75: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 76: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	38, // 77: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	40, // 78: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	35, // 79: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	43, // 80: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	73, // [73:81] is the sub-list for method output_type
-	65, // [65:73] is the sub-list for method input_type
+	24, // 69: chunksched.v1.NodeService.ProveMissedChange:input_type -> chunksched.v1.ProveMissedChangeRequest
+	36, // 70: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	41, // 71: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	43, // 72: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	44, // 73: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 74: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	27, // 75: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 76: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 77: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	25, // 78: chunksched.v1.NodeService.ProveMissedChange:output_type -> chunksched.v1.ProveMissedChangeResponse
+	40, // 79: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	42, // 80: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	37, // 81: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	45, // 82: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	74, // [74:83] is the sub-list for method output_type
+	65, // [65:74] is the sub-list for method input_type
 	65, // [65:65] is the sub-list for extension type_name
 	65, // [65:65] is the sub-list for extension extendee
 	0,  // [0:65] is the sub-list for field type_name
@@ -4277,25 +4387,25 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[28].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
