@@ -5,5 +5,5 @@
 - **Cause:** With agreement, an operator's only retry was used during its outage. Without it, the retries timed out while other engines computed, and a failed engine stayed excluded.
 - **Fix:** When a holder first fails after three heartbeat intervals or more, those that failed earlier are asked again. Without agreement, an engine that returned its error after computing about as long is not, because the query is the probable cause.
 - **Cost:** With agreement, a query on which all three engines fail late can run up to three more times, so its error comes later.
-- **Open:** Without agreement, restarts of all engines less than three heartbeat intervals apart therefore fail the query (`TestEngineReadOutlastsRestartsAtEqualIntervals`). No fix was tried.
+- **Remainder, fixed later:** Without agreement, restarts of all engines less than three heartbeat intervals apart still failed the query. Each engine that has failed, and not refused the query, now gets one more attempt before the read fails. A query that crashes engines therefore crashes each twice (`TestEngineReadOutlastsRestartsAtEqualIntervals`, `TestOnlyAFailedEngineIsAskedOnceMore`).
 - **Test:** `TestAgreementOutlastsARollingRestartOfEngines`, `TestEngineReadOutlastsARollingRestart`, `TestRequestsAreBoundedIfEveryEngineFailsLate`.

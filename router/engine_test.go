@@ -82,6 +82,20 @@ func TestEngineAnswers(t *testing.T) {
 	}
 }
 
+func TestOnlyAFailedEngineIsAskedOnceMore(t *testing.T) {
+	for status, expectedCount := range map[int]int64{http.StatusBadGateway: 2, http.StatusBadRequest: 1} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
+			r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fakecluster.Fault{Status: status} })
+			_, err := r.runEngine(false)
+			require.Error(t, err)
+			for _, worker := range r.cluster.Workers {
+				assert.Equal(t, expectedCount, worker.ReadCount.Load())
+			}
+		})
+	}
+}
+
 func TestAnswersOfDifferentEnginesAreNotSpliced(t *testing.T) {
 	r := startRouter(t, nil, router.Config{})
 	r.cluster.SetFaults(func(worker *fakecluster.Worker, _ uint64) fakecluster.Fault {

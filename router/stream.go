@@ -67,6 +67,7 @@ func (s *replicaStream) startRead(ctx context.Context) error {
 	if s.target.kind == kindEngine {
 		request.Engine, request.Operator = true, s.target.operator
 		request.IsSkipped = func(worker *Worker) bool { return slices.Contains(s.silentWorkers, worker.Name) }
+		request.HasRefused = func(worker *Worker) bool { return !errors.Is(s.failures[worker.Name].cause, ErrEngineFailed) }
 		s.engineDigest = cmp.Or(s.engineDigest, new(maphash.Hash))
 	}
 	if !q.snapshot.AreProofsRequired() {

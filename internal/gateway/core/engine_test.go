@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestEngineReadOutlastsARollingRestart(t *testing.T) {
@@ -31,7 +30,6 @@ func TestEngineReadOutlastsARollingRestart(t *testing.T) {
 }
 
 func TestEngineReadOutlastsRestartsAtEqualIntervals(t *testing.T) {
-	testenv.ExpectFailure(t, "no restarted engine was retried")
 	const computeTime = 50 * time.Second
 	fleet := buildFleet(t, 3, 1)
 	for restartInterval := time.Second; restartInterval <= 15*time.Second; restartInterval += time.Second {

@@ -120,6 +120,9 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		r.restartRetryPeriod()
 		r.areProvenRetriesExhausted = true
 		r.continueRead(kind, now)
+	case r.readmitFailedEngines():
+		r.restartRetryPeriod()
+		r.continueRead(kind, now)
 	case slices.ContainsFunc(r.candidates, func(entry candidate) bool { return entry.failure == Rejected }):
 		r.failRead(ErrRejected)
 	default:
@@ -239,6 +242,26 @@ func (r *Read) recordFailedComputation(failed *candidate, elapsed time.Duration)
 		}
 	}
 	failed.computeTime = max(failed.computeTime, elapsed)
+}
+
+// readmitFailedEngines gives each failed engine one more attempt before the read fails, and reports whether any
+// gets one: restarts at equal intervals look like a query that crashes them. Agreement has its own retries.
+func (r *Read) readmitFailedEngines() (hasReadmitted bool) {
+	if !r.request.Engine || r.request.Operator != "" {
+		return false
+	}
+	for index := range r.candidates {
+		entry := &r.candidates[index]
+		if entry.state != candidateExcluded || entry.failure != Missing || entry.wasReadmitted {
+			continue
+		}
+		if r.request.HasRefused == nil || !r.request.HasRefused(entry.worker) {
+			entry.state, entry.wasReadmitted, hasReadmitted = candidateReady, true, true
+			// Exclude it again if it is revoked.
+			r.refreshedFrom = nil
+		}
+	}
+	return hasReadmitted
 }
 
 func (r *Read) acceptWinner(index int, now time.Duration) {

@@ -90,6 +90,8 @@ type ReadRequest struct {
 	Operator string
 	// IsSkipped, if not nil, selects the replicas on which no attempt starts for now.
 	IsSkipped func(*snapshot.Worker) bool
+	// HasRefused, if not nil, selects the replicas whose outcome Missing was not a failure of their engine.
+	HasRefused func(*snapshot.Worker) bool
 	// IsProven, if not nil, selects the replicas whose answers are verified. The others are tried
 	// only after those have failed for a retry period, and never while one is overloaded.
 	IsProven func(*snapshot.Worker) bool
