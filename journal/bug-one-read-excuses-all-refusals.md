@@ -5,5 +5,5 @@
 - **Cause:** Any list of serving workers erased all evidence, a cancelled engine query counted as served, and the leader ignored reports about a quarantined worker.
 - **Fix:** A list excuses 20 s of refusals before and after it, and the rest accumulates. The same evidence postpones a release. An engine query without an answer counts as served only on a worker of an earlier release, since a current one [admits other reads under any load](bug-busy-worker-starves-gateway.md).
 - **Cost:** The quarantine of a worker that stops serving begins up to 20 s later.
-- **Open:** A worker that sends some bytes about every 40 s is too close to an honest one at the lowest limits. A worker knows when it is quarantined, so no test during that time tells a repaired one from one that will refuse again. Gateways also try it last, so it usually gets no read. Only the growing quarantine limits it (`TestWorkerThatGetsNoReadInItsQuarantineStaysQuarantined`, expected to fail).
+- **Open:** A worker that sends some bytes about every 40 s is too close to an honest one at the lowest limits (`TestWorkerThatSendsSomeBytesEveryFortySecondsIsQuarantined`). One that ignores engine queries and claims an earlier release sends what a saturated worker of that release sends (`TestWorkerThatIgnoresEngineQueriesAndClaimsAnEarlierReleaseIsNotListedAsServing`). Both tests are expected to fail. A worker knows when it is quarantined, so no test during that time tells a repaired one from one that will refuse again. Gateways also try it last, so it usually gets no read: to require a served read would keep a repaired worker quarantined without limit. Only the growing quarantine limits it (`TestWorkerThatGetsNoReadInItsQuarantineStaysQuarantined`, expected to fail).
 - **Test:** `TestWorkerThatServesOneReadInEachRepairDelayIsQuarantined`, `TestWorkerThatServesOnlyAuditsStaysQuarantined`, `TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing`, `TestWorkerThatIsOnEveryThirdListIsNotQuarantined`.

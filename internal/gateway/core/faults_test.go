@@ -13,6 +13,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -249,6 +250,11 @@ func listServingAfterCancelledQuery(t *testing.T, featureLevel uint32) (workerID
 
 func TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing(t *testing.T) {
 	require.Empty(t, listServingAfterCancelledQuery(t, nodeprotocol.FeatureLevel), "a cancelled engine attempt counts as serving")
+}
+
+func TestWorkerThatIgnoresEngineQueriesAndClaimsAnEarlierReleaseIsNotListedAsServing(t *testing.T) {
+	testenv.ExpectFailure(t, "a cancelled engine attempt counts as serving")
+	require.Empty(t, listServingAfterCancelledQuery(t, 1), "a cancelled engine attempt counts as serving")
 }
 
 func TestCancelledEngineQueryExcusesAWorkerOfAnEarlierRelease(t *testing.T) {

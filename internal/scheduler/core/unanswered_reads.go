@@ -127,15 +127,18 @@ func (l *leader) countUnansweredRead(record *faultRecord, gateway *gatewayTracke
 }
 
 // mayBeServing measures the age of the worker's last list by its gateway's later lists. So that
-// list stays valid while the gateway is cut off from the schedulers.
+// list stays valid while the gateway is cut off from the schedulers, if that gateway can starve the others.
 func (l *leader) mayBeServing(worker *state.Worker) bool {
 	last := l.workers.byName[worker.Name].lastServing
 	if last.gateway == nil {
 		return false
 	}
 	// A gateway that returns has a new entry.
-	latest := cmp.Or(l.faults.servingReports.byGateway[last.gateway.gatewayName], last.gateway)
-	return latest.receivedAt-last.receivedAt < l.getExcusedDuration()
+	latest, isReporting := l.faults.servingReports.byGateway[last.gateway.gatewayName]
+	if !isReporting && worker.Spec.GetAdmitsStarvedGateways() {
+		return false
+	}
+	return cmp.Or(latest, last.gateway).receivedAt-last.receivedAt < l.getExcusedDuration()
 }
 
 // isStillRefusing reports whether a quarantined worker has recently left a read unanswered without an excuse.

@@ -176,7 +176,44 @@ func TestWorkerThatGetsNoReadInItsQuarantineStaysQuarantined(t *testing.T) {
 	require.True(t, h.getRecord(0).IsQuarantined(), "a passed audit ended the quarantine")
 }
 
+// newGuardedWorkerHarness is newBusyWorkerHarness for a worker of this release without an upload limit.
+func newGuardedWorkerHarness(t *testing.T) *harness {
+	h := newServingHarness(t)
+	h.workers[0].findings.Spec, h.workers[0].incarnation = &pb.WorkerSpec{AdmitsStarvedGateways: true}, 0
+	h.workers[0].session++
+	h.runFor(5 * time.Second)
+	require.False(t, h.runWithRefusingWorker(1, &pb.GatewayReport{Name: "served", ServingWorkers: &pb.ServingWorkers{Workers: []uint32{h.getRecord(0).ID}}}))
+	return h
+}
+
+// runWithRareReads is runWithRefusingWorker for 12 repair delays, in which a gateway lists worker 0 as serving once per interval.
+func (h *harness) runWithRareReads(interval time.Duration) bool {
+	for elapsed := time.Duration(0); elapsed < 12*h.machine.State().Settings().RepairDelay && !h.getRecord(0).IsQuarantined(); elapsed += 2 * time.Second {
+		report := &pb.GatewayReport{Name: "starved", ServingWorkers: &pb.ServingWorkers{}}
+		if elapsed%interval == 0 {
+			report.ServingWorkers.Workers = []uint32{h.getRecord(0).ID}
+		}
+		h.reportRefusingWorker(report)
+	}
+	return h.getRecord(0).IsQuarantined()
+}
+
 func TestWorkerThatLastServedAStoppedGatewayIsQuarantined(t *testing.T) {
+	h := newGuardedWorkerHarness(t)
+	require.False(t, h.runWithRefusingWorker(9))
+	require.True(t, h.runWithRefusingWorker(3), "the worker still counts toward floors")
+}
+
+func TestWorkerThatServesOnlyExemptReadsBesideAPartitionedGatewayIsNeverQuarantined(t *testing.T) {
+	require.False(t, newGuardedWorkerHarness(t).runWithRareReads(40*time.Second), "the busy worker is quarantined")
+}
+
+func TestWorkerThatSendsSomeBytesEveryFortySecondsIsQuarantined(t *testing.T) {
+	testenv.ExpectFailure(t, "the worker still counts toward floors")
+	require.True(t, newServingHarness(t).runWithRareReads(40*time.Second), "the worker still counts toward floors")
+}
+
+func TestWorkerThatClaimsStarvationByAStoppedGatewayIsQuarantined(t *testing.T) {
 	testenv.ExpectFailure(t, "the worker still counts toward floors")
 	require.True(t, newBusyWorkerHarness(t).runWithRefusingWorker(12), "the worker still counts toward floors")
 }

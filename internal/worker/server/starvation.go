@@ -16,26 +16,28 @@ const (
 	maxTrackedGateways = 4096
 )
 
-// starvationGuard exempts one read at a time from refusals for overload, exemptionDelay after a refusal.
+// starvationGuard exempts one read from refusals for overload, exemptionDelay after a refusal.
 // It goes to the refused gateway that was served least recently. The leader quarantines a worker that serves
 // no reporting gateway, and engine queries or a partitioned gateway could otherwise take all its capacity.
 type starvationGuard struct {
 	mutex sync.Mutex
-	// servedAt holds the start of each gateway's last finished read that was not refused, by name.
+	// servedAt holds the start of each gateway's last read that was exempt or finished without a refusal, by name.
 	servedAt map[string]time.Duration
 	// The next exemption is available from availableAt until expiresAt, to a gateway with a servedAt of at most maxServedAt.
 	availableAt, expiresAt, maxServedAt time.Duration
-	isExemptReadRunning                 bool
+	// The running exempt read prevents the next until blockedUntil. It can last for max_query_duration.
+	blockedUntil time.Duration
 }
 
 // startRead reports whether the read is exempt. finishRead must follow.
 func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.isExemptReadRunning || now < g.availableAt || now >= g.expiresAt || g.servedAt[gatewayName] > g.maxServedAt {
+	if now < g.blockedUntil || now < g.availableAt || now >= g.expiresAt || g.servedAt[gatewayName] > g.maxServedAt {
 		return false
 	}
-	g.isExemptReadRunning, g.expiresAt = true, 0
+	g.blockedUntil, g.expiresAt = now+exemptionLifetime, 0
+	g.recordServed(gatewayName, now)
 	return true
 }
 
@@ -43,18 +45,25 @@ func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool 
 func (g *starvationGuard) finishRead(r *response, isRefused bool, startedAt time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isExemptReadRunning = g.isExemptReadRunning && !r.isExempt
+	if r.isExempt && g.blockedUntil == startedAt+exemptionLifetime {
+		g.blockedUntil = 0
+	}
 	name := r.caller.Name
 	switch {
 	case !isRefused:
-		if g.servedAt == nil || len(g.servedAt) > maxTrackedGateways {
-			g.servedAt = map[string]time.Duration{}
-		}
-		g.servedAt[name] = max(g.servedAt[name], startedAt)
+		g.recordServed(name, startedAt)
 	case startedAt >= g.expiresAt:
 		g.availableAt, g.maxServedAt = startedAt+exemptionDelay, g.servedAt[name]
 		g.expiresAt = g.availableAt + exemptionLifetime
 	default:
 		g.maxServedAt = min(g.maxServedAt, g.servedAt[name])
 	}
+}
+
+// recordServed requires the mutex.
+func (g *starvationGuard) recordServed(gatewayName string, startedAt time.Duration) {
+	if g.servedAt == nil || len(g.servedAt) > maxTrackedGateways {
+		g.servedAt = map[string]time.Duration{}
+	}
+	g.servedAt[gatewayName] = max(g.servedAt[gatewayName], startedAt)
 }

@@ -41,6 +41,42 @@ func TestSaturatedWorkerServesAStarvedGatewayWithinItsCapacity(t *testing.T) {
 	}
 }
 
+// stalledWriter is a gateway that reads no byte of its response until released is closed.
+type stalledWriter struct {
+	*httptest.ResponseRecorder
+	released chan struct{}
+}
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	if w.Code == http.StatusOK {
+		<-w.released
+	}
+	return w.ResponseRecorder.Write(data)
+}
+
+func TestLongExemptReadStarvesNoOtherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, queryserver.Config{QueryCapacity: 1, GetCaller: getCaller}, "data")
+		released, servedCount := make(chan struct{}), 0
+		for second := range 200 {
+			for range 3 {
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerapi.GetVersionPath(1), nil)
+				request.Header.Set("Name", "partitioned")
+				go f.ServeHTTP(stalledWriter{httptest.NewRecorder(), released}, request)
+				synctest.Wait()
+			}
+			// The first exempt read goes to the partitioned gateway.
+			if second > 15 && f.sendRequest(http.MethodGet, "1", "", "Name", "starved").Code == http.StatusOK {
+				servedCount++
+			}
+			time.Sleep(time.Second)
+		}
+		close(released)
+		synctest.Wait()
+		assert.GreaterOrEqual(t, servedCount, 200/60)
+	})
+}
+
 func TestPendingEngineQueriesLeaveMemoryForOtherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// No body arrives, so the engine is never called.

@@ -870,9 +870,12 @@ type WorkerSpec struct {
 	// Bytes per second that it sends to peers at most. Zero means that it sends none.
 	UploadLimit float64 `protobuf:"fixed64,8,opt,name=upload_limit,json=uploadLimit,proto3" json:"upload_limit,omitempty"`
 	// nodeprotocol.FeatureLevel of its release.
-	FeatureLevel  uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// Under any load, it serves some reads of the gateways that it refuses. With a limit on
+	// its responses' bytes it cannot: it refuses every read that would miss its deadline.
+	AdmitsStarvedGateways bool `protobuf:"varint,10,opt,name=admits_starved_gateways,json=admitsStarvedGateways,proto3" json:"admits_starved_gateways,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WorkerSpec) Reset() {
@@ -966,6 +969,13 @@ func (x *WorkerSpec) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *WorkerSpec) GetAdmitsStarvedGateways() bool {
+	if x != nil {
+		return x.AdmitsStarvedGateways
+	}
+	return false
 }
 
 // WorkerStatus is the committed condition of a worker.
@@ -1607,7 +1617,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xc3\x02\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x81\x03\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -1618,7 +1628,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x06adopts\x18\x06 \x01(\bR\x06adopts\x12\x18\n" +
 	"\x04site\x18\a \x01(\tB\x04\x88\xb5\x18\x02R\x04site\x12'\n" +
 	"\fupload_limit\x18\b \x01(\x01B\x04\x88\xb5\x18\x02R\vuploadLimit\x12)\n" +
-	"\rfeature_level\x18\t \x01(\rB\x04\x88\xb5\x18\x02R\ffeatureLevel\"\x99\x02\n" +
+	"\rfeature_level\x18\t \x01(\rB\x04\x88\xb5\x18\x02R\ffeatureLevel\x12<\n" +
+	"\x17admits_starved_gateways\x18\n" +
+	" \x01(\bB\x04\x88\xb5\x18\x03R\x15admitsStarvedGateways\"\x99\x02\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
 	"\n" +
