@@ -5,5 +5,5 @@
 - **Cause:** A gateway that reaches under half of the fleet only requests probes, and the leader did not record who had asked.
 - **Fix:** It records that, and `status` names a worker that a scheduler reaches and most gateways do not.
 - **Cost:** One map entry for each gateway and worker that it cannot reach.
-- **Open:** Those workers are not replaced: a fault of the gateways' network gives the same reports, and the rest of the fleet could not hold their copies. Extra replicas of only the chunks that are read were not tried (`TestChunkGetsAReplicaForGatewaysThatReachAMinorityOfWorkers`, expected to fail).
+- **Remainder:** Those workers are not replaced: a fault of the gateways' network gives the same reports, and the rest of the fleet could not hold their copies. The chunks that are read get [extra replicas](bug-unreachable-majority-fails-reads.md).
 - **Test:** `TestStatusNamesAMajorityOfWorkersThatNoGatewayReaches`, `TestStatusNamesAWorkerForWhichMostGatewaysRequestProbes`.

@@ -36,6 +36,8 @@ type workerTable struct {
 	massFailureAt time.Duration
 	// hasGatewayPartition means that gateways report many workers that a scheduler reaches.
 	hasGatewayPartition bool
+	// areProbeRequestsConfirmed is that of planner.Step.
+	areProbeRequestsConfirmed bool
 }
 
 type workerTracker struct {

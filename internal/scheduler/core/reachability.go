@@ -207,13 +207,22 @@ func (l *leader) listDisputedWorkers(now time.Duration) (workerIDs []uint32) {
 }
 
 func (l *leader) detectGatewayPartition(now time.Duration) {
-	disputedCount := 0
+	disputedCount, requestedCount := 0, 0
 	for _, tracker := range l.workers.byName {
 		if l.isDisputed(tracker, now) && l.isReportedByGateways(tracker, now) {
 			disputedCount++
+		} else if now < tracker.reachability.confirmedUntil && tracker.worker.Reachable && l.haveMostGatewaysRequestedProbes(tracker, now) {
+			requestedCount++
 		}
 	}
-	l.workers.hasGatewayPartition = disputedCount > max(len(l.workers.byName)/disputedFleetDivisor, 1)
+	maxCount := max(len(l.workers.byName)/disputedFleetDivisor, 1)
+	l.workers.hasGatewayPartition = disputedCount > maxCount
+	// No extra replica helps gateways that reach no worker at all.
+	l.workers.areProbeRequestsConfirmed = requestedCount > maxCount && l.isAnyGatewayServed(now)
+}
+
+func (l *leader) haveMostGatewaysRequestedProbes(tracker *workerTracker, now time.Duration) bool {
+	return 2*l.countReportingGateways(tracker.reachability.probeRequests, now) > l.gateways.byName.Len()
 }
 
 // explainReachability returns "" unless gateways report a worker that a scheduler reaches.
@@ -224,7 +233,7 @@ func (l *leader) explainReachability(worker *state.Worker, now time.Duration) st
 		return ""
 	}
 	reporterCount, gatewayCount := l.countReportingGateways(tracker.reachability.probeRequests, now), l.gateways.byName.Len()
-	if 2*reporterCount <= gatewayCount && !l.isReportedByGateways(tracker, now) {
+	if !l.haveMostGatewaysRequestedProbes(tracker, now) && !l.isReportedByGateways(tracker, now) {
 		return ""
 	}
 	return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", reporterCount, gatewayCount)

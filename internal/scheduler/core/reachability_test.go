@@ -199,3 +199,37 @@ func TestStatusNamesAWorkerForWhichMostGatewaysRequestProbes(t *testing.T) {
 		assert.Empty(t, h.getStatus().GetFaultyWorkers())
 	}
 }
+
+func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t *testing.T) {
+	for name, test := range map[string]struct {
+		reporterCount      int
+		isServed           bool
+		expectedExtraCount int
+	}{
+		"most gateways":        {3, true, 1},
+		"half of the gateways": {2, true, 0},
+		"no worker is reached": {4, false, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newServingHarness(t)
+			h.addWorkers(2, false)
+			for range 20 {
+				batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+				for index := range 4 {
+					report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
+					if index < test.reporterCount {
+						report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID, h.getRecord(1).ID, h.getRecord(2).ID}, []uint64{1}
+					}
+					if test.isServed {
+						report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID}
+					}
+					batch.Gateways = append(batch.Gateways, report)
+				}
+				h.core.ReceiveBatch(batch, h.now)
+				h.runFor(time.Second)
+			}
+			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas)
+			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
+		})
+	}
+}

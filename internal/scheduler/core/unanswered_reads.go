@@ -111,10 +111,23 @@ func (l *leader) expireServingReports(now time.Duration) {
 	}
 }
 
+func (l *leader) wasRecentlyServed(gateway *servingReport, now time.Duration) bool {
+	return gateway.servedAt != 0 && now-gateway.servedAt <= l.getMinUnansweredDuration()
+}
+
+func (l *leader) isAnyGatewayServed(now time.Duration) bool {
+	for _, gateway := range l.faults.servingReports.byGateway {
+		if l.wasRecentlyServed(gateway, now) {
+			return true
+		}
+	}
+	return false
+}
+
 // countUnansweredRead ignores a gateway that no worker serves, whose own network may be at fault.
 func (l *leader) countUnansweredRead(record *faultRecord, gateway *gatewayTracker, now time.Duration) {
 	latest, evidence := l.faults.servingReports.byGateway[gateway.name], &record.unanswered
-	if latest == nil || latest.servedAt == 0 || now-latest.servedAt > l.getMinUnansweredDuration() || l.mayBeServing(record.worker) {
+	if latest == nil || !l.wasRecentlyServed(latest, now) || l.mayBeServing(record.worker) {
 		return
 	}
 	if evidence.reportCount == 0 {

@@ -30,6 +30,8 @@ type harness struct {
 	numberAt            []uint64
 	massFailure         bool
 	hasGatewayPartition bool
+	// areProbeRequestsConfirmed is that of each step.
+	areProbeRequestsConfirmed bool
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[*state.Worker]bool
 	// overdue workers neither download nor report.
@@ -179,6 +181,7 @@ func (h *harness) planCycle() *planner.Step {
 		h.ExpiredNumber = h.numberAt[index]
 	}
 	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasGatewayPartition: h.hasGatewayPartition, HasInventories: true}
+	step.AreProbeRequestsConfirmed = h.areProbeRequestsConfirmed
 	for worker := range h.Workers() {
 		if worker.Liveness == state.Alive && !h.overdue[worker] {
 			h.runWorker(worker, step)

@@ -41,8 +41,8 @@ type hotspots struct {
 	unservedAt map[uint64]time.Duration
 	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of evaluatedAt.
 	readReplacedIDs map[uint64]bool
-	// hasGatewayPartition is that of the step at evaluatedAt.
-	hasGatewayPartition bool
+	// hasGatewayPartition and areProbeRequestsConfirmed are those of the step at evaluatedAt.
+	hasGatewayPartition, areProbeRequestsConfirmed bool
 	// unlabelledPartition is shared by the gateways that have no site with workers.
 	unlabelledPartition sitePartition
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.

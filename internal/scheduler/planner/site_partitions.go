@@ -24,7 +24,7 @@ func (s *site) isCutOffFrom(version *state.Version) bool {
 
 func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) {
 	current := p.fleet.sites.byName[report.GetSite()]
-	if !p.hotspots.hasGatewayPartition {
+	if !p.hotspots.hasGatewayPartition && !p.hotspots.areProbeRequestsConfirmed {
 		return
 	}
 	partition := &p.hotspots.unlabelledPartition
@@ -35,7 +35,11 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 	if partition.unserved == nil {
 		*partition = sitePartition{map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
 	}
-	for _, id := range report.GetUnreachableWorkers() {
+	unreachableIDs := report.GetUnreachableWorkers()
+	if p.hotspots.areProbeRequestsConfirmed {
+		unreachableIDs = slices.Concat(unreachableIDs, report.GetProbeRequests())
+	}
+	for _, id := range unreachableIDs {
 		if p.state.Worker(id) != nil {
 			partition.unreachableAt[id] = now
 		}
@@ -58,7 +62,7 @@ func (s *site) reachesNoRemoteHolder(version *state.Version) bool {
 
 // updatePartitions returns the IDs of the versions that some site is still cut off from, in any order.
 func (p *Planner) updatePartitions() (versionIDs []uint64) {
-	p.hotspots.hasGatewayPartition = p.step.HasGatewayPartition
+	p.hotspots.hasGatewayPartition, p.hotspots.areProbeRequestsConfirmed = p.step.HasGatewayPartition, p.step.AreProbeRequestsConfirmed
 	for _, current := range p.fleet.sites.labelled {
 		versionIDs = append(versionIDs, p.updatePartition(&current.reads.partition, current.reachesNoRemoteHolder)...)
 	}

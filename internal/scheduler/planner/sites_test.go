@@ -205,9 +205,30 @@ func TestExtraReplicaForGatewaysWithoutASiteIsReachableAndTemporary(t *testing.T
 	assert.Len(t, listSites(version), 3)
 }
 
-func TestChunkGetsAReplicaForGatewaysThatReachAMinorityOfWorkers(t *testing.T) {
+func TestChunkGetsAReplicaAfterAFloorOfUnreachableExtras(t *testing.T) {
 	testenv.ExpectFailure(t, "the gateway reaches no replica")
 	h := newHarness(t)
+	h.areProbeRequestsConfirmed = true
+	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
+	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}}
+	for range 200 {
+		// The gateway tries only holders, of which the first six are unreachable.
+		for _, replica := range version.Replicas {
+			if id := replica.Worker.ID; replica.State == state.Listed && len(report.ProbeRequests) < 6 && !slices.Contains(report.ProbeRequests, id) {
+				report.ProbeRequests = append(report.ProbeRequests, id)
+			}
+		}
+		h.planner.ObserveReads(report, h.now)
+		h.runCycles(1)
+	}
+	require.Len(t, report.ProbeRequests, 6)
+	assert.Len(t, listSites(version), 7, "the gateway reaches no replica")
+}
+
+func TestChunkGetsAReplicaForGatewaysThatReachAMinorityOfWorkers(t *testing.T) {
+	h := newHarness(t)
+	h.areProbeRequestsConfirmed = true
 	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
 	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}}

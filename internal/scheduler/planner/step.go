@@ -18,6 +18,8 @@ type Step struct {
 	MassFailure bool
 	// HasGatewayPartition means that gateways cannot reach many workers that are alive.
 	HasGatewayPartition bool
+	// AreProbeRequestsConfirmed means that most gateways request probes of many such workers, and others serve them.
+	AreProbeRequestsConfirmed bool
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
 	// HasInventories lets a restore download the chunks that the workers lack.
