@@ -176,7 +176,7 @@ func TestWorkerThatGetsNoReadInItsQuarantineStaysQuarantined(t *testing.T) {
 	require.True(t, h.getRecord(0).IsQuarantined(), "a passed audit ended the quarantine")
 }
 
-// newGuardedWorkerHarness is newBusyWorkerHarness for a worker of this release without an upload limit.
+// newGuardedWorkerHarness is newBusyWorkerHarness for a worker of this release without an upload limit or a query capacity.
 func newGuardedWorkerHarness(t *testing.T) *harness {
 	h := newServingHarness(t)
 	h.workers[0].findings.Spec, h.workers[0].incarnation = &pb.WorkerSpec{AdmitsStarvedGateways: true}, 0

@@ -17,12 +17,15 @@ const (
 )
 
 // starvationGuard exempts one read from refusals for overload, exemptionDelay after a refusal.
-// It goes to the refused gateway that was served least recently. The leader quarantines a worker that serves
-// no reporting gateway, and engine queries or a partitioned gateway could otherwise take all its capacity.
+// It goes to the refused gateway that was served least recently. While no refused gateway waits, it goes to
+// any read that follows the last served one by exemptionDelay. The leader quarantines a worker that serves no
+// reporting gateway, and engine queries or a partitioned gateway could otherwise take all its capacity.
 type starvationGuard struct {
 	mutex sync.Mutex
 	// servedAt holds the start of each gateway's last read that was exempt or finished without a refusal, by name.
 	servedAt map[string]time.Duration
+	// lastServedAt is the latest of those.
+	lastServedAt time.Duration
 	// The next exemption is available from availableAt until expiresAt, to a gateway with a servedAt of at most maxServedAt.
 	availableAt, expiresAt, maxServedAt time.Duration
 	// The running exempt read prevents the next until blockedUntil. It can last for max_query_duration.
@@ -33,7 +36,11 @@ type starvationGuard struct {
 func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if now < g.blockedUntil || now < g.availableAt || now >= g.expiresAt || g.servedAt[gatewayName] > g.maxServedAt {
+	isDue := now-g.lastServedAt >= exemptionDelay
+	if now < g.expiresAt {
+		isDue = now >= g.availableAt && g.servedAt[gatewayName] <= g.maxServedAt
+	}
+	if !isDue || now < g.blockedUntil {
 		return false
 	}
 	g.blockedUntil, g.expiresAt = now+exemptionLifetime, 0
@@ -65,5 +72,5 @@ func (g *starvationGuard) recordServed(gatewayName string, startedAt time.Durati
 	if g.servedAt == nil || len(g.servedAt) > maxTrackedGateways {
 		g.servedAt = map[string]time.Duration{}
 	}
-	g.servedAt[gatewayName] = max(g.servedAt[gatewayName], startedAt)
+	g.servedAt[gatewayName], g.lastServedAt = max(g.servedAt[gatewayName], startedAt), max(g.lastServedAt, startedAt)
 }

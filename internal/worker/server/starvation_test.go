@@ -41,6 +41,25 @@ func TestSaturatedWorkerServesAStarvedGatewayWithinItsCapacity(t *testing.T) {
 	}
 }
 
+func TestRareReadsAreServedDuringAFloodOfEngineQueries(t *testing.T) {
+	for _, intervalSeconds := range []int{15, 35, 45, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			const capacity = 2 * workerapi.MinQueryCapacity
+			f := newFixture(t, queryserver.Config{QueryCapacity: capacity, GetCaller: getCaller}, "data")
+			for round := range 10 {
+				for range intervalSeconds {
+					time.Sleep(time.Second)
+					f.sendRequest(http.MethodPost, "1/query?from=0&to=1", "", "Name", "first")
+				}
+				statuses := []int{f.sendRequest(http.MethodGet, "1", "", "Name", "first").Code, f.sendRequest(http.MethodGet, "1", "", "Name", "second").Code}
+				assert.Contains(t, statuses, http.StatusOK, "round %d of reads every %d s", round, intervalSeconds)
+			}
+			statistics := f.GetStatistics()
+			assert.LessOrEqual(t, float64(statistics.Requests-statistics.Overloads), capacity*float64(10*intervalSeconds)+2)
+		})
+	}
+}
+
 // stalledWriter is a gateway that reads no byte of its response until released is closed.
 type stalledWriter struct {
 	*httptest.ResponseRecorder

@@ -872,7 +872,7 @@ type WorkerSpec struct {
 	// nodeprotocol.FeatureLevel of its release.
 	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// Under any load, it serves some reads of the gateways that it refuses. With a limit on
-	// its responses' bytes it cannot: it refuses every read that would miss its deadline.
+	// its reads or their bytes, other gateways can prevent that.
 	AdmitsStarvedGateways bool `protobuf:"varint,10,opt,name=admits_starved_gateways,json=admitsStarvedGateways,proto3" json:"admits_starved_gateways,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
