@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -50,6 +51,7 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 	for version := range replaced.Versions() {
 		if version.IsLive() && s.Version(version.ID) == nil {
 			addEntry(tombstone{key: replaced.getChunkKey(version, nil), version: version.ID})
+			addEntry(tombstone{key: replaced.getStoredObjectKey(version, version.Format), version: version.ID})
 		}
 	}
 	s.beginTransaction()
@@ -94,6 +96,41 @@ func (s *State) getFirstVersionID(version *Version) uint64 {
 	return version.ID
 }
 
+// findDiscardedObjectID returns the first ID that the bytes, URL and format of version had in a discarded history, or zero.
+func (s *State) findDiscardedObjectID(version *Version) (firstID uint64) {
+	for _, key := range s.listObjectKeys(version) {
+		if entry, found := s.findDiscardedEntry(key); found && (firstID == 0 || entry.version < firstID) {
+			firstID = entry.version
+		}
+	}
+	return firstID
+}
+
+func getFirstCommitKey(change *Change) contentKey {
+	return hashContents("first commit", change.Dataset, change.replacementKey[:])
+}
+
+// recordFirstCommit stores the last version ID at the first change of a replacement, if versions were issued since
+// its beginning. It precedes recordRemovals. A rebuild and a repetition keep the date of their first run.
+func (s *State) recordFirstCommit(change *Change) {
+	earlier, found := s.findEarlierReplacement(change)
+	if !found || earlier.change != 0 || earlier.sequence <= change.Dataset.deletedBy || earlier.version+uint64(len(change.Adds)) >= s.lastVersion {
+		return
+	}
+	if firstRun, _ := s.findDiscardedEntry(*change.replacementKey); firstRun.change == 0 {
+		s.history.tombstones.Set(tombstone{key: getFirstCommitKey(change), version: s.lastVersion})
+	}
+}
+
+// findDiscardedReplacement returns the discarded first run of change, which must have a replacementKey. Its version
+// is that of its first commit, if it had one, because it followed the commands that began before it.
+func (s *State) findDiscardedReplacement(change *Change) (tombstone, bool) {
+	firstRun, found := s.findDiscardedEntry(*change.replacementKey)
+	commit, _ := s.findDiscardedEntry(getFirstCommitKey(change))
+	firstRun.version = max(firstRun.version, commit.version)
+	return firstRun, found
+}
+
 func (s *State) repeatsDiscardedVersion(version *Version) bool {
 	return s.HasRestoreSince(s.getFirstVersionID(version))
 }
@@ -103,10 +140,11 @@ func (s *State) recordDiscardedRepetition(change *Change) {
 	if !s.HasVersion3() {
 		return
 	}
+	s.recordFirstCommit(change)
 	if isDeliberate(change.request) {
 		s.recordDeliberateChange(change)
 	} else if change.replacementKey != nil {
-		if firstRun, found := s.findDiscardedEntry(*change.replacementKey); found {
+		if firstRun, found := s.findDiscardedReplacement(change); found {
 			s.setDiscardedEntry(getRepeatedDeletionKey(change.Dataset, change.ID), firstRun)
 		}
 	}
@@ -186,7 +224,7 @@ func (s *State) refuseDiscardedRepetition(change *Change) error {
 		return Errorf(Conflict, "%s. Nothing was changed; leave that range out, or to undo the later change, set force (--force)", describeOutdatedRepetition(version))
 	}
 	if earlier, _ := s.findEarlierReplacement(change); change.replacementKey != nil && earlier.change == 0 {
-		if firstRun, found := s.findDiscardedEntry(*change.replacementKey); found {
+		if firstRun, found := s.findDiscardedReplacement(change); found {
 			if version := s.findLaterVersion(change.Removes, firstRun.version); version != nil {
 				return newRefusal(version)
 			}
@@ -207,14 +245,31 @@ func (s *State) isOutdatedRepetition(version *Version, request *pb.ChangeRequest
 	}
 	dataset, key := version.Dataset, s.getChunkKey(version, nil)
 	current, _ := dataset.head.Get(version.Start)
-	if _, wasSubmitted := s.history.tombstones.Get(tombstone{key: key}); wasSubmitted || version.hasSameBytes(current) {
+	if version.hasSameBytes(current) {
+		return s.isOutdatedObjectRepetition(version, current, request)
+	}
+	if _, wasSubmitted := s.history.tombstones.Get(tombstone{key: key}); wasSubmitted {
 		return false
 	}
 	if firstRun, found := s.findDiscardedEntry(key); found {
 		return s.wouldUndoLaterChange(version, slices.Collect(dataset.iterateHead(version.Start, version.End)), firstRun.version)
 	}
-	return s.hasChangeSinceBeginning(version, version.getUploadKey()) ||
-		request.GetImportHash() != 0 && s.hasChangeSinceBeginning(version, getImportKey(dataset, request.GetImportHash()))
+	return s.hasChangeSinceBeginning(version, version.getUploadKey()) || s.hasChangeSinceImport(version, request)
+}
+
+// isOutdatedObjectRepetition is isOutdatedRepetition for a version that can change only the URL or format of current.
+func (s *State) isOutdatedObjectRepetition(version, current *Version, request *pb.ChangeRequest) bool {
+	if current.isIdentical(version) || s.storesChunkAgain(version, current) {
+		return false
+	}
+	if firstID := s.findDiscardedObjectID(version); firstID != 0 {
+		return max(s.getFirstVersionID(current), cmp.Or(s.findDiscardedObjectID(current), current.ID)) > firstID
+	}
+	return s.isUploadOf(version, current) && s.hasChangeSinceBeginning(version, version.getUploadKey()) || s.hasChangeSinceImport(version, request)
+}
+
+func (s *State) hasChangeSinceImport(version *Version, request *pb.ChangeRequest) bool {
+	return request.GetImportHash() != 0 && s.hasChangeSinceBeginning(version, getImportKey(version.Dataset, request.GetImportHash()))
 }
 
 // wouldUndoLaterChange reports whether one of replaced, or a deletion of keys of version, first ran after version firstID.

@@ -286,3 +286,66 @@ func TestCorrectionOfAChunkThatFailedBeforeTheBackupCanBeRepeated(t *testing.T) 
 	f.requireAddition(correction)
 	f.requireRefusal(newAddition(original), "is outdated")
 }
+
+func TestDiscardedReplacementFollowsAnAdditionThatFailedInTheSameOutage(t *testing.T) {
+	for _, kind := range []string{"deletion", "replacement"} {
+		t.Run(kind, func(t *testing.T) {
+			f := newRerunFixture(t)
+			f.requireAddition(f.NewChunk(0, 10, 1))
+			backup, addition, replacement := encodeBackup(t, f.State), newAddition(f.NewChunk(0, 10, 1)), newReplacement(0, 10)
+			if kind == "replacement" {
+				replacement = newReplacement(0, 20, f.NewChunk(0, 10, 1))
+			}
+			require.NoError(t, f.submitRerun(addition, 1).Err)
+			require.NoError(t, f.submitRerun(replacement, 2).Err)
+			for range 2 {
+				f.completeRestore(backup)
+				f.publishRequest(addition)
+				require.EqualValues(t, 1, f.publishRequest(replacement).GetRemovedCount())
+			}
+			f.completeRestore(backup)
+			f.publishRequest(replacement)
+			f.requireRefusal(addition, discardedMessage)
+			f.completeRestore(backup)
+			f.requireAddition(f.NewChunk(0, 10, 1))
+			f.requireRefusal(replacement, discardedMessage)
+		})
+	}
+}
+
+func TestDiscardedChangeKeepsALaterURLOrFormatOfItsBytes(t *testing.T) {
+	for _, kind := range []string{"url", "format"} {
+		t.Run(kind, func(t *testing.T) {
+			f := newRerunFixture(t)
+			backup, original := encodeBackup(t, f.State), f.NewChunk(0, 10, 1)
+			original.Format = jsonLines
+			first, second, third := original, cloneWithURL(original, "http://origin.test/second"), cloneWithURL(original, "http://origin.test/third")
+			if kind == "format" {
+				second.Url, second.Format = original.GetUrl(), opaque
+			}
+			for range 3 {
+				f.requireAddition(first)
+				f.requireAddition(second)
+				f.completeRestore(backup)
+			}
+			f.requireAddition(second)
+			f.requireOutdatedRepetition(newAddition(first))
+			f.requireOutdatedRepetition(newImport(first))
+			assert.Zero(t, f.publishRequest(newAddition(second)).GetAddedCount())
+			for _, request := range []*pb.ChangeRequest{newAddition(third), newForcedRequest(newAddition(first))} {
+				f.completeRestore(backup)
+				f.publishRequest(request)
+				f.requireOutdatedRepetition(newAddition(second))
+			}
+		})
+	}
+}
+
+func TestDiscardedUploadBeginningKeepsALaterImportOfItsBytes(t *testing.T) {
+	f := newRerunFixture(t)
+	backup, chunk := encodeBackup(t, f.State), f.NewChunk(0, 10, 1)
+	f.uploadGeneration(chunk, 1)
+	f.completeRestore(backup)
+	f.requireAddition(cloneWithURL(chunk, "http://origin.test/imported"))
+	f.requireRefusal(newAddition(f.uploadGeneration(chunk, 1)), discardedMessage)
+}

@@ -112,11 +112,16 @@ func (s *State) listEarlierKeys(version, current *Version) []contentKey {
 	if !s.HasVersion3() || !version.hasSameBytes(current) {
 		return []contentKey{s.getChunkKey(version, current)}
 	}
+	if s.storesChunkAgain(version, current) {
+		return nil
+	}
+	return s.listObjectKeys(version)
+}
+
+// listObjectKeys returns the keys that a submission with the bytes, URL and format of version can have.
+func (s *State) listObjectKeys(version *Version) []contentKey {
 	urls := []string{version.URL}
 	if s.isUpload(version.URL) {
-		if s.storesChunkAgain(version, current) {
-			return nil
-		}
 		// b376605 uploaded to the URL without a token.
 		urls = append(urls, anyUploadURL, strings.TrimSuffix(version.URL, path.Ext(version.URL)))
 	}
