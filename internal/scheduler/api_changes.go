@@ -70,9 +70,9 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 		return nil, err
 	}
 	_, clusterErr := readLocal(s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNotAwaitingRestore(now) })
-	refusals := make([]*state.Error, len(requests))
+	refusals, importHash := make([]*state.Error, len(requests)), getImportHash(submission, requests)
 	for index, request := range requests {
-		request.ImportHash = cmp.Or(request.GetImportHash(), submission.GetImportHash())
+		request.ImportHash = cmp.Or(request.GetImportHash(), importHash)
 		// An earlier client sends no call ID, and force is its only way to state that a shrink is intended.
 		if submission.GetAllowShrink() || request.GetForce() && submission.GetCallId() == "" {
 			request.AllowShrink = true

@@ -284,6 +284,23 @@ func TestBackupAndRestoreThroughFollower(t *testing.T) {
 	assert.EqualValues(t, 10_000, restored.Change.AddedCount)
 }
 
+func TestBeginningOfASubmissionNeedsNoOtherField(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t), t.Context()
+	_, follower := c.findLeader()
+	c.createDatasets(follower, "blocks")
+	page, err := follower.admin.ListChanges(ctx, &pb.ListChangesRequest{BeforeId: 1, Limit: 1, ElapsedMicroseconds: 1})
+	require.NoError(t, err)
+	correction := c.buildChange("blocks", 0, 1)
+	c.submitChange(follower, correction)
+	for index, request := range []*pb.SubmitChangeRequest{{}, {CallId: "alone"}, {CallId: "hash", ImportHash: 1}, {CallId: "elapsed", ElapsedMicroseconds: 1}} {
+		request.Change = &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{End: correction.Add[0].End + int64(index)}}}
+		request.Beginning = page.Beginning
+		_, err = follower.admin.SubmitChange(ctx, request)
+		assert.ErrorContains(t, err, "was submitted after it", "call ID %q", request.CallId)
+	}
+}
+
 func TestDelayedSubmissionKeepsACorrectionAfterItsBeginning(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t), t.Context()

@@ -135,6 +135,21 @@ func TestFastClockWithoutAMedianKeepsACorrectionFromBeforeItsStart(t *testing.T)
 	assert.Zero(t, timeline.findPosition(f.State, now.Add(-2*time.Minute)).Change, "the beginning follows the correction")
 }
 
+// unresolvedClock is exact, but its samples bound its lead only to a second.
+type unresolvedClock struct{ offsetClock }
+
+func (unresolvedClock) GetMaxClockLead() time.Duration { return time.Second }
+
+func TestCommandAfterAChangeFollowsItOnALaggingFollower(t *testing.T) {
+	testenv.ExpectFailure(t, "the beginning precedes the change")
+	f, now := statetest.New(t, nil), time.Now()
+	timeline := historyTimeline{clock: unresolvedClock{}}
+	timeline.resetSamples(f.State, now.Add(-time.Minute))
+	submitCorrection(f, now.Add(-200*time.Millisecond))
+	timeline.recordCommand(f.State, now.Add(-200*time.Millisecond).UnixMilli(), now)
+	assert.EqualValues(t, 1, timeline.findPosition(f.State, now.Add(-100*time.Millisecond)).Change, "the beginning precedes the change")
+}
+
 func submitCorrection(f *statetest.Fixture, submittedAt time.Time) {
 	command := state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
 	command.UnixMilliseconds = submittedAt.UnixMilli()

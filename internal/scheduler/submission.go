@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,18 @@ type submissionRequest interface {
 	GetBeginning() *pb.HistoryPosition
 }
 
+// getImportHash defaults to a hash of the requests' chunks and ranges if submission has a beginning, which is recorded under it.
+func getImportHash(submission submissionRequest, requests []*pb.ChangeRequest) uint64 {
+	if submission.GetImportHash() != 0 || submission.GetBeginning() == nil {
+		return submission.GetImportHash()
+	}
+	digest := make([]byte, state.CallKeyBytes)
+	for _, request := range requests {
+		digest = hashMessage(digest, &pb.ChangeRequest{Add: request.GetAdd(), Replace: request.GetReplace()})
+	}
+	return max(binary.BigEndian.Uint64(digest), 1)
+}
+
 // listReceiptKeys has an empty key for a request with neither a call ID nor an idempotency key.
 // The contents are part of a key, so that a refusal does not apply to a corrected request.
 func listReceiptKeys(caller, callID string, requests []*pb.ChangeRequest) [][]byte {
@@ -76,7 +89,7 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if elapsed := submission.GetElapsedMicroseconds(); elapsed != 0 {
+	if elapsed := submission.GetElapsedMicroseconds(); elapsed != 0 || submission.GetBeginning() != nil {
 		start, err := computeStartTime(elapsed)
 		if err != nil {
 			return nil, err

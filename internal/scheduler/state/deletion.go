@@ -34,7 +34,10 @@ const firstEmptyDeletionID = 1 << 63
 func (s *State) recordEmptyDeletion(change *Change) {
 	s.recordFirstDeletionRun(change.Dataset, change.request, nil)
 	beginning, found := s.findReplacementBeginning(change)
-	if !found {
+	if change.request.GetForce() {
+		// Each forced run counts as of its command.
+		beginning = s.getCommandPosition().toTombstone(hashContents("forced run", change.Dataset, binary.BigEndian.AppendUint64(nil, uint64(s.history.deletions.Len()))))
+	} else if !found {
 		return
 	}
 	if _, isRecorded := s.history.tombstones.Set(tombstone{key: hashContents("empty deletion", change.Dataset, beginning.key[:])}); isRecorded {

@@ -19,8 +19,23 @@ func getTestTime(minute int) time.Time { return time.Date(2027, 1, 1, 0, minute,
 
 // submitRerun submits a request that began at minute, after change 1 and before the scheduler's start.
 func (f rerunFixture) submitRerun(request *pb.ChangeRequest, minute int) state.Submission {
-	beginning := &pb.HistoryPosition{Change: 1, Version: 1, UnixMicroseconds: getTestTime(minute).UnixMicro()}
-	request.Dataset, request.ImportHash = statetest.DatasetName, uint64(minute)
+	return f.submitWithBeginning(request, uint64(minute), minute)
+}
+
+func (f rerunFixture) submitWithBeginning(request *pb.ChangeRequest, importHash uint64, minute int) state.Submission {
+	return f.submitAtPosition(request, importHash, &pb.HistoryPosition{Change: 1, Version: 1, UnixMicroseconds: getTestTime(minute).UnixMicro()})
+}
+
+// submitAtMinute submits a request without a beginning.
+func (f rerunFixture) submitAtMinute(request *pb.ChangeRequest, minute int) state.Submission {
+	request.Dataset = statetest.DatasetName
+	command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
+	command.UnixMilliseconds = getTestTime(minute).UnixMilli()
+	return f.MustRun(command).Submissions[0]
+}
+
+func (f rerunFixture) submitAtPosition(request *pb.ChangeRequest, importHash uint64, beginning *pb.HistoryPosition) state.Submission {
+	request.Dataset, request.ImportHash = statetest.DatasetName, importHash
 	command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
 	command.Call = &pb.Call{Beginning: beginning}
 	command.GetSubmitChanges().ReceiptKeys = [][]byte{nil}

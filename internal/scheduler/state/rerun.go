@@ -223,12 +223,8 @@ func (s *State) explainOutdated(version *Version, importHash uint64) string {
 	if current != nil && current.isIdentical(version) {
 		return ""
 	}
-	for _, key := range s.listEarlierKeys(version, current) {
-		if entry, found := s.history.tombstones.Get(tombstone{key: key}); found {
-			if reason := s.explainLaterChange(version, entry); reason != "" {
-				return reason
-			}
-		}
+	if reason := s.explainEarlierSubmission(version, current); reason != "" {
+		return reason
 	}
 	if importHash != 0 {
 		if reason := s.explainChangeSince(version, "import", getImportKey(version.Dataset, importHash)); reason != "" {
@@ -240,6 +236,18 @@ func (s *State) explainOutdated(version *Version, importHash uint64) string {
 		return ""
 	}
 	return s.explainChangeSince(version, "upload", version.getUploadKey())
+}
+
+// explainEarlierSubmission is explainOutdated without the beginnings. current is the head version with the same start, or nil.
+func (s *State) explainEarlierSubmission(version, current *Version) string {
+	for _, key := range s.listEarlierKeys(version, current) {
+		if entry, found := s.history.tombstones.Get(tombstone{key: key}); found {
+			if reason := s.explainLaterChange(version, entry); reason != "" {
+				return reason
+			}
+		}
+	}
+	return ""
 }
 
 // explainLaterChange describes a change of the range of version after its submission as entry, or returns "".
@@ -281,8 +289,10 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 			// That deletion reported a failure, so an import does not skip the chunk.
 			return nil, Errorf(Conflict, "chunk %d:%d is outdated: a deletion of its keys began after its put or import. "+
 				"Nothing was changed; to publish it deliberately, set force (--force)", version.Start, version.End)
-		case reason == "" || s.replacesExpectedContents(version, expected):
+		case reason == "" || s.replacesExpectedContents(version, expected) && !s.precedesConfirmedExpectation(version, request.GetImportHash()):
 			permitted = append(permitted, version)
+		case request.GetSkipOutdated() && s.isOrderInDoubt(version, request.GetImportHash()):
+			return nil, Errorf(Conflict, "%s, or their order is in doubt. Nothing was changed; leave that chunk out, or to publish it, set force (--force)", reason)
 		case request.GetSkipOutdated() && !s.mayCorrectRebuiltChunk(version) && !s.isBetweenForcedDeletions(version, request.GetImportHash()) &&
 			!s.mayRetryAfterDeletion(version, request.GetImportHash()) && !s.mayFollowRepeatedChange(version, request.GetImportHash()):
 			skipVersion(version, reason)
@@ -359,12 +369,17 @@ func (s *State) findNewerRemoval(change *Change, earlier tombstone) *Version {
 		if !s.wasRequestedAfter(version, earlier) || hasBeginning && s.isFromEarlierUpload(version, beginning) {
 			continue
 		}
-		index, found := slices.BinarySearchFunc(change.Adds, version, compareStarts)
-		if !found || !s.HasVersion3() || !version.hasSameBytes(change.Adds[index]) {
+		if !s.HasVersion3() || !change.keepsBytesOf(version) {
 			return version
 		}
 	}
 	return nil
+}
+
+// keepsBytesOf reports whether c adds the range and bytes of removed.
+func (c *Change) keepsBytesOf(removed *Version) bool {
+	index, found := slices.BinarySearchFunc(c.Adds, removed, compareStarts)
+	return found && removed.hasSameBytes(c.Adds[index])
 }
 
 // isDeliberate reports whether the request may remove later versions. A caller that

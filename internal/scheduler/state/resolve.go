@@ -78,6 +78,9 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 			return nil, err
 		}
 	}
+	if err := s.refuseRemovalOfConfirmedVersion(change); err != nil {
+		return nil, err
+	}
 	if !isDeliberate(request) {
 		if err := cmp.Or(s.refuseRepeatedReplacement(change), s.refuseDiscardedRepetition(change)); err != nil {
 			return nil, err

@@ -33,6 +33,7 @@ func (s *State) recordRun(change *Change) tombstone {
 	}
 	if isDeliberate(change.request) {
 		s.renewUploadBeginnings(change)
+		s.markDeliberateChange(change)
 	}
 	if change.request.GetForce() {
 		s.recordConfirmations(change)

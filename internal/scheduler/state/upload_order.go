@@ -253,14 +253,48 @@ func (s *State) recordConfirmations(change *Change) {
 	}
 }
 
+// wasConfirmedAfter reports whether a forced change may have named current after beginning.
+func (s *State) wasConfirmedAfter(current *Version, beginning tombstone) bool {
+	confirmation, found := s.history.tombstones.Get(tombstone{key: current.getConfirmationKey()})
+	return found && beginning.mayPrecede(confirmation)
+}
+
 // precedesConfirmation reports whether version was never submitted, and a forced change named current after beginning.
 func (s *State) precedesConfirmation(version, current *Version, beginning tombstone) bool {
-	confirmation, found := s.history.tombstones.Get(tombstone{key: current.getConfirmationKey()})
-	if !found || !beginning.mayPrecede(confirmation) {
+	if !s.wasConfirmedAfter(current, beginning) {
 		return false
 	}
 	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
 	return !wasSubmitted
+}
+
+// precedesConfirmedExpectation reports whether version would replace one that preceded its beginning, and was confirmed
+// after that. A confirmation issues no version ID, so an expectation does not show that the caller has seen it.
+func (s *State) precedesConfirmedExpectation(version *Version, importHash uint64) bool {
+	for _, key := range []contentKey{getImportKey(version.Dataset, importHash), version.getUploadKey()} {
+		beginning, found := s.history.tombstones.Get(tombstone{key: key})
+		for current := range version.Dataset.iterateHead(version.Start, version.End) {
+			if found && current.ID <= beginning.version && s.precedesConfirmation(version, current, beginning) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// refuseRemovalOfConfirmedVersion refuses a replacement that began before a forced change named one of its removals.
+func (s *State) refuseRemovalOfConfirmedVersion(change *Change) error {
+	beginning, found := s.findReplacementBeginning(change)
+	if !found {
+		return nil
+	}
+	for _, version := range change.Removes {
+		if s.wasConfirmedAfter(version, beginning) && !change.keepsBytesOf(version) {
+			return Errorf(Conflict, "the request is outdated: chunk %d:%d (version %d) was submitted with force after it began. "+
+				"Nothing was changed; to remove it deliberately, set force (--force)", version.Start, version.End, version.ID)
+		}
+	}
+	return nil
 }
 
 // explainChangeSince describes a change of the range of version that began after the action
@@ -278,18 +312,28 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 }
 
 func (s *State) explainChangeAfter(version *Version, action string, beginning tombstone) string {
-	dataset, firstRun := version.Dataset, tombstone{version: beginning.version, sequence: beginning.change + 1}
+	dataset := version.Dataset
 	for newer := range dataset.iterateHead(version.Start, version.End) {
-		if s.wasRequestedAfter(newer, firstRun) && !s.isFromEarlierUpload(newer, beginning) || s.precedesConfirmation(version, newer, beginning) {
+		if s.isLaterVersion(newer, beginning) || s.precedesConfirmation(version, newer, beginning) {
 			return fmt.Sprintf("chunk %d:%d is outdated: version %d was submitted after its first %s began", version.Start, version.End, newer.ID, action)
 		}
 	}
 	for _, changeID := range dataset.deletedRanges.findChanges(version.getKeys(), beginning.change) {
-		if s.isInEffect(dataset, changeID) && !s.isEarlierDeletion(dataset, changeID, beginning) {
+		if s.isLaterDeletion(dataset, changeID, beginning) {
 			return fmt.Sprintf("chunk %d:%d is outdated: change %d deleted keys of its range after its first %s began", version.Start, version.End, changeID, action)
 		}
 	}
 	return ""
+}
+
+func (s *State) isLaterVersion(version *Version, beginning tombstone) bool {
+	firstRun := tombstone{version: beginning.version, sequence: beginning.change + 1}
+	return s.wasRequestedAfter(version, firstRun) && !s.isFromEarlierUpload(version, beginning)
+}
+
+// isLaterDeletion requires a changeID above beginning.change.
+func (s *State) isLaterDeletion(dataset *Dataset, changeID uint64, beginning tombstone) bool {
+	return s.isInEffect(dataset, changeID) && !s.isEarlierDeletion(dataset, changeID, beginning)
 }
 
 // isFromEarlierUpload reports whether version is the first submission of an upload that began

@@ -1247,7 +1247,7 @@ type SubmitChangeRequest struct {
 	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
 	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	// With elapsed_microseconds: that of a ListChangesResponse. The earlier of the two beginnings counts.
+	// That of a ListChangesResponse. With elapsed_microseconds, the earlier of the two beginnings counts.
 	Beginning     *HistoryPosition `protobuf:"bytes,20,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1397,7 +1397,7 @@ type SubmitChangesRequest struct {
 	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
 	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	// With elapsed_microseconds: that of a ListChangesResponse. The earlier of the two beginnings counts.
+	// That of a ListChangesResponse. With elapsed_microseconds, the earlier of the two beginnings counts.
 	Beginning *HistoryPosition `protobuf:"bytes,20,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	// Sets ChangeRequest.import_key, as allow_shrink does.
 	ImportKey     string `protobuf:"bytes,8,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// This file decides whether an import may skip a chunk that only its beginning outdates. A skip is no
+// failure, so it needs a change that certainly began later. Otherwise the import is refused.
+
+// getDeliberateVersionKey has an entry for each version that a deliberate change or a revert added.
+func getDeliberateVersionKey(dataset *Dataset, versionID uint64) contentKey {
+	return hashContents("deliberate version", dataset, binary.BigEndian.AppendUint64(nil, versionID))
+}
+
+// getDeliberateRangesKey has an entry for each deliberate change or revert that replaced a range.
+func getDeliberateRangesKey(dataset *Dataset, changeID uint64) contentKey {
+	return hashContents("deliberate ranges", dataset, binary.BigEndian.AppendUint64(nil, changeID))
+}
+
+// markDeliberateChange records that change counts as of its commit, although its command may have begun long before.
+func (s *State) markDeliberateChange(change *Change) {
+	for _, version := range change.Adds {
+		s.history.tombstones.Set(tombstone{key: getDeliberateVersionKey(change.Dataset, version.ID)})
+	}
+	if len(change.request.GetReplace()) > 0 {
+		s.history.tombstones.Set(tombstone{key: getDeliberateRangesKey(change.Dataset, change.ID)})
+	}
+}
+
+// isOrderInDoubt requires an outdated version. It reports whether every change that outdates it may have begun before it.
+func (s *State) isOrderInDoubt(version *Version, importHash uint64) bool {
+	current, _ := version.Dataset.head.Get(version.Start)
+	if !s.HasVersion3() || s.explainEarlierSubmission(version, current) != "" {
+		return false
+	}
+	return !slices.ContainsFunc([]contentKey{getImportKey(version.Dataset, importHash), version.getUploadKey()}, func(key contentKey) bool {
+		beginning, found := s.history.tombstones.Get(tombstone{key: key})
+		return found && s.hasCertainlyLaterChange(version, beginning)
+	})
+}
+
+// hasCertainlyLaterChange is explainChangeAfter without the changes whose commands may have begun before beginning.
+func (s *State) hasCertainlyLaterChange(version *Version, beginning tombstone) bool {
+	dataset := version.Dataset
+	// A change without a recorded beginning began at its commit, unless it is deliberate.
+	beganLater := func(deliberateKey contentKey, beginningKeys ...contentKey) bool {
+		_, isDeliberate := s.history.tombstones.Get(tombstone{key: deliberateKey})
+		for _, key := range beginningKeys {
+			if other, found := s.history.tombstones.Get(tombstone{key: key}); found {
+				return other.change > beginning.change || !isDeliberate && beginning.beganBefore(other)
+			}
+		}
+		return !isDeliberate
+	}
+	for newer := range dataset.iterateHead(version.Start, version.End) {
+		if s.isLaterVersion(newer, beginning) &&
+			beganLater(getDeliberateVersionKey(dataset, newer.ID), getVersionBeginningKey(dataset, newer.ID), newer.getUploadKey()) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), beginning.change), func(changeID uint64) bool {
+		return s.isLaterDeletion(dataset, changeID, beginning) &&
+			beganLater(getDeliberateRangesKey(dataset, changeID), getDeletionBeginningKey(dataset, changeID))
+	})
+}

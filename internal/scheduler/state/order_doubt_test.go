@@ -1,0 +1,85 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestImportSkipsAChunkOnlyForAChangeThatCertainlyBeganLater(t *testing.T) {
+	// The import begins at minute 2. Equal times leave the order in doubt.
+	for name, test := range map[string]struct {
+		minute                                        int
+		isDeletion, isForced, isReverted, isSkippable bool
+	}{
+		"later addition":          {minute: 3, isSkippable: true},
+		"later deletion":          {minute: 3, isDeletion: true, isSkippable: true},
+		"addition in doubt":       {minute: 2},
+		"deletion in doubt":       {minute: 2, isDeletion: true},
+		"earlier forced addition": {minute: 1, isForced: true},
+		"earlier forced deletion": {minute: 1, isDeletion: true, isForced: true},
+		"revert":                  {minute: 1, isReverted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRerunFixture(t)
+			f.requireAddition(f.NewChunk(0, 10, 1))
+			other := newAddition(f.NewChunk(0, 10, 1))
+			if test.isDeletion {
+				other = newReplacement(0, 10)
+			}
+			other.Force = test.isForced
+			submission := f.submitWithBeginning(other, 100, test.minute)
+			require.NoError(t, submission.Err)
+			if test.isReverted {
+				require.True(t, f.tryComplete(f.PendingChange(submission.Change.GetId())))
+				f.publishRequest(newRevert(submission.Change))
+			}
+			f.reloadCheckpoint()
+			request := newImport(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1))
+			for range 2 {
+				submission = f.submitRerun(request, 2)
+				assert.Equal(t, test.isSkippable, submission.Change.GetSkippedCount() == 1)
+				if !test.isSkippable {
+					assert.ErrorContains(t, submission.Err, "order is in doubt")
+				}
+			}
+		})
+	}
+}
+
+func TestForcedAdditionOfTheCurrentChunkOutdatesAnEarlierRemoval(t *testing.T) {
+	for _, kind := range []string{"deletion", "replacement", "deletion with an expectation", "addition with an expectation"} {
+		for minute, isOutdated := range map[int]bool{1: true, 3: false} {
+			f := newRerunFixture(t)
+			current := f.NewChunk(0, 10, 1)
+			f.requireAddition(current)
+			require.NoError(t, f.submitAtMinute(newForcedRequest(newAddition(current)), 2).Err)
+			f.reloadCheckpoint()
+			request := map[string]*pb.ChangeRequest{
+				"deletion":                     newReplacement(0, 10),
+				"replacement":                  newReplacement(0, 20, f.NewChunk(10, 20, 1)),
+				"deletion with an expectation": {Replace: []*pb.KeyRange{{End: 10}}, ExpectedVersions: []uint64{1}},
+				"addition with an expectation": {Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}, ExpectedVersions: []uint64{1}},
+			}[kind]
+			position := &pb.HistoryPosition{Change: 1, Version: 1, UnixMicroseconds: getTestTime(minute).UnixMicro()}
+			if !isOutdated {
+				position.Change = 2
+			}
+			assert.Equal(t, isOutdated, f.submitAtPosition(request, 1, position).Err != nil, "%s at minute %d", kind, minute)
+		}
+	}
+}
+
+func TestForcedDeletionOfAnEmptyRangeOutdatesEveryEarlierPut(t *testing.T) {
+	f := newRerunFixture(t)
+	for range 2 {
+		earlier := f.uploadGeneration(f.NewChunk(0, 10, 1), 1)
+		f.requireRefusal(newForcedRequest(newReplacement(0, 10)), "has no chunk")
+		f.reloadCheckpoint()
+		f.requireRefusal(newAddition(earlier), "a deletion of its keys began after")
+	}
+	f.requireAddition(f.uploadGeneration(f.NewChunk(0, 10, 1), 1))
+}
