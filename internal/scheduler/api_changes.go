@@ -226,7 +226,11 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 			response.RecordsBeginnings = s.machine.State().HasVersion3()
 		}
 		if err == nil && request.GetElapsedMicroseconds() != 0 {
-			response.Beginning = s.timeline.findPosition(s.machine.State(), start).ToProto()
+			beginning, err := s.timeline.findBeginning(s.machine.State(), start)
+			if err != nil {
+				return nil, err
+			}
+			response.Beginning = beginning.ToProto()
 		}
 		return response, err
 	})

@@ -37,7 +37,11 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	if count := len(request.GetReplace()); count > maxUploadRanges {
 		return nil, state.Errorf(state.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
 	}
-	request.Beginning = s.findHistoryPosition(start).LimitTo(request.GetBeginning()).ToProto()
+	beginning, err := s.findHistoryPosition(start, request.GetBeginning())
+	if err != nil {
+		return nil, err
+	}
+	request.Beginning = beginning.ToProto()
 	if request.GetRecordOnly() && len(request.GetImportedChunks()) > 0 {
 		return &pb.CreateUploadResponse{}, s.recordImportedChunks(ctx, request)
 	}

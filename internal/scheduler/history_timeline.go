@@ -7,15 +7,21 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // maxTimelineSamples covers about two days at 500 puts an hour.
 const maxTimelineSamples = 1 << 16
 
+// minReplayAge is the age above which a command is either replayed, or dated by a wrong clock.
+const minReplayAge = time.Second
+
 // clusterClock relates the local wall clock to those of the other schedulers. See pki.Credentials.
 type clusterClock interface {
 	ConvertToMedianClock(localTime time.Time) time.Time
 	GetMaxClockLead() time.Duration
+	HasClockSample() bool
+	HasMedianClock() bool
 }
 
 // historyTimeline maps this scheduler's monotonic clock to positions in the history. It dates
@@ -24,6 +30,9 @@ type historyTimeline struct {
 	clock clusterClock
 	// samples are in ascending order. Each time is that of a command, and each position the one after it.
 	samples []timelineSample
+	// wallClockUntil is the time before which only wall clocks can date a beginning: that of the last
+	// reset, or the last application of a command whose age only the local clock showed.
+	wallClockUntil time.Time
 	// storedCommands has the checksums of the commands that the log had at the scheduler's start, below command version 2.
 	storedCommands map[uint32]bool
 }
@@ -55,7 +64,7 @@ type timelineSample struct {
 
 // resetSamples follows the replacement of the state.
 func (t *historyTimeline) resetSamples(current *state.State, now time.Time) {
-	t.samples = []timelineSample{{current.GetHistoryPosition(), now, now}}
+	t.samples, t.wallClockUntil = []timelineSample{{current.GetHistoryPosition(), now, now}}, now
 }
 
 // recordCommand follows the application of a command that a leader stamped with unixMilliseconds.
@@ -70,8 +79,11 @@ func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds i
 	}
 	// A replayed command is older than now. One from a clock that is ahead is not newer.
 	// The slowest clock gives the age, because too high an age would date a correction before a rerun's beginning.
-	age := min(max(now.Add(-t.clock.GetMaxClockLead()).Sub(time.UnixMilli(unixMilliseconds)), 0), now.Sub(last.time))
-	sample := timelineSample{position, now.Add(-age), last.sequenceSince}
+	age := max(now.Add(-t.clock.GetMaxClockLead()).Sub(time.UnixMilli(unixMilliseconds)), 0)
+	if age > minReplayAge && !t.clock.HasClockSample() {
+		t.wallClockUntil = now
+	}
+	sample := timelineSample{position, now.Add(-min(age, now.Sub(last.time))), last.sequenceSince}
 	if position.Sequence != last.position.Sequence {
 		sample.sequenceSince = sample.time
 	}
@@ -88,16 +100,27 @@ func (t *historyTimeline) findPosition(current *state.State, start time.Time) st
 	sample := t.samples[count-1]
 	medianStart := t.clock.ConvertToMedianClock(start)
 	sample.position.UnixMicroseconds = medianStart.UnixMicro()
-	if start.Before(firstTime) {
+	if start.Before(firstTime) || start.Before(t.wallClockUntil) {
 		return current.RewindPosition(sample.position, medianStart)
 	}
 	return sample.position.AddDelay(start.Sub(sample.sequenceSince))
 }
 
-func (d *driver) findHistoryPosition(start time.Time) state.HistoryPosition {
+// findBeginning is findPosition, unless that would depend on a wall clock that may be wrong.
+func (t *historyTimeline) findBeginning(current *state.State, start time.Time) (state.HistoryPosition, error) {
+	if start.Before(t.wallClockUntil) && !t.clock.HasMedianClock() {
+		return state.HistoryPosition{}, state.Errorf(state.Unavailable, "the command or its first run began before this scheduler had started, "+
+			"and no other scheduler has confirmed its wall clock: correct the clocks, or start the third scheduler")
+	}
+	return t.findPosition(current, start), nil
+}
+
+// findHistoryPosition returns the earlier of the position at start and limit, which may be nil.
+func (d *driver) findHistoryPosition(start time.Time, limit *pb.HistoryPosition) (state.HistoryPosition, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.timeline.findPosition(d.machine.State(), start)
+	position, err := d.timeline.findBeginning(d.machine.State(), start)
+	return position.LimitTo(limit), err
 }
 
 // computeStartTime is too late by the request's time in transit, and never too early.

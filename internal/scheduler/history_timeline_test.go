@@ -88,6 +88,17 @@ type offsetClock time.Duration
 
 func (c offsetClock) GetMaxClockLead() time.Duration { return max(time.Duration(c), 0) }
 
+func (offsetClock) HasClockSample() bool { return true }
+
+func (offsetClock) HasMedianClock() bool { return true }
+
+// unsampledClock has read no other scheduler's clock.
+type unsampledClock struct{ offsetClock }
+
+func (unsampledClock) HasClockSample() bool { return false }
+
+func (unsampledClock) HasMedianClock() bool { return false }
+
 func (c offsetClock) ConvertToMedianClock(localTime time.Time) time.Time {
 	return localTime.Add(-time.Duration(c))
 }
@@ -126,13 +137,52 @@ func TestRerunKeepsACorrectionThatARestartedLeaderDated(t *testing.T) {
 }
 
 func TestFastClockWithoutAMedianKeepsACorrectionFromBeforeItsStart(t *testing.T) {
-	testenv.ExpectFailure(t, "the beginning follows the correction")
 	// The local clock is an hour ahead. The command began two minutes ago, and one before the correction.
+	f, now := statetest.New(t, nil), time.Now()
+	submitCorrection(f, now.Add(-time.Hour-time.Minute))
+	timeline := historyTimeline{clock: unsampledClock{}}
+	timeline.resetSamples(f.State, now)
+	_, err := timeline.findBeginning(f.State, now.Add(-2*time.Minute))
+	assert.ErrorContains(t, err, "correct the clocks")
+	beginning, err := timeline.findBeginning(f.State, now.Add(time.Second))
+	assert.NoError(t, err)
+	assert.EqualValues(t, 1, beginning.Change)
+
+	timeline.clock = offsetClock(time.Hour)
+	beginning, err = timeline.findBeginning(f.State, now.Add(-2*time.Minute))
+	assert.NoError(t, err)
+	assert.Zero(t, beginning.Change, "the beginning follows the correction")
+}
+
+func TestFastClockKeepsACorrectionThatItAppliedBeforeItsFirstSample(t *testing.T) {
+	// The local clock is an hour ahead. The scheduler started three minutes ago, and has just caught up with the correction.
+	f, now := statetest.New(t, nil), time.Now()
+	timeline := historyTimeline{clock: unsampledClock{}}
+	timeline.resetSamples(f.State, now.Add(-3*time.Minute))
+	correctedAt := now.Add(-time.Hour - time.Minute)
+	submitCorrection(f, correctedAt)
+	timeline.recordCommand(f.State, correctedAt.UnixMilli(), now)
+	_, err := timeline.findBeginning(f.State, now.Add(-2*time.Minute))
+	assert.ErrorContains(t, err, "correct the clocks")
+
+	timeline.clock = offsetClock(time.Hour)
+	for age, expected := range map[time.Duration]uint64{2 * time.Minute: 0, 30 * time.Second: 1} {
+		beginning, err := timeline.findBeginning(f.State, now.Add(-age))
+		assert.NoError(t, err)
+		assert.Equal(t, expected, beginning.Change, age)
+	}
+}
+
+func TestRerunKeepsACorrectionThatASlowClockWithoutAMedianStamped(t *testing.T) {
+	testenv.ExpectFailure(t, "the beginning follows the correction")
+	// The former leader's clock was an hour behind. The command began two minutes ago, and one before the correction.
 	f, now := statetest.New(t, nil), time.Now()
 	submitCorrection(f, now.Add(-time.Hour-time.Minute))
 	timeline := historyTimeline{clock: offsetClock(0)}
 	timeline.resetSamples(f.State, now)
-	assert.Zero(t, timeline.findPosition(f.State, now.Add(-2*time.Minute)).Change, "the beginning follows the correction")
+	beginning, err := timeline.findBeginning(f.State, now.Add(-2*time.Minute))
+	assert.NoError(t, err)
+	assert.Zero(t, beginning.Change, "the beginning follows the correction")
 }
 
 // unresolvedClock is exact, but its samples bound its lead only to a second.

@@ -100,7 +100,11 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 				return nil, err
 			}
 		}
-		if beginning := s.findHistoryPosition(start).LimitTo(submission.GetBeginning()); call != nil {
+		beginning, err := s.findHistoryPosition(start, submission.GetBeginning())
+		if err != nil {
+			return nil, err
+		}
+		if call != nil {
 			call.Beginning = beginning.ToProto()
 		} else {
 			s.refuseOutdatedRequests(requests, refusals, beginning)

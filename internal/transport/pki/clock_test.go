@@ -149,3 +149,15 @@ func TestMaxClockLeadFollowsTheSlowestClock(t *testing.T) {
 		assert.InDelta(t, time.Hour.Seconds()+30, lead.Seconds(), 30.001, offsets)
 	}
 }
+
+func TestMedianClockNeedsThreeClocksOrTwoThatAgree(t *testing.T) {
+	authority := newTestAuthority(t, time.Hour)
+	for _, test := range []struct {
+		offsets   []time.Duration
+		hasMedian bool
+	}{{nil, false}, {[]time.Duration{time.Hour}, false}, {[]time.Duration{-time.Hour}, false}, {[]time.Duration{0}, true}, {[]time.Duration{time.Hour, time.Hour}, true}} {
+		server := newSchedulerWithPeers(t, authority, test.offsets...)
+		assert.Equal(t, test.hasMedian, server.HasMedianClock(), test.offsets)
+		assert.Equal(t, len(test.offsets) > 0, server.HasClockSample(), test.offsets)
+	}
+}
