@@ -79,7 +79,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle(consensus.PathPrefix, require(s.node.Handler(), pki.RoleScheduler))
 	// Until it is ready, a scheduler may not know that an administrator is revoked. This call reveals no replicated state.
 	mux.Handle(api.SchedulerServiceListSchedulersProcedure, apiHandler)
-	mux.Handle("/healthz", monitoringMux)
+	mux.Handle("/healthz", pki.AnnounceClock(monitoringMux))
 	mux.Handle("/readyz", monitoringMux)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
 	mux.Handle("/", s.requireReady(s.announceAddresses(services)))

@@ -185,15 +185,15 @@ func TestRerunKeepsACorrectionThatASlowClockWithoutAMedianStamped(t *testing.T) 
 	assert.Zero(t, beginning.Change, "the beginning follows the correction")
 }
 
-// unresolvedClock is exact, but its samples bound its lead only to a second.
-type unresolvedClock struct{ offsetClock }
+// slowPeerClock is exact, but that of one other scheduler is a second behind.
+type slowPeerClock struct{ offsetClock }
 
-func (unresolvedClock) GetMaxClockLead() time.Duration { return time.Second }
+func (slowPeerClock) GetMaxClockLead() time.Duration { return time.Second }
 
 func TestCommandAfterAChangeFollowsItOnALaggingFollower(t *testing.T) {
 	testenv.ExpectFailure(t, "the beginning precedes the change")
 	f, now := statetest.New(t, nil), time.Now()
-	timeline := historyTimeline{clock: unresolvedClock{}}
+	timeline := historyTimeline{clock: slowPeerClock{}}
 	timeline.resetSamples(f.State, now.Add(-time.Minute))
 	submitCorrection(f, now.Add(-200*time.Millisecond))
 	timeline.recordCommand(f.State, now.Add(-200*time.Millisecond).UnixMilli(), now)

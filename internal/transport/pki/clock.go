@@ -20,6 +20,17 @@ const (
 	maxClockDisagreement = 250 * time.Millisecond
 )
 
+// clockHeader has the sender's wall clock in RFC 3339 with fractional seconds. An earlier release sends only Date.
+const clockHeader = "Chunksched-Time"
+
+// AnnounceClock adds the header from which PollClocks reads the wall clock.
+func AnnounceClock(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(clockHeader, time.Now().UTC().Format(time.RFC3339Nano))
+		next.ServeHTTP(writer, request)
+	})
+}
+
 // clockSample bounds the wall clock of a scheduler at receivedAt, which has a monotonic reading.
 type clockSample struct {
 	address                      string
@@ -147,7 +158,11 @@ func (c *Credentials) sampleClocks(ctx context.Context, addresses []string) {
 			receivedAt, name := time.Now(), response.TLS.PeerCertificates[0].Subject.CommonName
 			if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && name != c.identity.Name {
 				// Date is truncated to seconds.
-				c.clock.storeSample(name, clockSample{address, date, date.Add(time.Second + receivedAt.Sub(sentAt)), receivedAt}, addresses)
+				earliest, err := time.Parse(time.RFC3339Nano, response.Header.Get(clockHeader))
+				if err != nil {
+					earliest = date
+				}
+				c.clock.storeSample(name, clockSample{address, earliest, date.Add(time.Second + receivedAt.Sub(sentAt)), receivedAt}, addresses)
 			}
 		})
 	}

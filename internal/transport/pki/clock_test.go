@@ -161,3 +161,17 @@ func TestMedianClockNeedsThreeClocksOrTwoThatAgree(t *testing.T) {
 		assert.Equal(t, len(test.offsets) > 0, server.HasClockSample(), test.offsets)
 	}
 }
+
+func TestMaxClockLeadOfEqualClocksIsAtMostTheCallDuration(t *testing.T) {
+	authority := newTestAuthority(t, time.Hour)
+	server, peer := issueCredentials(t, authority, schedulerIdentity), issueCredentials(t, authority, Identity{Role: RoleScheduler, Name: "peer"})
+	endpoint := httptest.NewUnstartedServer(AnnounceClock(http.NotFoundHandler()))
+	endpoint.Listener = tls.NewListener(endpoint.Listener, peer.PublicServerTLS())
+	endpoint.Start()
+	t.Cleanup(endpoint.Close)
+	startedAt := time.Now()
+	server.sampleClocks(t.Context(), []string{endpoint.Listener.Addr().String()})
+	require.True(t, server.HasClockSample())
+	lead := server.GetMaxClockLead()
+	assert.LessOrEqual(t, lead, time.Since(startedAt))
+}
