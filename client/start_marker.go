@@ -24,6 +24,9 @@ import (
 // markerTimeout is how long the hashing for a marker continues after the context of Put has ended.
 const markerTimeout = 500 * time.Millisecond
 
+// unknownStart precedes every change.
+var unknownStart = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 // startMarker is a file beside the credentials. It stores the beginning of a put or submission until its
 // outcome is known, so that a rerun has the date of a first run of which the schedulers have no record.
 // A read-only directory fails no call.
@@ -103,10 +106,14 @@ func encodeMarker(startedAt time.Time, records []byte) []byte {
 	return slices.Concat([]byte(startedAt.UTC().Format(time.RFC3339Nano)+"\n"), records)
 }
 
+// readMarkerFile replaces a future time with unknownStart, because the clock has been set back by an unknown duration.
 func readMarkerFile(path string) (startedAt time.Time, records []byte, err error) {
 	content, _ := os.ReadFile(path) // The parser refuses empty content.
 	text, records, _ := bytes.Cut(content, []byte("\n"))
 	startedAt, err = time.Parse(time.RFC3339Nano, string(text))
+	if startedAt.After(time.Now()) {
+		startedAt = unknownStart
+	}
 	return startedAt, records, err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -90,4 +91,31 @@ func TestRerunIsCheckedByTheClientUnderAnEarlierLeader(t *testing.T) {
 func TestReorderedChunksFindTheirMarker(t *testing.T) {
 	chunks := buildChunks(2)
 	assert.Equal(t, hashChunks(chunks, nil), hashChunks([]*pb.ChunkSpec{chunks[1], chunks[0]}, nil))
+}
+
+// rerunAfterClockStep repeats an import that failed an hour ago, while the client's clock was ahead by
+// clockLead. Its chunk was corrected half an hour ago.
+func rerunAfterClockStep(t *testing.T, clockLead time.Duration, rerunChunks []*pb.ChunkSpec) error {
+	cluster := newTestClient(t, serveSchedulers(t, mockScheduler{
+		changes: []*pb.Change{{Id: 1, AddedCount: 1, RemovedCount: 1, SubmittedAtUnixMilliseconds: time.Now().Add(-time.Hour / 2).UnixMilli()}},
+		submitChange: func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error) {
+			return &pb.Change{RemovedCount: 1}, nil
+		},
+	}))
+	cluster.config.credentialsDirectory = t.TempDir()
+	chunks := buildChunks(1)
+	cluster.openSubmissionMarker("events", hashChunks(chunks, nil), ChangeOptions{StartedAt: time.Now().Add(clockLead - time.Hour)}, chunks...)
+	_, err := cluster.Submit(t.Context(), "events", rerunChunks, ChangeOptions{AllowShrink: true})
+	return err
+}
+
+func TestMarkerWithAFutureTimeKeepsACorrection(t *testing.T) {
+	for _, rerunChunks := range [][]*pb.ChunkSpec{buildChunks(1), buildChunks(2)} {
+		assert.ErrorContains(t, rerunAfterClockStep(t, 2*time.Hour, rerunChunks), "cannot be ordered with change 1")
+	}
+}
+
+func TestMarkerOfAFastClockKeepsACorrectionAfterItsTimeHasPassed(t *testing.T) {
+	testenv.ExpectFailure(t, "the rerun replaced the correction")
+	assert.Error(t, rerunAfterClockStep(t, 45*time.Minute, buildChunks(1)), "the rerun replaced the correction")
 }
