@@ -10,6 +10,6 @@
 
 **Cost.** One more round trip for each import or deletion.
 
-**Open.** The transit time of the fastest call remains. A scheduler cannot tell a slow request from a later command with a slow response. To count the whole round trip would date a correction too early, so that an older command could replace it.
+**Open.** The transit time of the fastest call remains. A scheduler cannot tell a slow request from a later command with a slow response. To count the whole round trip would date a correction too early, so that an older command could replace it. The client and the schedulers observe the same in both histories, so no rule accepts one and refuses the other. Refusing both was not implemented: it needs a second position in each beginning, and would refuse a command that follows another one of its range within a round trip, as in a script.
 
 **Tests.** `TestSubmissionsCarryTheBeginningOfAFastCall`, `TestDelayedSubmissionKeepsACorrectionAfterItsBeginning`. `TestSubmissionPrecedesAChangeDuringItsTransit` is expected to fail.
