@@ -12,6 +12,8 @@ An in-place restore also keeps the discarded history's tombstones and chunks, un
 
 **Cost.** Publishers wait for the operator, who repeats the changes with an administrator's credentials. A put that began before the repeated change of its range is then refused as outdated, and needs `--force`.
 
-**What remains.** After the loss of all disks, an administrator's job can still publish first. A new put and then a rerun are the same requests as a rerun and then a new put, with the contents exchanged, so no rule can order them. The nodes cannot help if the discarded change had not started. Refusing the second request in both histories would refuse step 4 of the restore, which repeats two corrections of one range in their order.
+**What remains.** After the loss of all disks, an administrator's job can still publish first. A new put and then a rerun are the same requests as a rerun and then a new put, with the contents exchanged, so no rule can order them. The nodes cannot help if the discarded change had not started. A repetition after `resume deletions` likewise has exactly the requests of two new corrections.
+
+**Failed attempt.** Refusing each second change of a range until `resume deletions` passed the test, and left the later repetition open. It also refused step 4 of the released restore procedure for a range with two corrections, and stopped an existing fault script that corrects a range twice after a restore. It was withdrawn.
 
 **Tests.** `TestPublisherWaitsUntilTheDiscardedChangesAreRepeated`, `TestRepetitionAfterAnInPlaceRestoreKeepsALaterChange`, `TestDiscardedChangesCanBeRepeatedOnlyInTheirOrder`. `TestRepeatedChangeKeepsAnAdministratorsLaterCorrection` is expected to fail.

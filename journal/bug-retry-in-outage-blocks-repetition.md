@@ -8,6 +8,6 @@
 
 **Fix.** After an in-place restore, a repetition counts as of its first run, also before `resume deletions`.
 
-**Open** on empty disks. The schedulers get the same requests if the other change is an administrator's new correction, which the rerun must not replace. They refuse in both cases.
+**Open** on empty disks. The schedulers get the same requests if the other change is an administrator's new correction, which the rerun must not replace. They refuse in both cases: accepting would turn this refusal into the loss of that correction.
 
 **Tests.** `TestRetryBeforeAnInPlaceRestoreFollowsARepeatedChange`. `TestDiscardedChangeCanBeRepeatedAfterARetryInTheOutage` is expected to fail.

@@ -90,10 +90,12 @@ func (s *State) getFirstVersionID(version *Version) uint64 {
 	if entry, found := s.history.tombstones.Get(tombstone{key: getDeliberateContentsKey(version)}); found {
 		return entry.version
 	}
-	if entry, found := s.findDiscardedEntry(s.getChunkKey(version, nil)); found {
-		return entry.version
+	if !s.mayHaveDiscardedHistory() {
+		return version.ID
 	}
-	return version.ID
+	// If the backup has a tombstone of the bytes, their discarded entry is missing, or is that of a later return.
+	entry, _ := s.findDiscardedEntry(s.getChunkKey(version, nil))
+	return min(version.ID, cmp.Or(entry.version, version.ID), cmp.Or(s.findDiscardedObjectID(version), version.ID))
 }
 
 // findDiscardedObjectID returns the first ID that the bytes, URL and format of version had in a discarded history, or zero.
@@ -263,9 +265,19 @@ func (s *State) isOutdatedObjectRepetition(version, current *Version, request *p
 		return false
 	}
 	if firstID := s.findDiscardedObjectID(version); firstID != 0 {
-		return max(s.getFirstVersionID(current), cmp.Or(s.findDiscardedObjectID(current), current.ID)) > firstID
+		return s.getFirstVersionID(current) > firstID || !s.isDeliberateReturn(current) && cmp.Or(s.findDiscardedObjectID(current), current.ID) > firstID
 	}
 	return s.isUploadOf(version, current) && s.hasChangeSinceBeginning(version, version.getUploadKey()) || s.hasChangeSinceImport(version, request)
+}
+
+// isDeliberateReturn reports whether a deliberate change added version, whose bytes, URL and format had been submitted
+// before. If the backup has that tombstone, a discarded history has none of its own.
+func (s *State) isDeliberateReturn(version *Version) bool {
+	hasTombstone := func(key contentKey) bool {
+		_, found := s.history.tombstones.Get(tombstone{key: key})
+		return found
+	}
+	return hasTombstone(getDeliberateVersionKey(version.Dataset, version.ID)) && slices.ContainsFunc(s.listObjectKeys(version), hasTombstone)
 }
 
 func (s *State) hasChangeSinceImport(version *Version, request *pb.ChangeRequest) bool {

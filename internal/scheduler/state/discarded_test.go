@@ -349,3 +349,57 @@ func TestDiscardedUploadBeginningKeepsALaterImportOfItsBytes(t *testing.T) {
 	f.requireAddition(cloneWithURL(chunk, "http://origin.test/imported"))
 	f.requireRefusal(newAddition(f.uploadGeneration(chunk, 1)), discardedMessage)
 }
+
+func TestDiscardedChangesOfAChunkThatMovedBeforeTheBackupCanBeRepeated(t *testing.T) {
+	for _, kind := range []string{"second move", "return of its bytes"} {
+		t.Run(kind, func(t *testing.T) {
+			f := newRerunFixture(t)
+			chunk := f.NewChunk(0, 10, 1)
+			f.requireAddition(chunk)
+			f.requireAddition(cloneWithURL(chunk, "http://origin.test/second"))
+			backup := encodeBackup(t, f.State)
+			requests := []*pb.ChangeRequest{newAddition(cloneWithURL(chunk, "http://origin.test/third")), newReplacement(0, 10)}
+			if kind == "return of its bytes" {
+				requests = []*pb.ChangeRequest{newAddition(f.NewChunk(0, 10, 1)), newForcedRequest(newAddition(chunk))}
+			}
+			for range 3 {
+				for _, request := range requests {
+					require.EqualValues(t, 1, f.publishRequest(request).GetRemovedCount())
+				}
+				f.completeRestore(backup)
+			}
+			f.requireAddition(cloneWithURL(chunk, "http://origin.test/new"))
+			f.requireRefusal(requests[0], discardedMessage)
+		})
+	}
+}
+
+func TestDiscardedMoveFollowsTheRepeatedReturnOfItsChunk(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	f.requireAddition(chunk)
+	f.publishRequest(newReplacement(0, 10))
+	backup, moved := encodeBackup(t, f.State), cloneWithURL(chunk, "http://origin.test/moved")
+	for range 3 {
+		f.publishRequest(newForcedRequest(newAddition(chunk)))
+		f.requireAddition(moved)
+		f.completeRestore(backup)
+	}
+	f.publishRequest(newForcedRequest(newAddition(cloneWithURL(chunk, "http://origin.test/new"))))
+	f.requireRefusal(newAddition(moved), discardedMessage)
+}
+
+func TestDiscardedDeletionFollowsTheRepeatedReturnOfAURL(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	f.requireAddition(chunk)
+	f.requireAddition(cloneWithURL(chunk, "http://origin.test/moved"))
+	backup, declared := encodeBackup(t, f.State), cloneWithURL(chunk, chunk.GetUrl())
+	declared.Format = jsonLines
+	for range 2 {
+		f.requireAddition(declared)
+		f.publishRequest(newReplacement(0, 10))
+		f.publishRequest(newForcedRequest(newAddition(cloneWithURL(chunk, "http://origin.test/moved"))))
+		f.completeRestore(backup)
+	}
+}
