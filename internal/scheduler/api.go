@@ -56,8 +56,13 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*stat
 func (d *driver) stampCommand(command *pb.Command) {
 	// The field would stop a scheduler that a rolling upgrade has not reached.
 	if d.machine.State().HasVersion2() {
-		command.UnixMilliseconds = d.timeline.clock.ConvertToMedianClock(time.Now()).UnixMilli()
+		command.UnixMilliseconds = d.readMedianClock().UnixMilli()
 	}
+}
+
+// readMedianClock supplies every wall time that is stored in the state, or compared with one.
+func (d *driver) readMedianClock() time.Time {
+	return d.timeline.clock.ConvertToMedianClock(time.Now())
 }
 
 // requireVersion must precede the proposal of a kind of command that an older scheduler would stop at.

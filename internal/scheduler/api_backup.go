@@ -83,7 +83,7 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	if err != nil {
 		return nil, err
 	}
-	options := &pb.RestoreOptions{UnixMilliseconds: time.Now().UnixMilli(), MissingVersions: missingVersions, Force: upload.last.GetForce()}
+	options := &pb.RestoreOptions{UnixMilliseconds: s.readMedianClock().UnixMilli(), MissingVersions: missingVersions, Force: upload.last.GetForce()}
 	if options.NodeEpoch, err = readLocal(s.server, func(time.Duration) (uint64, error) { return s.core.FindRefusedEpoch(backup), nil }); err != nil {
 		return nil, err
 	}

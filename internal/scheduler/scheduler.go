@@ -202,7 +202,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.timeline.clock = s.credentials
 	s.timeline.resetSamples(s.machine.State(), s.startTime)
 	s.core = schedulercore.New(schedulercore.Config{
-		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: time.Now,
+		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
 		HasDifferingPeer:        func() bool { return s.node.HasDifferingPeer() },
 		MayHaveLostCommits:      func() bool { return s.node.MayHaveLostCommits() },
 		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },

@@ -49,6 +49,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 	}
 	s.restoring, s.settings.PauseDeletions = true, true
 	s.watermark, s.gateways, s.silentGateways, s.commitTimes = 0, nil, nil, nil
+	backupRestoreStart := s.restoreStart
 	// Both are one-way, and nodes may have seen the current values, unless those are another cluster's.
 	isOtherCluster, backupVersion := current.HasVersion3() && current.clusterID != s.clusterID, s.commandVersion
 	s.commandVersion, s.proofsRequired = max(s.commandVersion, current.commandVersion), s.proofsRequired || current.proofsRequired && !isOtherCluster
@@ -69,6 +70,7 @@ func DecodeBackupWithOptions(reader io.Reader, current *State, options *pb.Resto
 		if !isOtherCluster {
 			s.inheritDiscardedHistory(current)
 		}
+		s.raiseRestoreStartTime(backupRestoreStart)
 		s.holdPendingChanges(current)
 		s.markMissingObjects(options.GetMissingVersions())
 	}

@@ -84,6 +84,15 @@ func (s *State) recordDiscardedHistoryEnd(replaced *State) {
 	if milliseconds := status.GetSubmittedAtUnixMilliseconds(); milliseconds != 0 {
 		s.restoreStart = &pb.HistoryPosition{Change: s.restoreStart.GetChange(), UnixMicroseconds: time.UnixMilli(milliseconds + 1).UnixMicro()}
 	}
+	s.raiseRestoreStartTime(replaced.restoreStart)
+}
+
+// raiseRestoreStartTime keeps restoreStart after the changes that an earlier restore discarded, even if
+// this one's clock is behind. earlier is the restoreStart of that restore, or nil.
+func (s *State) raiseRestoreStartTime(earlier *pb.HistoryPosition) {
+	if earlier.GetUnixMicroseconds() > s.restoreStart.GetUnixMicroseconds() {
+		s.restoreStart = &pb.HistoryPosition{Change: s.restoreStart.GetChange(), UnixMicroseconds: earlier.GetUnixMicroseconds()}
+	}
 }
 
 // followsDiscardedHistory reports whether beginning follows the first run of every change that a restore discarded.

@@ -353,3 +353,35 @@ func TestMoveInAChangedManifestKeepsALaterMove(t *testing.T) {
 	f.beginImport(earlier, 1)
 	assert.Zero(t, f.publishRequest(newImportPart(1, earlier)).GetAddedCount(), "the rerun replaced the URL")
 }
+
+func TestSecondRestoreWithASlowClockKeepsARepeatedCorrection(t *testing.T) {
+	// A command fails at minute 5, and its range is corrected at minute 10. The restores are
+	// at minutes 20 and 25, but the clock of the second shows minute 2.
+	for _, variant := range []string{"same backup", "later backup", "later backup on empty disks"} {
+		for _, kind := range []string{"addition", "deletion"} {
+			t.Run(variant+"/"+kind, func(t *testing.T) {
+				f := newRerunFixture(t)
+				original := f.submitAtMinute(newAddition(f.NewChunk(0, 10, 1)), 1)
+				require.True(t, f.tryComplete(f.PendingChange(original.Change.GetId())))
+				backup := encodeBackup(t, f.State)
+				correction := map[string]*pb.ChangeRequest{"addition": newAddition(f.NewChunk(0, 10, 1)), "deletion": newReplacement(0, 10)}[kind]
+				require.NoError(t, f.submitAtMinute(correction, 10).Err)
+				restoreAt(f.Fixture, backup, 20*time.Minute)
+				f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+				if variant != "same backup" {
+					backup = encodeBackup(t, f.State)
+				}
+				if variant == "later backup on empty disks" {
+					f.State = newEmptyFixture(t, "empty", state.CommandVersion).State
+				}
+				restoreAt(f.Fixture, backup, 2*time.Minute)
+				f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+				require.NoError(t, f.submitAtMinute(correction, 30).Err)
+				f.reloadCheckpoint()
+				beginning := f.RewindPosition(f.GetHistoryPosition(), getTestTime(5))
+				beginning.UnixMicroseconds = getTestTime(5).UnixMicro()
+				assert.ErrorContains(t, f.submitAtPosition(newAddition(f.NewChunk(0, 10, 1)), 1, beginning.ToProto()).Err, "is outdated")
+			})
+		}
+	}
+}
