@@ -11,8 +11,8 @@ import (
 // attemptGroup is what the background attempts of one read share.
 type attemptGroup struct {
 	pool *workerclient.Pool
-	// selector, if not nil, receives the outcomes of cancelled attempts.
-	selector *gatewaycore.Selector
+	// router is nil unless its selector receives the outcomes of cancelled attempts, and the timeouts of dials.
+	router *Router
 	// rank orders the attempts that wait for a connection.
 	rank time.Duration
 	// connectTimeout is the time for which a dial that times out is repeated. Dials are shared,
@@ -42,6 +42,10 @@ func (g *attemptGroup) startRun(started *attempt) *backgroundRun {
 	run.ctx, run.abort = context.WithCancel(context.Background())
 	run.needed, run.abandon = context.WithCancel(run.ctx)
 	run.waiter = workerclient.Waiter{Receiver: run, Rank: g.rank, RedialUntil: run.startedAt.Add(g.connectTimeout)}
+	// The pool retains the function, which must therefore not reference the attempt.
+	if router, workerID := g.router, started.worker.ID; router != nil {
+		run.waiter.OnDialTimeout = func() { router.selector.RecordDialTimeout(workerID, router.getTime()) }
+	}
 	if started.connection == nil {
 		run.requestConnection()
 	} else {
@@ -108,8 +112,8 @@ func (b *backgroundRun) deliverResult() {
 	select {
 	case b.results <- b.attempt:
 	case <-b.needed.Done():
-		if b.selector != nil {
-			b.selector.RecordOutcome(b.attempt.worker.ID, b.attempt.outcome)
+		if b.router != nil {
+			b.router.selector.RecordOutcome(b.attempt.worker.ID, b.attempt.outcome)
 		}
 		b.attempt.drainBody(b.ctx)
 		b.attempt.releaseConnection()

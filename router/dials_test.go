@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -59,4 +61,32 @@ func TestStalledWorkerGetsFewHandshakes(t *testing.T) {
 	assert.Never(t, func() bool { return dialCount.Load() > maxDialCount || connectionCount.Load() > maxConnectionCount }, 200*time.Millisecond, pollInterval)
 	cancel()
 	reads.Wait()
+}
+
+func TestSilentHolderIsReportedAfterItsOnlyReadHasEnded(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, nil)
+	cluster.Replicas = []uint32{1}
+	// The listener accepts no connection, so each dial times out.
+	listener, err := net.Listen("tcp", portstest.ReserveAddress(t))
+	require.NoError(t, err)
+	defer listener.Close()
+	publishAddress := func(address string) {
+		cluster.Publish(&pb.SnapshotDelta{Workers: []*pb.RoutingWorker{{Id: 1, Name: "worker-1", Address: address, Liveness: pb.Liveness_LIVENESS_ALIVE}}})
+	}
+	publishAddress(listener.Addr().String())
+	r := startRouterOf(t, cluster, router.Config{})
+	query, chunk := r.pinNewest()
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err = query.OpenRows(ctx, chunk, 0, 10)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	waitForReport := func(unreachableIDs ...uint32) {
+		require.Eventually(t, func() bool {
+			return slices.Equal(cluster.LastReport.Load().GetUnreachableWorkers(), unreachableIDs)
+		}, waitTimeout, pollInterval)
+	}
+	waitForReport(1)
+	publishAddress(cluster.Workers[0].Address)
+	waitForReport()
 }

@@ -30,7 +30,7 @@ func (s *replicaStream) StartAttempt(index int, worker *Worker, kind gatewaycore
 func (s *replicaStream) startInBackground(started *attempt) {
 	if s.group.results == nil {
 		connectTimeout := s.query.snapshot.Settings().AttemptTimeout()
-		s.group = attemptGroup{pool: s.query.router.pool, selector: s.query.router.selector, rank: s.query.rank, connectTimeout: connectTimeout, results: make(chan *attempt)}
+		s.group = attemptGroup{pool: s.query.router.pool, router: s.query.router, rank: s.query.rank, connectTimeout: connectTimeout, results: make(chan *attempt)}
 	}
 	started.run = s.group.startRun(started)
 }

@@ -68,6 +68,9 @@ func (s *Selector) recordUnreachable(id uint32, now time.Duration) {
 	}
 }
 
+// RecordDialTimeout takes the timeout of a read's dial. The read itself waits for another dial, or has ended.
+func (s *Selector) RecordDialTimeout(id uint32, now time.Duration) { s.recordUnreachable(id, now) }
+
 // ProbeFinished records the result of Output.Probe.
 func (s *Selector) ProbeFinished(id uint32, reachable bool) {
 	s.mutex.Lock()

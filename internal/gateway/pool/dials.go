@@ -39,6 +39,8 @@ type dialState struct {
 	// isUnreachable is true from a failed dial until a successful one.
 	isUnreachable bool
 	hasTimer      bool
+	// onDialTimeout is the latest Waiter.OnDialTimeout that may still run, or nil.
+	onDialTimeout func()
 }
 
 // startDials dials at most once for each waiter, as far as the limits allow.
@@ -126,7 +128,7 @@ func (p *Pool) runDial(worker *workerPool, startedAt time.Time) {
 func (w *workerPool) recordHandshake(connection *Connection, now time.Time) {
 	w.handshakeDuration, w.succeededAt = connection.handshakeDuration, now
 	w.roundTrip = min(cmp.Or(w.roundTrip, connection.roundTrip), connection.roundTrip)
-	w.isUnreachable = false
+	w.isUnreachable, w.onDialTimeout = false, nil
 }
 
 // recordFailure fails every waiter, unless the worker has answered since the dial started.

@@ -24,6 +24,9 @@ type Waiter struct {
 	Rank time.Duration
 	// RedialUntil is the time before which it outlasts a dial that times out.
 	RedialUntil time.Time
+	// OnDialTimeout, if not nil, runs in a new goroutine when a dial times out, even after the waiter
+	// has left. It runs at most once, and not after a successful dial or a later waiter with such a function.
+	OnDialTimeout func()
 
 	// worker is nil unless the waiter is at index in its heap.
 	worker *workerPool
@@ -68,6 +71,9 @@ func (p *Pool) AddWaiter(target Target, waiter *Waiter) {
 
 func (w *workerPool) pushWaiter(waiter *Waiter) {
 	waiter.worker = w
+	if waiter.OnDialTimeout != nil {
+		w.onDialTimeout = waiter.OnDialTimeout
+	}
 	heap.Push(&w.waiters, waiter)
 	w.pool.waiterCount.Add(1)
 }
@@ -115,6 +121,10 @@ func (w *workerPool) offerConnection(connection *Connection) bool {
 func (w *workerPool) failWaiters(failure error, now time.Time) {
 	cause, isNetError := errors.AsType[net.Error](failure)
 	isTimeout := isNetError && cause.Timeout()
+	if isTimeout && w.onDialTimeout != nil {
+		go w.onDialTimeout()
+		w.onDialTimeout = nil
+	}
 	for _, waiter := range slices.Clone(w.waiters) {
 		if !isTimeout || !now.Before(waiter.RedialUntil) {
 			w.removeWaiter(waiter.index).Receiver.HandleDialError(failure)
