@@ -10,4 +10,6 @@
 
 **Test.** `TestCertificatesAreIssuedByTheMedianClock`.
 
+**Open.** `TestTokenCreatedWithASlowClockLastsItsLifetime` is expected to fail. `token create` is documented to contact no node, so that the CA can stay offline, and no other source of time exists there. Asking the schedulers would fix only the runs that reach two of them, and was not attempted. `init` has no `--ttl`, and no scheduler runs yet.
+
 **Side effect.** The first clock polls are now faster. `TestFileOriginRefusesTheFirstReadOfARevokedName` counted them as polls of the revoked names, so it read too early and failed. It now counts only `FindRevoked` calls; its assertions are unchanged.

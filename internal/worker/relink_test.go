@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -40,18 +41,48 @@ func TestDirectoryCopiedWithoutHardLinksStaysWithinItsCharge(t *testing.T) {
 
 func TestDirectoryThatCannotBeRelinkedStaysWithinItsCharge(t *testing.T) {
 	testenv.ExpectFailure(t, "the separate copy is uncharged")
+	w, data := stopWithSeparateCopies(t)
+	// A directory at the temporary path fails each link, as a file system without hard links does.
+	require.NoError(t, os.MkdirAll(filepath.Join(w.config.DataDirectory, "partial", "relink", "entry"), 0o755))
+	status := w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
+	w.requireServes(1, data)
+	w.requireServes(2, data)
+	assert.EqualValues(t, len(data), status.UsedBytes, "the separate copy is uncharged")
+}
+
+// stopWithSeparateCopies returns a stopped worker whose versions 1 and 2 are separate files of data.
+func stopWithSeparateCopies(t *testing.T) (w *testWorker, data []byte) {
 	f := newFixture(t)
-	w, data := f.createWorker("alpha").startProcess(), f.addObject(1, 100_000)
+	w, data = f.createWorker("alpha").startProcess(), f.addObject(1, 100_000)
 	w.placeReplica(1)
 	f.addData(2, data, func(*pb.ChunkSpec) {})
 	w.placeReplica(2)
 	w.stop()
 	require.NoError(t, os.Remove(w.getPath("chunks", 2)))
 	require.NoError(t, os.WriteFile(w.getPath("chunks", 2), data, 0o644))
-	// A directory at the temporary path fails each link, as a file system without hard links does.
-	require.NoError(t, os.MkdirAll(filepath.Join(w.config.DataDirectory, "partial", "relink", "entry"), 0o755))
+	return w, data
+}
+
+func TestWorkerServesAfterTheRelinkTimeoutAndRelinksAtItsNextStart(t *testing.T) {
+	w, data := stopWithSeparateCopies(t)
+	for _, timeout := range []time.Duration{time.Nanosecond, time.Hour} {
+		w.config.relinkTimeout = timeout
+		w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
+		w.requireServes(1, data)
+		w.requireServes(2, data)
+		w.stop()
+		first, err := os.Stat(w.getPath("chunks", 1))
+		require.NoError(t, err)
+		second, err := os.Stat(w.getPath("chunks", 2))
+		require.NoError(t, err)
+		assert.Equal(t, timeout == time.Hour, os.SameFile(first, second), timeout)
+	}
+}
+
+func TestDirectoryWhoseRelinkTimesOutStaysWithinItsCharge(t *testing.T) {
+	testenv.ExpectFailure(t, "the separate copy is uncharged")
+	w, data := stopWithSeparateCopies(t)
+	w.config.relinkTimeout = time.Nanosecond
 	status := w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
-	w.requireServes(1, data)
-	w.requireServes(2, data)
 	assert.EqualValues(t, len(data), status.UsedBytes, "the separate copy is uncharged")
 }

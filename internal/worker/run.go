@@ -69,6 +69,9 @@ type Config struct {
 	SoftwareVersion string
 	// Logger may be nil, for slog.Default.
 	Logger *slog.Logger
+
+	// relinkTimeout, if not zero, replaces defaultRelinkTimeout.
+	relinkTimeout time.Duration
 }
 
 func (c Config) getLimits() Limits {
@@ -127,6 +130,9 @@ func Run(ctx context.Context, config Config) error {
 // noSpaceRetryInterval is fixed, because a worker that has not joined has no settings.
 const noSpaceRetryInterval = 2 * time.Second
 
+// defaultRelinkTimeout is far below the default repair_delay, because the worker neither serves nor reports meanwhile.
+const defaultRelinkTimeout = 15 * time.Second
+
 func openAndRun(ctx context.Context, config Config) error {
 	// The store's lock comes first, so that a second process changes nothing.
 	store, err := chunkstore.Open(config.DataDirectory)
@@ -137,7 +143,9 @@ func openAndRun(ctx context.Context, config Config) error {
 	for _, err := range store.ListDiscarded() {
 		config.Logger.Error("discarded a corrupt copy", "error", err)
 	}
-	if err := store.RelinkCopies(ctx); err != nil {
+	relinkCtx, cancel := context.WithTimeout(ctx, cmp.Or(config.relinkTimeout, defaultRelinkTimeout))
+	defer cancel()
+	if err := store.RelinkCopies(relinkCtx); err != nil {
 		config.Logger.Warn("copies of equal bytes remain separate files", "error", err)
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)

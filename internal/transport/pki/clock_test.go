@@ -175,3 +175,15 @@ func TestMaxClockLeadOfEqualClocksIsAtMostTheCallDuration(t *testing.T) {
 	lead := server.GetMaxClockLead()
 	assert.LessOrEqual(t, lead, time.Since(startedAt))
 }
+
+func TestTokenCreatedWithASlowClockLastsItsLifetime(t *testing.T) {
+	testenv.ExpectFailure(t, "expired at")
+	authority := newTestAuthority(t, 0)
+	server := newSchedulerWithPeers(t, authority, 2*time.Hour, 2*time.Hour)
+	token, err := authority.CreateToken(workerIdentity, time.Hour, serveClock(t, server, 2*time.Hour))
+	require.NoError(t, err)
+	_, certificateRequest, err := createCertificateRequest()
+	require.NoError(t, err)
+	_, err = identityService{server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest})
+	assert.NoError(t, err)
+}

@@ -13,6 +13,7 @@ import (
 // RelinkCopies makes the copies of equal bytes hard links to one file. The scheduler charges
 // linked copies once, and a copy of the directory, as by cp -r, separates them.
 // It must precede every other use of the store. After an error, each copy is still complete.
+// Once ctx has ended, it verifies no further file, and a later call continues.
 func (s *Store) RelinkCopies(ctx context.Context) error {
 	type contentKey struct {
 		sha256, adoptedPath string
@@ -49,6 +50,9 @@ func (s *Store) relinkToBase(ctx context.Context, base uint64, versions []uint64
 	separate := slices.DeleteFunc(slices.Clone(versions), func(version uint64) bool {
 		return version == base || inode != 0 && s.GetSharedInode(version) == inode
 	})
+	if len(separate) > 0 && ctx.Err() != nil {
+		return ctx.Err()
+	}
 	for index, version := range separate {
 		// The link comes first, so that a file system without hard links costs no read.
 		if err := os.Link(basePath, temporaryPath); err != nil {
