@@ -48,3 +48,53 @@ func TestEngineReadOutlastsRestartsAtEqualIntervals(t *testing.T) {
 		assert.NoError(t, h.err, "no restarted engine was retried: restartInterval %s", restartInterval)
 	}
 }
+
+func TestSilentEngineDoesNotPreventTheRetryOfOthers(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	for _, outcome := range []gatewaycore.Outcome{gatewaycore.Missing, gatewaycore.Unreachable} {
+		for _, outageEnd := range []time.Duration{time.Second, 20 * time.Second, 2 * time.Minute} {
+			for seed := range uint64(10) {
+				h, request := &readHarness{}, newRequest(fleet, seed)
+				request.Engine, request.Deadline = true, 30*time.Minute
+				h.Read = gatewaycore.NewSelector(fleet, "").StartRead(request, h, 0)
+				hasFailed := map[uint32]bool{}
+				h.runToEnd(func(attempt recordedAttempt) reply {
+					if attempt.worker.ID == 1 {
+						return reply{gatewaycore.Succeeded, time.Hour}
+					}
+					if hasFailed[attempt.worker.ID] && attempt.startedAt >= outageEnd {
+						return reply{gatewaycore.Succeeded, time.Second}
+					}
+					hasFailed[attempt.worker.ID] = true
+					return reply{outcome, time.Second}
+				})
+				assert.NoError(t, h.err, "outcome %v, outageEnd %s, seed %d", outcome, outageEnd, seed)
+				assert.Less(t, h.now, 2*outageEnd+30*time.Second)
+			}
+		}
+	}
+}
+
+func TestAttemptsOfAQueryThatCrashesEnginesAreBounded(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	for crashTime := time.Second; crashTime <= time.Minute; crashTime += time.Second {
+		for _, hasSilentEngine := range []bool{false, true} {
+			h, request := &readHarness{}, newRequest(fleet, 0)
+			request.Engine, request.Deadline = true, 30*time.Minute
+			h.Read = gatewaycore.NewSelector(fleet, "").StartRead(request, h, 0)
+			h.runToEnd(func(attempt recordedAttempt) reply {
+				if hasSilentEngine && attempt.worker.ID == 1 {
+					return reply{gatewaycore.Succeeded, time.Hour}
+				}
+				return reply{gatewaycore.Missing, crashTime}
+			})
+			if hasSilentEngine {
+				assert.ErrorIs(t, h.err, gatewaycore.ErrDeadline)
+				assert.LessOrEqual(t, len(h.attempts), 21, crashTime)
+			} else {
+				assert.ErrorIs(t, h.err, gatewaycore.ErrNoReplica)
+				assert.Len(t, h.attempts, 6, crashTime)
+			}
+		}
+	}
+}

@@ -36,6 +36,10 @@ type isolation struct {
 	isInContact map[uint32]bool
 	// contactRoundCount counts the consecutive rounds in which most answers were positive, or search had a proof.
 	contactRoundCount int
+	// dependsOnProof is true if search had a proof in the last of those rounds.
+	dependsOnProof bool
+	// denialCount counts the rounds since the last positive answer that had only negative ones.
+	denialCount int
 	// isOutdated lasts from the detection of isolation until the snapshot is current again.
 	isOutdated bool
 	search     missedChangeSearch
@@ -74,10 +78,18 @@ func (c *Core) advanceIsolationRound(now time.Duration) {
 	}
 	hasMajorityContact := answerCount >= minWitnessAnswers && 2*contactCount > answerCount
 	hasMissedChange := !hasMajorityContact && c.advanceSearch(now)
+	if contactCount > 0 || hasMissedChange {
+		state.denialCount = 0
+	} else if answerCount > 0 {
+		state.denialCount++
+	}
 	switch {
 	case hasMajorityContact || hasMissedChange:
 		state.contactRoundCount++
-	case answerCount >= minWitnessAnswers:
+		state.dependsOnProof = hasMissedChange
+	case answerCount == 0:
+	// In an outage of the schedulers, one reachable holder must suffice for reads.
+	case answerCount >= minWitnessAnswers || state.dependsOnProof || state.denialCount >= isolationRounds:
 		state.contactRoundCount = 0
 	}
 	state.isOutdated = state.isOutdated || state.isIsolated()

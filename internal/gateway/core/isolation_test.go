@@ -90,3 +90,27 @@ func TestStreamWithoutHeartbeatsDoesNotRestartTheIsolationTime(t *testing.T) {
 	h.StreamOpened(h.now)
 	assert.True(t, h.View().IsIsolatedBeyondGraceWindow(h.now))
 }
+
+// runWithOneWitness lets only one probe of each round succeed.
+func (h *coreHarness) runWithOneWitness(contactAge time.Duration, roundCount int) {
+	for range roundCount {
+		h.ObserveWorkerContact(h.probed[0], contactAge)
+		h.probed = nil
+		for len(h.probed) == 0 {
+			h.advanceTime(time.Second)
+		}
+	}
+}
+
+func TestIsolationEndsOnceTheOnlyWitnessKeepsDenyingContact(t *testing.T) {
+	h := newFleetHarness(t)
+	h.runUntilIsolated(t, func(uint32, time.Duration) time.Duration { return 0 })
+	for range 5 {
+		h.runWithOneWitness(time.Hour, 2)
+		h.runWithOneWitness(0, 1)
+		assert.True(t, h.View().Isolated)
+	}
+	h.runWithOneWitness(time.Hour, 3)
+	assert.False(t, h.View().Isolated)
+	assert.True(t, h.View().IsStale(h.now))
+}

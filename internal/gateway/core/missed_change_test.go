@@ -50,3 +50,16 @@ func TestProofForAnEarlierSnapshotIsIgnored(t *testing.T) {
 		require.False(t, h.View().Isolated)
 	}
 }
+
+func TestIsolationEndsWithItsProofsWhateverTheOnlyWitnessClaims(t *testing.T) {
+	for _, contactAge := range []time.Duration{0, time.Hour} {
+		h := newFleetHarness(t)
+		h.runWithRelay(1, graceWindow+5*heartbeatInterval)
+		require.True(t, h.View().Isolated)
+		for len(h.probed) == 0 {
+			h.advanceTime(time.Second)
+		}
+		h.runWithOneWitness(contactAge, 5)
+		assert.False(t, h.View().Isolated, contactAge)
+	}
+}

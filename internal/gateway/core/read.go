@@ -116,6 +116,9 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	case r.hasCandidate(candidateFailed) && mayRetry:
 		r.scheduleRound(now)
 	case isWaiting:
+		if r.readmitDuringSilence(now) {
+			r.continueRead(kind, now)
+		}
 	case r.request.IsProven != nil && !r.request.Engine && !r.areProvenRetriesExhausted && r.hasCandidate(candidateReady):
 		r.restartRetryPeriod()
 		r.areProvenRetriesExhausted = true
@@ -252,13 +255,42 @@ func (r *Read) readmitFailedEngines() (hasReadmitted bool) {
 	}
 	for index := range r.candidates {
 		entry := &r.candidates[index]
-		if entry.state != candidateExcluded || entry.failure != Missing || entry.wasReadmitted {
-			continue
-		}
-		if r.request.HasRefused == nil || !r.request.HasRefused(entry.worker) {
+		if !entry.wasReadmitted && r.hasEngineFailed(entry) {
 			entry.state, entry.wasReadmitted, hasReadmitted = candidateReady, true, true
 			// Exclude it again if it is revoked.
 			r.refreshedFrom = nil
+		}
+	}
+	return hasReadmitted
+}
+
+func (r *Read) hasEngineFailed(entry *candidate) bool {
+	return entry.state == candidateExcluded && entry.failure == Missing && (r.request.HasRefused == nil || !r.request.HasRefused(entry.worker))
+}
+
+// readmitDuringSilence retries the failed replicas of an engine read, whose pending attempts may never end, and
+// reports whether one is due now. The oldest pending attempt must have outlasted the failed one, so that
+// a query that crashes every engine is not repeated, and its age must double between two retries.
+func (r *Read) readmitDuringSilence(now time.Duration) (hasReadmitted bool) {
+	if !r.request.Engine || r.request.Operator != "" {
+		return false
+	}
+	pendingSince, retryPeriod := now, retryHeartbeats*r.selector.getHeartbeatInterval()
+	for _, entry := range r.candidates {
+		if entry.state == candidatePending {
+			pendingSince = min(pendingSince, entry.startedAt)
+		}
+	}
+	for index := range r.candidates {
+		entry := &r.candidates[index]
+		if entry.state != candidateFailed && !r.hasEngineFailed(entry) {
+			continue
+		}
+		if dueAt := pendingSince + max(entry.computeTime+retryPeriod, 2*(entry.startedAt-pendingSince)); now < dueAt {
+			r.bypassAt = min(r.bypassAt, dueAt)
+		} else {
+			// A revoked worker is excluded again without an attempt, and must not be due again at once.
+			entry.state, entry.startedAt, r.refreshedFrom, hasReadmitted = candidateReady, now, nil, true
 		}
 	}
 	return hasReadmitted
