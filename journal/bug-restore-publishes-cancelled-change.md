@@ -10,6 +10,8 @@
 
 So if the replaced state cannot know a change's outcome, the restore holds it: it downloads, but is published only at `resume deletions`. The operator repeats the cancellation without a race. A new change releases those that it depends on, because step 4 could not otherwise wait for it.
 
+A tester (a model) found three faults in that hold: [reverts](bug-cancellation-does-not-repeat-a-revert.md), [keyed reruns](bug-keyed-rerun-stays-held.md) and [second restores](bug-second-restore-drops-the-hold.md).
+
 **What remains.** A cancellation that the operator does not repeat is lost, like any other call after the backup. Cancelling all pending changes instead would lose acknowledged ones that the backup has.
 
 **Cost.** A restore cannot undo a cancellation: submit the change again. After the loss of all disks, the backup's pending changes become visible later.

@@ -100,6 +100,9 @@ func (s *State) getRevertibleContents(dataset *Dataset, id uint64) (*pb.ChangeCo
 		return nil, Errorf(NotFound, "dataset %q has no change %d", dataset.Name, id)
 	case id <= dataset.deletedBy:
 		return nil, Errorf(Conflict, "change %d cannot be reverted: dataset %q has been deleted since", id, dataset.Name)
+	case status.GetState() == pb.ChangeState_CHANGE_STATE_PENDING && s.arePublishersPaused && s.isChangeOfBackup(id):
+		// A cancellation would fail its dependents, or let them inherit its chunks. Clients retry this error.
+		return nil, Errorf(Unavailable, "change %d is pending again after the restore: repeat the revert once it is visible", id)
 	case status.GetState() == pb.ChangeState_CHANGE_STATE_PENDING:
 		return nil, Errorf(Conflict, "change %d is still pending: cancel it instead", id)
 	case status.GetState() != pb.ChangeState_CHANGE_STATE_VISIBLE:

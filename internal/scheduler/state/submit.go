@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -106,6 +108,9 @@ func (s *State) submitRequest(request *pb.ChangeRequest, refusal error, author s
 		change.author = author
 		return s.acceptChange(change, receipts, recordsDeletions)
 	})
+	if refusal == nil {
+		s.releaseRequestedChange(request.GetDataset(), cmp.Or(status.GetId(), request.GetRevertChange()))
+	}
 	return Submission{status, err}
 }
 
