@@ -205,6 +205,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
 		HasDifferingPeer:        func() bool { return s.node.HasDifferingPeer() },
 		MayHaveLostCommits:      func() bool { return s.node.MayHaveLostCommits() },
+		CountJointRecoveries:    func() uint64 { return s.node.CountJointRecoveries() },
 		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
 	}, s.machine, s, 0)
 	return s, nil

@@ -49,6 +49,7 @@ type Node struct {
 	awaitsComparison atomic.Bool
 	election         electionState
 	calls            callMonitor
+	jointRecoveries  jointRecoveries
 	// abandonedTerm is the latest term in which this node gave up leadership.
 	abandonedTerm atomic.Uint64
 	// unreachableLeader is nil unless the last probe failed; see connectivity.go.

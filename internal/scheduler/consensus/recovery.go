@@ -275,16 +275,21 @@ func (n *Node) recordIncarnation(p *peer, announced incarnation) error {
 	if announced.IsUnconfirmed || announced.ID == known[p.name] {
 		return nil
 	}
-	return n.store.mark.update(func(content *mark) {
+	var isReplaced bool
+	err := n.store.mark.update(func(content *mark) {
 		if p.supersededIncarnations[announced.ID] {
 			return // The message was delayed.
 		}
 		previous := content.PeerIncarnations[p.name]
 		if previous != "" && previous != announced.ID {
-			p.supersededIncarnations[previous] = true
+			p.supersededIncarnations[previous], isReplaced = true, true
 		}
 		content.PeerIncarnations[p.name] = announced.ID
 	})
+	if isReplaced && isClosed(n.recovery.ready) {
+		n.jointRecoveries.recordRecovery(p, n.store.getLastPosition())
+	}
+	return err
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -84,6 +84,9 @@ type Config struct {
 	// MayHaveLostCommits reports whether two schedulers have started without proof of their disks.
 	// It may be nil, and otherwise needs ReadWallClock.
 	MayHaveLostCommits func() bool
+	// CountJointRecoveries returns how often both other schedulers have started together without
+	// proof of their disks. It may be nil, and otherwise needs ReadWallClock.
+	CountJointRecoveries func() uint64
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
@@ -104,6 +107,8 @@ type Core struct {
 	timers *pb.LeaderTimers
 	// A term that starts after lossCheckDueAt follows an outage; see lost_commits.go.
 	lossCheckDueAt time.Duration
+	// recoveryCountAtSkip is the result of CountJointRecoveries at the last barrier that skipped numbers.
+	recoveryCountAtSkip uint64
 	// isLossCheckRunning is awaits_gateways of the last barrier.
 	isLossCheckRunning bool
 
@@ -155,6 +160,9 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 func (c *Core) Committed(commit *Commit, now time.Duration) {
 	if barrier := commit.Command.GetBarrier(); barrier != nil {
 		c.isLossCheckRunning = barrier.GetAwaitsGateways()
+		if barrier.GetSkipUnixMilliseconds() != 0 {
+			c.recoveryCountAtSkip = c.countJointRecoveries()
+		}
 		c.discardDisputedChecksums()
 	}
 	if commit.Delta != nil {

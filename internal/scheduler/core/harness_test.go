@@ -27,6 +27,7 @@ type harness struct {
 	now     time.Duration
 	// These are the answers of consensus after restartFromCheckpoint.
 	mayHaveLostCommits, hasDifferingPeer bool
+	jointRecoveryCount                   uint64
 	// isPartitioned holds proposals back.
 	isPartitioned bool
 	proposals     []*pb.Command
@@ -144,7 +145,7 @@ func (h *harness) restartFromCheckpoint() {
 	require.NoError(h.t, err)
 	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
 	h.core = schedulercore.New(schedulercore.Config{
-		Session: 1, ReadWallClock: h.readWallClock,
+		Session: 1, ReadWallClock: h.readWallClock, CountJointRecoveries: func() uint64 { return h.jointRecoveryCount },
 		MayHaveLostCommits: func() bool { return h.mayHaveLostCommits }, HasDifferingPeer: func() bool { return h.hasDifferingPeer },
 	}, h.machine, h, h.now)
 	h.core.BecomeLeader(1, h.now)

@@ -26,11 +26,19 @@ type lossCheck struct {
 func (l *leader) beginLossCheck(now time.Duration) {
 	// The first barrier raises the command version of disks from before the upgrade.
 	hasVersion3 := l.state.HasVersion3() || l.core.getRaisedCommandVersion() >= 3
-	if !hasVersion3 || l.state.ClusterID() == "" || l.state.IsRestoring() || now < l.core.lossCheckDueAt {
+	hasJointRecovery := l.core.countJointRecoveries() != l.core.recoveryCountAtSkip
+	if !hasVersion3 || l.state.ClusterID() == "" || l.state.IsRestoring() || now < l.core.lossCheckDueAt && !hasJointRecovery {
 		return
 	}
 	l.loss.awaitsGateways = len(l.state.Gateways()) > 0
-	l.loss.needsSkip = l.core.config.MayHaveLostCommits != nil && l.core.config.MayHaveLostCommits()
+	l.loss.needsSkip = hasJointRecovery || l.core.config.MayHaveLostCommits != nil && l.core.config.MayHaveLostCommits()
+}
+
+func (c *Core) countJointRecoveries() uint64 {
+	if c.config.CountJointRecoveries == nil {
+		return 0
+	}
+	return c.config.CountJointRecoveries()
 }
 
 func (l *leader) commitLossCheck(barrier *pb.Barrier) {

@@ -193,3 +193,18 @@ func TestSkipClosesOnlyTheStreamsOfOutdatedGateways(t *testing.T) {
 	h.runFor(2 * time.Second)
 	assert.NotEmpty(t, h.getStatus().GetLostCommits())
 }
+
+func TestJointRecoveryOfBothPeersSkipsNumbersAfterAShortOutage(t *testing.T) {
+	h := newHarness(t, 3)
+	h.restartFromCheckpoint()
+	h.reportFromGateway(gatewayStream, "running", h.commitNumber())
+	for index, jointRecoveryCount := range []uint64{0, 1, 1} {
+		h.reportFromGateway(schedulercore.StreamID(gatewayStream+1+index), "running", h.commitNumber())
+		kept := h.machine.State().Number()
+		h.jointRecoveryCount = jointRecoveryCount
+		h.core.BecomeLeader(1, h.now)
+		assert.Equal(t, index == 1, h.core.AwaitsGateways(), "term %d", index)
+		h.runFor(time.Minute)
+		assert.Equal(t, index == 1, h.machine.State().IsSkippedNumber(kept+1), "term %d", index)
+	}
+}
