@@ -58,7 +58,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 	validation := options
 	validation.DryRun = true
 	previewChanges := func() ([]*pb.Change, error) { return c.submitImport(ctx, dataset, chunks, validation) }
-	if err := c.orderSubmission(ctx, newOrderCheck(dataset, options.ChangeOptions, options.marker, previewChanges), options.marker.earlierMarkers); err != nil {
+	if err := c.orderSubmission(ctx, newOrderCheck(dataset, chunks, options.ChangeOptions, options.marker, previewChanges), options.marker.earlierMarkers); err != nil {
 		return nil, err
 	}
 	changes, err = c.submitImport(ctx, dataset, chunks, options)
@@ -176,8 +176,12 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 	chunkCount := 0
 	for _, request := range batches {
 		batch := request.Changes
+		var batchChunks []*pb.ChunkSpec
+		for _, change := range batch {
+			batchChunks = append(batchChunks, change.Add...)
+		}
 		// The validation, or an earlier batch, may have stalled.
-		check := newOrderCheck(batch[0].Dataset, options.ChangeOptions, options.marker, func() ([]*pb.Change, error) {
+		check := newOrderCheck(batch[0].Dataset, batchChunks, options.ChangeOptions, options.marker, func() ([]*pb.Change, error) {
 			return c.validateBatches(ctx, []*pb.SubmitChangesRequest{proto.CloneOf(request)}, options)
 		})
 		check.ownChanges = changes

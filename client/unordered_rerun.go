@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -73,15 +74,48 @@ type orderCheck struct {
 	options   ChangeOptions
 	startedAt time.Time
 	isRerun   bool
+	additions []*pb.ChunkSpec
 	// ownChanges are the earlier parts of the same import.
 	ownChanges []*pb.Change
 	// previewChanges makes a dry run. Its results are in key order.
 	previewChanges func() ([]*pb.Change, error)
 }
 
-func newOrderCheck(dataset string, options ChangeOptions, marker *startMarker, previewChanges func() ([]*pb.Change, error)) orderCheck {
+func newOrderCheck(dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker, previewChanges func() ([]*pb.Change, error)) orderCheck {
 	startedAt := marker.getStartTime()
-	return orderCheck{dataset: dataset, options: options, startedAt: startedAt, isRerun: marker.isRerun, previewChanges: previewChanges}
+	return orderCheck{dataset: dataset, options: options, startedAt: startedAt, isRerun: marker.isRerun, additions: additions, previewChanges: previewChanges}
+}
+
+// collectKeys returns, in key order, the keys of the new changes among previews for which getCount is positive.
+func (o orderCheck) collectKeys(previews []*pb.Change, getCount func(*pb.Change) uint32) (keys []*pb.KeyRange) {
+	for _, preview := range previews {
+		// A preview has an ID if its idempotency key repeats an earlier change.
+		if preview.GetId() != 0 || getCount(preview) == 0 {
+			continue
+		}
+		if len(preview.Ranges) == 0 {
+			return o.mergeRequestedKeys()
+		}
+		keys = append(keys, preview.Ranges...)
+	}
+	return keys
+}
+
+// mergeRequestedKeys returns disjoint ranges, in key order, that cover the additions and the replaced ranges.
+func (o orderCheck) mergeRequestedKeys() (merged []*pb.KeyRange) {
+	requested := slices.Clone(o.options.Replace)
+	for _, chunk := range o.additions {
+		requested = append(requested, &pb.KeyRange{Start: chunk.GetStart(), End: chunk.GetEnd()})
+	}
+	slices.SortFunc(requested, func(a, b *pb.KeyRange) int { return cmp.Compare(a.GetStart(), b.GetStart()) })
+	for _, keys := range requested {
+		if last := len(merged) - 1; last >= 0 && keys.GetStart() <= merged[last].End {
+			merged[last].End = max(merged[last].End, keys.GetEnd())
+		} else {
+			merged = append(merged, &pb.KeyRange{Start: keys.GetStart(), End: keys.GetEnd()})
+		}
+	}
+	return merged
 }
 
 // unorderedError keeps the marker of a first run, because no scheduler has recorded its beginning.
@@ -104,16 +138,7 @@ func (c *Client) refuseUnorderedCommand(ctx context.Context, check orderCheck) e
 	if err != nil {
 		return err
 	}
-	var addedKeys, removedKeys []*pb.KeyRange
-	for _, preview := range previews {
-		// A preview has an ID if its idempotency key repeats an earlier change.
-		if preview.GetId() == 0 && preview.GetAddedCount() > 0 {
-			addedKeys = append(addedKeys, getChangedKeys(preview)...)
-		}
-		if preview.GetId() == 0 && preview.GetRemovedCount() > 0 {
-			removedKeys = append(removedKeys, getChangedKeys(preview)...)
-		}
-	}
+	addedKeys, removedKeys := check.collectKeys(previews, (*pb.Change).GetAddedCount), check.collectKeys(previews, (*pb.Change).GetRemovedCount)
 	// The dry run may have been slow.
 	laterChanges, err := c.listLaterChanges(ctx, check)
 	for _, change := range laterChanges {
@@ -187,7 +212,7 @@ func (c *Client) fetchNewestChange(ctx context.Context, dataset string) (page *p
 
 // newSubmissionCheck is newOrderCheck for one change.
 func (c *Client) newSubmissionCheck(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker) orderCheck {
-	return newOrderCheck(dataset, options, marker, func() ([]*pb.Change, error) {
+	return newOrderCheck(dataset, additions, options, marker, func() ([]*pb.Change, error) {
 		options.DryRun = true
 		preview, err := c.submitChange(ctx, dataset, additions, options, marker)
 		return []*pb.Change{preview}, err

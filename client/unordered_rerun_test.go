@@ -148,3 +148,21 @@ func TestSlowFirstCallKeepsACorrectionWithoutATime(t *testing.T) {
 	leader.addChange(0)
 	assert.Error(t, deleteFirstChunk(t, leader.openClient(t), options), "the deletion removed the correction")
 }
+
+func TestPreviewWithoutRangesHasTheKeysOfItsCommand(t *testing.T) {
+	chunks := buildChunks(3)
+	for otherKeys, isRefused := range map[*pb.KeyRange]bool{
+		{Start: chunks[0].Start, End: chunks[0].End}: true, {Start: chunks[1].Start, End: chunks[1].End}: false, {Start: chunks[2].Start, End: chunks[2].End}: true,
+	} {
+		startedAt := time.Now().Add(-time.Hour)
+		cluster := newTestClient(t, serveSchedulers(t, mockScheduler{
+			changes: []*pb.Change{{Id: 1, AddedCount: 1, SubmittedAtUnixMilliseconds: startedAt.Add(time.Minute).UnixMilli(), Ranges: []*pb.KeyRange{otherKeys}}},
+			submitChange: func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error) {
+				return &pb.Change{AddedCount: 1, RemovedCount: 2}, nil
+			},
+		}))
+		options := ChangeOptions{StartedAt: startedAt, AllowShrink: true, Replace: []*pb.KeyRange{{Start: chunks[2].Start, End: chunks[2].End}}}
+		_, err := cluster.Submit(t.Context(), "events", chunks[:1], options)
+		assert.Equal(t, isRefused, err != nil, "other keys %v: %v", otherKeys, err)
+	}
+}

@@ -8,4 +8,6 @@
 
 **Fix.** From command version 3 on, an addition with another root replaces a pending version.
 
+**Open.** An independent tester (a model) found that a manifest which removes the wrong root still fails with the first change: `TestManifestWithoutARootReplacesAPendingVersionWithAWrongOne` is expected to fail. A version does not record whether its publisher or the leader set its root, so the same rule would make every rerun of a manifest without roots replace its pending versions.
+
 **Test.** `TestCorrectedRootReplacesAPendingVersion`.

@@ -222,7 +222,7 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 			return s.listOldestChanges(request, getCaller(ctx).CanPublish, now)
 		}
 		response, err := s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
-		if len(response.GetChanges()) > 0 || response.GetNextBeforeId() != 0 {
+		if err == nil && (request.GetDataset() != "" || len(response.GetChanges()) > 0 || response.GetNextBeforeId() != 0) {
 			response.RecordsBeginnings = s.machine.State().HasVersion3()
 		}
 		if err == nil && request.GetElapsedMicroseconds() != 0 {

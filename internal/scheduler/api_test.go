@@ -314,3 +314,13 @@ func TestDelayedSubmissionKeepsACorrectionAfterItsBeginning(t *testing.T) {
 	_, err = follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: deletion, CallId: "deletion", ImportHash: 1, ElapsedMicroseconds: 1, Beginning: page.Beginning})
 	assert.ErrorContains(t, err, "was submitted after it")
 }
+
+func TestDatasetWithoutChangesRecordsBeginnings(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	_, follower := c.findLeader()
+	c.createDatasets(follower, "blocks")
+	page, err := follower.admin.ListChanges(t.Context(), &pb.ListChangesRequest{Dataset: "blocks", Limit: 1})
+	require.NoError(t, err)
+	assert.True(t, page.RecordsBeginnings)
+}

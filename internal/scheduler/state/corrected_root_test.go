@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestCorrectedRootReplacesAPendingVersion(t *testing.T) {
@@ -25,4 +27,14 @@ func TestCorrectedRootReplacesAPendingVersion(t *testing.T) {
 	// The root of a visible version has been checked.
 	assert.Zero(t, f.publishRequest(newImport(mistaken)).GetAddedCount())
 	assert.Zero(t, f.publishRequest(newImport(corrected)).GetAddedCount())
+}
+
+func TestManifestWithoutARootReplacesAPendingVersionWithAWrongOne(t *testing.T) {
+	testenv.ExpectFailure(t, "the second change only repeats the first")
+	f := newRerunFixture(t)
+	mistaken := f.NewChunk(0, 10, 1)
+	corrected := proto.CloneOf(mistaken)
+	mistaken.Root, corrected.Root = strings.Repeat("1", 64), ""
+	f.submitPending(newImport(mistaken))
+	assert.Len(t, f.submitPending(newImport(corrected)).Adds, 1, "the second change only repeats the first")
 }

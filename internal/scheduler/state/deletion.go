@@ -62,10 +62,7 @@ func (s *State) precedesEmptyDeletion(version *Version, importHash uint64) bool 
 		key = version.getUploadKey()
 	}
 	current, _ := dataset.head.Get(version.Start)
-	beginning, found := s.history.tombstones.Get(tombstone{key: key})
-	if earlier, hasEarlier := s.history.tombstones.Get(tombstone{key: version.getEarlierImportKey()}); hasEarlier && (!found || earlier.mayPrecede(beginning)) {
-		beginning, found = earlier, true
-	}
+	beginning, found := s.findChunkBeginning(version, key)
 	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
 	return found && !wasSubmitted && !version.hasSameBytes(current) && slices.ContainsFunc(ids, func(id uint64) bool {
 		entry, _ := s.history.deletions.Get(id)

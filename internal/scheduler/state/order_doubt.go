@@ -36,8 +36,16 @@ func (s *State) isOrderInDoubt(version *Version, importHash uint64) bool {
 	}
 	return !slices.ContainsFunc([]contentKey{getImportKey(version.Dataset, importHash), version.getUploadKey()}, func(key contentKey) bool {
 		beginning, found := s.history.tombstones.Get(tombstone{key: key})
-		return found && s.hasCertainlyLaterChange(version, beginning)
+		return found && !s.mayHaveUnknownTime(beginning) && s.hasCertainlyLaterChange(version, beginning)
 	})
+}
+
+// mayHaveUnknownTime reports whether RewindPosition moved beginning before every change. It does
+// that if the client does not know its start time, or if the times of the changes have been discarded.
+func (s *State) mayHaveUnknownTime(beginning tombstone) bool {
+	firstEndedID, _, hasEnded := s.history.outcomes.Min()
+	firstPendingID, _, hasPending := s.pendingChanges.Min()
+	return beginning.sequence == 0 && (!hasEnded || beginning.change < firstEndedID) && (!hasPending || beginning.change < firstPendingID)
 }
 
 // hasCertainlyLaterChange is explainChangeAfter without the changes whose commands may have begun before beginning.

@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,31 @@ func TestForcedDeletionOfAnEmptyRangeOutdatesEveryEarlierPut(t *testing.T) {
 		f.requireRefusal(newAddition(earlier), "a deletion of its keys began after")
 	}
 	f.requireAddition(f.uploadGeneration(f.NewChunk(0, 10, 1), 1))
+}
+
+func TestCommandFollowsEachRepetitionOfAForcedAddition(t *testing.T) {
+	for _, kind := range []string{"addition", "deletion"} {
+		f := newRerunFixture(t)
+		current := f.NewChunk(0, 10, 1)
+		f.requireAddition(current)
+		for range 3 {
+			f.publishRequest(newForcedRequest(newAddition(current)))
+		}
+		f.reloadCheckpoint()
+		request := map[string]*pb.ChangeRequest{"addition": newAddition(f.NewChunk(0, 10, 1)), "deletion": newReplacement(0, 10)}[kind]
+		assert.NoError(t, f.submitAtPosition(request, 1, f.GetHistoryPosition().AddDelay(time.Second).ToProto()).Err, kind)
+	}
+}
+
+func TestImportThatPrecedesEveryChangeSkipsNoChunk(t *testing.T) {
+	f := newRerunFixture(t)
+	require.NoError(t, f.submitAtMinute(newAddition(f.NewChunk(0, 10, 1)), 2).Err)
+	require.True(t, f.tryComplete(f.PendingChange(1)))
+	unknownStart := time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
+	beginning := f.RewindPosition(f.GetHistoryPosition(), unknownStart)
+	beginning.UnixMicroseconds = unknownStart.UnixMicro()
+	request := newImport(f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1))
+	assert.ErrorContains(t, f.submitAtPosition(request, 1, beginning.ToProto()).Err, "order is in doubt")
+	f.reloadCheckpoint()
+	assert.ErrorContains(t, f.submitAtPosition(request, 1, f.GetHistoryPosition().ToProto()).Err, "order is in doubt")
 }

@@ -108,7 +108,7 @@ func (s *State) mayRetryAfterDeletion(version *Version, importHash uint64) bool 
 	for range dataset.iterateHead(version.Start, version.End) {
 		return false
 	}
-	beginning, _ := s.history.tombstones.Get(tombstone{key: getImportKey(dataset, importHash)})
+	beginning, _ := s.findChunkBeginning(version, getImportKey(dataset, importHash))
 	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
 		former, _ := s.history.deletions.Get(changeID)
 		return former.submitVersion < entry.version || changeID <= beginning.change
@@ -123,7 +123,7 @@ func (s *State) isBetweenForcedDeletions(version *Version, importHash uint64) bo
 		return false
 	}
 	entry, _ := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
-	beginning, hasBeginning := s.history.tombstones.Get(tombstone{key: getImportKey(dataset, importHash)})
+	beginning, hasBeginning := s.findChunkBeginning(version, getImportKey(dataset, importHash))
 	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
 		firstRun, isForced := s.history.tombstones.Get(tombstone{key: getForcedDeletionKey(dataset, changeID)})
 		beginsBetweenRuns := hasBeginning && firstRun.sequence < changeID && firstRun.sequence <= beginning.change+1 && beginning.change < changeID

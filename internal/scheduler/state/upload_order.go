@@ -38,6 +38,16 @@ func (v *Version) getEarlierImportKey() contentKey {
 	return hashContents("earlier import", v.Dataset, v.appendContents(nil))
 }
 
+// findChunkBeginning returns the beginning that has key, or that of a failed import of version if it may be earlier.
+func (s *State) findChunkBeginning(version *Version, key contentKey) (tombstone, bool) {
+	beginning, found := s.history.tombstones.Get(tombstone{key: key})
+	earlier, hasEarlier := s.history.tombstones.Get(tombstone{key: version.getEarlierImportKey()})
+	if hasEarlier && (!found || earlier.change < beginning.change || earlier.mayPrecede(beginning)) {
+		return earlier, true
+	}
+	return beginning, found
+}
+
 // recordChunkBeginnings dates chunks of an import that no change has added, so that another manifest cannot renew them.
 func (s *State) recordChunkBeginnings(dataset *Dataset, chunks []*pb.ChunkSpec, beginning tombstone) {
 	for _, chunk := range chunks {
@@ -125,6 +135,10 @@ func (s *State) recordImportBeginning(change *Change) {
 		firstRun = beginning
 	}
 	for index, version := range change.Adds {
+		beginning := beginning
+		if importHash != 0 && !isDeliberate(change.request) {
+			beginning, _ = s.findChunkBeginning(version, beginning.key) // The import's key has an entry.
+		}
 		beginning.key = version.getUploadKey()
 		versionID := s.lastVersion + 1 + uint64(index)
 		if importHash != 0 {
@@ -249,6 +263,8 @@ func (s *State) recordConfirmations(change *Change) {
 		current, found := change.Dataset.head.Get(chunk.GetStart())
 		if found && change.reverts == 0 && len(FindOverlapping(change.Adds, current.Start, current.End)) == 0 {
 			s.history.tombstones.Set(position.toTombstone(current.getConfirmationKey()))
+			// Only a new key advances the sequence past position, and current may have been confirmed before.
+			s.history.tombstones.Set(tombstone{key: hashContents("confirming change", change.Dataset, binary.BigEndian.AppendUint64(nil, change.ID))})
 		}
 	}
 }

@@ -1804,7 +1804,7 @@ type ListChangesResponse struct {
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Zero on the last page.
 	NextBeforeId uint64 `protobuf:"varint,2,opt,name=next_before_id,json=nextBeforeId,proto3" json:"next_before_id,omitempty"`
-	// Every scheduler orders a change by its elapsed_microseconds. Not set with oldest_pending, or without changes.
+	// Every scheduler orders a change by its elapsed_microseconds. Not set with oldest_pending, or with neither a dataset nor changes.
 	RecordsBeginnings bool `protobuf:"varint,20,opt,name=records_beginnings,json=recordsBeginnings,proto3" json:"records_beginnings,omitempty"`
 	// The position at the start of the request's elapsed_microseconds.
 	Beginning     *HistoryPosition `protobuf:"bytes,21,opt,name=beginning,proto3" json:"beginning,omitempty"`

@@ -1,0 +1,47 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestChunkOfAChangedManifestPrecedesALaterCommand(t *testing.T) {
+	for _, kind := range []string{"import", "atomic import", "deletion"} {
+		// The first manifest began at minute 2, and the changed one at minute 4.
+		for minute, isLater := range map[int]bool{1: false, 3: true} {
+			f := newRerunFixture(t)
+			f.requireAddition(f.NewChunk(0, 10, 1))
+			chunk, correction := f.NewChunk(0, 10, 1), f.NewChunk(0, 10, 1)
+			f.beginImport(chunk, 2)
+			require.EqualValues(t, 1, f.submitRerun(newImport(chunk), 4).Change.GetAddedCount())
+			f.reloadCheckpoint()
+			request := map[string]*pb.ChangeRequest{"import": newImport(correction), "atomic import": newAddition(correction), "deletion": newReplacement(0, 10)}[kind]
+			assert.Equal(t, isLater, f.submitRerun(request, minute).Change.GetRemovedCount() == 1, "%s at minute %d", kind, minute)
+		}
+	}
+}
+
+func TestChangedManifestSkipsAChunkThatWasDeletedOnce(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	f.publishRequest(newReplacement(0, 10))
+	chunk := f.NewChunk(0, 10, 1)
+	f.beginImport(chunk, 1)
+	f.reloadCheckpoint()
+	assert.EqualValues(t, 1, f.submitAtPosition(newImport(chunk), 1, f.GetHistoryPosition().ToProto()).Change.GetSkippedCount())
+}
+
+func TestChangedManifestIsRefusedBetweenForcedDeletions(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(20, 30, 1))
+	f.requireRefusal(newForcedRequest(newReplacement(0, 10)), "has no chunk")
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	f.publishRequest(newForcedRequest(newReplacement(0, 10)))
+	chunk := f.NewChunk(0, 10, 1)
+	f.beginImport(chunk, 1)
+	assert.ErrorContains(t, f.submitAtPosition(newImport(chunk), 1, f.GetHistoryPosition().ToProto()).Err, "is outdated")
+}
