@@ -385,3 +385,13 @@ func TestSecondRestoreWithASlowClockKeepsARepeatedCorrection(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyDeletionOutdatesAnEarlierAdditionBelowCommandVersion3(t *testing.T) {
+	testenv.ExpectFailure(t, "the earlier addition was accepted")
+	f := statetest.NewAtVersion(t, 2, nil)
+	request, beginning := newAddition(f.NewChunk(0, 10, 1)), f.GetHistoryPosition()
+	_, err := f.Submit(newReplacement(0, 10))
+	require.ErrorContains(t, err, "has no chunk")
+	request.Dataset = statetest.DatasetName
+	assert.Error(t, f.CheckUnrecordedBeginning(request, beginning), "the earlier addition was accepted")
+}
