@@ -187,7 +187,7 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 		return cmp.Or(p.explainNoCapacity(change), fmt.Sprintf(noCapacityPrefix+"%d copies of %s do not fit on distinct operators",
 			change.Dataset.Replicas, units.FormatSize(change.AddedBytes)))
 	}
-	if a.starved != nil && a.starved.outranks(current) {
+	if a.starved != nil && a.starved.outranks(current) && p.areSpaceClaimsActive() {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID)
 	}
 	largestSize := findLargestAddition(change).Size
@@ -216,13 +216,18 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 		p.describeUnusableWorkers()
 }
 
-// updateStarved gives the change the first claim to the space that deletions free. While a
-// pause or a stalled watermark blocks them, the claim would only delay the changes that fit.
+// areSpaceClaimsActive is false while a pause or a stalled watermark blocks deletions, or
+// downloads are paused. A claim would then only delay the changes that fit.
+func (p *Planner) areSpaceClaimsActive() bool {
+	return !p.settings.PauseDownloads && !p.settings.AreDeletionsPaused() && p.state.Watermark() >= p.step.ExpiredNumber
+}
+
+// updateStarved gives the change the first claim to the space that deletions free.
 func (p *Planner) updateStarved(current *changeTask) {
-	if p.settings.AreDeletionsPaused() || p.state.Watermark() < p.step.ExpiredNumber {
-		p.admission.clearStarved(current)
-	} else {
+	if p.areSpaceClaimsActive() {
 		p.admission.setStarved(current)
+	} else {
+		p.admission.clearStarved(current)
 	}
 }
 

@@ -52,3 +52,25 @@ func TestStartedChangeBlocksNothingWhileDeletionsArePaused(t *testing.T) {
 	h.runCycles(15)
 	h.requireAppendsStart(func() { h.runCycles(1) })
 }
+
+func TestClaimToSpaceBlocksNoRevertWhileDownloadsArePaused(t *testing.T) {
+	for _, pausesDeletions := range []string{"false", "true"} {
+		t.Run("pause_deletions="+pausesDeletions, func(t *testing.T) {
+			h := newHarness(t)
+			h.setFloor(1)
+			h.AddVisible(100, 101, chunkSize/10, h.AddWorkers(1, chunkSize/2)[0])
+			h.addCurrentWorkers(2, "", 19*chunkSize/10, 100)
+			correction := h.putChunks(100, 1, chunkSize/10)
+			h.runUntilVisible(10, correction)
+			starved := h.putChunks(0, 3, chunkSize)
+			h.runCycles(25)
+			require.True(t, starved.Started)
+			revert := h.revertChange(correction)
+			h.runCycles(1)
+			require.Contains(t, h.getWaitingReason(revert), "gets first")
+			h.SetSetting("pause_downloads", "true")
+			h.SetSetting("pause_deletions", pausesDeletions)
+			h.runUntilVisible(10, revert)
+		})
+	}
+}

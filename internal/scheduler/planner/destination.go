@@ -30,6 +30,8 @@ type request struct {
 	// isExtra means that the floor is met without this replica.
 	// isSpare means that it is a spare; see spares.go.
 	isExtra, isSpare bool
+	// hasFloorWithDraining means that a pending version has draining holders, and meets its floor with them.
+	hasFloorWithDraining bool
 	// needsIdleWorker excludes the workers that have a download of this reason.
 	needsIdleWorker bool
 	// inheritsOriginShare means that it replaces a download that releases its share of origin_budget.
@@ -58,12 +60,9 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	if !r.isExtra || r.isSpare {
 		r.excludedOperators = operators
 	}
-	if partition := &p.hotspots.unlabelledPartition; r.isExtra && reason == hot && partition.countNeededExtras(version) > 0 {
-		// The other extras may be needed for the read load, so only the last is restricted.
-		workers := slices.Concat(c.holders, c.incoming)
-		if len(workers)+1 >= getTarget(version) && !slices.ContainsFunc(workers, partition.isReachable) {
-			r.partition = partition
-		}
+	r.hasFloorWithDraining = len(c.drainingHolders) > 0 && len(listOperators(c.holders, c.drainingHolders, c.incoming)) >= version.Floor()
+	if r.isExtra && reason == hot {
+		p.restrictToPartition(&r, slices.Concat(c.holders, c.incoming))
 	}
 	if version.Phase == state.Pending && !r.isExtra {
 		r.requiredOperator = p.findRequiredOperator(&r)
@@ -112,6 +111,10 @@ func (p *Planner) canHold(r *request, candidate *node) bool {
 // hold the replica, and reports whether one can.
 func (p *Planner) relaxUntilFeasible(r *request) bool {
 	if r.isExtra && (r.reason == hot || r.isSpare) && p.getSpareBytes(r.isSpare) < r.version.Size {
+		return false
+	}
+	if r.hasFloorWithDraining && p.admission.reservedBytes > 0 && p.getSpareBytes(false) < r.version.Size {
+		// Its change does not need this replica, but may need the reserved space.
 		return false
 	}
 	if r.isSpare {

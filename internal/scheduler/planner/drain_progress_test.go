@@ -110,3 +110,78 @@ func TestChangeIsPublishedOnADrainingHolderWithoutAReplacement(t *testing.T) {
 	clear(h.stalled)
 	h.runUntilVisible(200, change)
 }
+
+// runUntilVisibleWithoutSuspension requires that the change is started in every cycle.
+func (h *harness) runUntilVisibleWithoutSuspension(maxCycles int, change *state.Change) {
+	h.runUntil(maxCycles, func() bool {
+		require.True(h.t, change.Started || !change.IsPending(), "the change is suspended")
+		return change.State == pb.ChangeState_CHANGE_STATE_VISIBLE
+	})
+}
+
+func TestDrainLeavesTheSpaceThatAPendingChangeHasReserved(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(2)
+	workers := h.AddWorkers(4, 100*chunkSize)
+	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 155), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+	require.NoError(t, err)
+	h.runCycles(350)
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.runUntilVisibleWithoutSuspension(2000, h.PendingChange(status.GetId()))
+	assert.NotZero(t, h.assignedCount[pb.Reason_REASON_DRAIN], "the drain uses the spare space")
+}
+
+func TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator(t *testing.T) {
+	testenv.ExpectFailure(t, "the change is suspended")
+	h := newHarness(t)
+	h.setFloor(2)
+	large, draining := h.AddWorkers(1, 1000*chunkSize)[0], h.AddWorkers(1, 20*chunkSize)[0]
+	h.AddWorkers(1, 45*chunkSize)
+	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 50), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+	require.NoError(t, err)
+	change := h.PendingChange(status.GetId())
+	h.Start(change)
+	for _, version := range change.Adds[:10] {
+		h.Place(version, large, draining)
+	}
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, draining))
+	h.runUntilVisibleWithoutSuspension(2000, change)
+}
+
+func TestChangeWithADrainingHolderIsNotSuspendedForAnExtraReplica(t *testing.T) {
+	h, change, holders := newStalledChange(t, pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED)
+	h.RunCycle(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: change.Adds[0].ID, Amount: 1}, h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+	for range 400 {
+		h.runCycles(1)
+		require.True(t, change.Started, h.getWaitingReason(change))
+	}
+	require.EqualValues(t, 1, change.Adds[0].ExtraReplicas)
+	clear(h.stalled)
+	h.runUntilVisible(200, change)
+}
+
+// newDrainDuringMigration drains the only holder of a chunk of an incomplete import.
+func newDrainDuringMigration(t *testing.T) (*harness, *state.Worker) {
+	h := newHarness(t)
+	h.setFloor(1)
+	h.SetSetting("migrating", "true")
+	holder := h.AddWorkers(2, 10*chunkSize)[0]
+	version := h.putChunks(0, 2, chunkSize).Adds[0]
+	h.RunCycle(h.NewOperation(state.OpRecordUnknown, version, holder))
+	h.runUntil(30, func() bool { return version.CountEligible(state.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+	h.runCycles(300)
+	return h, holder
+}
+
+func TestDrainReplacesAnAdoptedCopyDuringAMigration(t *testing.T) {
+	testenv.ExpectFailure(t, "the drained worker has replicas")
+	_, holder := newDrainDuringMigration(t)
+	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
+}
+
+func TestDrainEndsAfterAMigration(t *testing.T) {
+	h, holder := newDrainDuringMigration(t)
+	h.SetSetting("migrating", "false")
+	h.runUntil(150, func() bool { return len(holder.Versions) == 0 && h.PendingChangeCount() == 0 })
+}

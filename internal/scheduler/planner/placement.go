@@ -141,7 +141,7 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
 	// A change does not wait for the replacement of a draining holder.
-	if task.change != nil && !r.isExtra && r.reason != drain {
+	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining {
 		p.resolveStarvation(task.change, r)
 	}
 	if isEmergency(r.reason) && !task.isAwaitingSpace {

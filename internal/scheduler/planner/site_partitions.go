@@ -30,7 +30,10 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 	partition := &p.hotspots.unlabelledPartition
 	isCutOff := partition.reachesNoHolder
 	if slices.Contains(p.fleet.sites.labelled, current) {
-		partition, isCutOff = &current.reads.partition, current.reachesNoRemoteHolder
+		partition = &current.reads.partition
+		isCutOff = func(version *state.Version) bool {
+			return current.reachesNoRemoteHolder(version) || partition.reachesNoHolder(version)
+		}
 	}
 	if partition.unserved == nil {
 		*partition = sitePartition{map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
@@ -60,11 +63,37 @@ func (s *site) reachesNoRemoteHolder(version *state.Version) bool {
 	return version.Phase == state.Visible && len(remote) > 0 && !slices.ContainsFunc(remote, s.reads.partition.isReachable)
 }
 
+// needsExtraReplica reports whether an unserved version keeps its extra replica, which may be at another site.
+func (s *site) needsExtraReplica(version *state.Version) bool {
+	return s.reachesNoRemoteHolder(version) || s.reads.partition.countNeededExtras(version) > 0
+}
+
+// restrictToPartition gives an extra replica to gateways that reach none of workers, preferably at their site.
+func (p *Planner) restrictToPartition(r *request, workers []*state.Worker) {
+	var selected *sitePartition
+	lacking, partitionCount := r.spread.lacking, 0
+	isUnserved := func(partition *sitePartition) bool {
+		return partition.countNeededExtras(r.version) > 0 && !slices.ContainsFunc(workers, partition.isReachable)
+	}
+	if isUnserved(&p.hotspots.unlabelledPartition) {
+		selected, partitionCount = &p.hotspots.unlabelledPartition, 1
+	}
+	for _, current := range p.fleet.sites.labelled {
+		if isUnserved(&current.reads.partition) {
+			selected, lacking, partitionCount = &current.reads.partition, []*site{current}, partitionCount+1
+		}
+	}
+	// The other extras may be needed for the read load, so only the last partitionCount are restricted.
+	if len(workers)+partitionCount >= getTarget(r.version) {
+		r.partition, r.spread.lacking = selected, lacking
+	}
+}
+
 // updatePartitions returns the IDs of the versions that some site is still cut off from, in any order.
 func (p *Planner) updatePartitions() (versionIDs []uint64) {
 	p.hotspots.hasGatewayPartition, p.hotspots.areProbeRequestsConfirmed = p.step.HasGatewayPartition, p.step.AreProbeRequestsConfirmed
 	for _, current := range p.fleet.sites.labelled {
-		versionIDs = append(versionIDs, p.updatePartition(&current.reads.partition, current.reachesNoRemoteHolder)...)
+		versionIDs = append(versionIDs, p.updatePartition(&current.reads.partition, current.needsExtraReplica)...)
 	}
 	unlabelled := &p.hotspots.unlabelledPartition
 	return append(versionIDs, p.updatePartition(unlabelled, func(version *state.Version) bool { return unlabelled.countNeededExtras(version) > 0 })...)
@@ -93,8 +122,8 @@ func (s *sitePartition) reachesNoHolder(version *state.Version) bool {
 	return version.Phase == state.Visible && !slices.ContainsFunc(listHolders(version), s.isReachable)
 }
 
-// countNeededExtras is for gateways without a site. They report only the workers that they have tried, so an
-// extra replica can prove unreachable too. Each such one adds another, up to the floor.
+// countNeededExtras adds one for each extra replica that proves unreachable too, up to the
+// floor, because gateways report only the workers that they have tried.
 func (s *sitePartition) countNeededExtras(version *state.Version) int {
 	if s.unserved[getChunkKey(version)] != version || version.Phase != state.Visible {
 		return 0

@@ -187,8 +187,11 @@ func (p *Planner) updateHotQuota(current *site, version *state.Version, needed f
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
 func (p *Planner) sumHotQuotas(version *state.Version) int {
 	f, sum, cutOffCount, isHot := &p.fleet, 0, p.hotspots.unlabelledPartition.countNeededExtras(version), false
+	// A site counts the extras of other sites among its unreachable holders, so these counts are not summed.
+	maxSiteExtraCount := 0
 	for _, current := range f.sites.labelled {
 		sum += f.getQuota(current, version)
+		maxSiteExtraCount = max(maxSiteExtraCount, current.reads.partition.countNeededExtras(version))
 		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
 		if current.isCutOffFrom(version) {
 			cutOffCount++
@@ -197,5 +200,5 @@ func (p *Planner) sumHotQuotas(version *state.Version) int {
 	if !isHot || !f.hasSites() {
 		sum = 0
 	}
-	return max(sum, version.Floor()+cutOffCount)
+	return max(sum, version.Floor()+max(cutOffCount, maxSiteExtraCount))
 }

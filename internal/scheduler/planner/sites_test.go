@@ -241,3 +241,53 @@ func TestChunkGetsAReplicaForGatewaysThatReachAMinorityOfWorkers(t *testing.T) {
 	}
 	assert.Len(t, listSites(version), 4, "the gateway reaches no replica")
 }
+
+func TestExtraReplicaForASiteIsReachableAndTemporary(t *testing.T) {
+	for name, reachableIndex := range map[string]int{"at the site": 3, "at another site": 11} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			workers := h.addSites(4, 4, 4)
+			version := h.AddVisible(0, 10, chunkSize, workers[0], workers[4], workers[8])
+			report := &pb.GatewayReport{Name: "gateway", Site: "a", UnservedVersions: []uint64{version.ID}}
+			runWithUnreachable := func(unreachable []*state.Worker) {
+				report.ProbeRequests, h.areProbeRequestsConfirmed = nil, len(unreachable) > 0
+				for _, worker := range unreachable {
+					report.ProbeRequests = append(report.ProbeRequests, worker.ID)
+				}
+				for range 200 {
+					h.planner.ObserveReads(report, h.now)
+					h.runCycles(1)
+				}
+			}
+			runWithUnreachable(slices.Delete(slices.Clone(workers), reachableIndex, reachableIndex+1))
+			require.Contains(t, listWorkers(version, state.Listed), workers[reachableIndex])
+			require.Len(t, listSites(version), 4)
+
+			runWithUnreachable(slices.Delete(slices.Clone(workers), 6, 7))
+			require.Contains(t, listWorkers(version, state.Listed), workers[6])
+			require.Len(t, listSites(version), 5)
+			runWithUnreachable(nil)
+			assert.Len(t, listSites(version), 3)
+		})
+	}
+}
+
+func TestTwoPartitionedSitesGetOneExtraReplicaEach(t *testing.T) {
+	h := newHarness(t)
+	h.hasGatewayPartition = true
+	workers := h.addSites(3, 3, 3, 3, 3)
+	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
+	for range 200 {
+		for _, site := range []string{"d", "e"} {
+			report := &pb.GatewayReport{Name: site, Site: site, UnservedVersions: []uint64{version.ID}}
+			for _, worker := range workers {
+				if worker.Spec.GetSite() != site {
+					report.UnreachableWorkers = append(report.UnreachableWorkers, worker.ID)
+				}
+			}
+			h.planner.ObserveReads(report, h.now)
+		}
+		h.runCycles(1)
+	}
+	assert.Equal(t, []string{"a", "b", "c", "d", "e"}, listSites(version))
+}
