@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -44,4 +45,28 @@ func TestChangedManifestIsRefusedBetweenForcedDeletions(t *testing.T) {
 	chunk := f.NewChunk(0, 10, 1)
 	f.beginImport(chunk, 1)
 	assert.ErrorContains(t, f.submitAtPosition(newImport(chunk), 1, f.GetHistoryPosition().ToProto()).Err, "is outdated")
+}
+
+func TestReplacementWithAChangedManifestKeepsALaterChunkThatItDoesNotCover(t *testing.T) {
+	for _, variant := range []string{"uncovered", "partly covered", "covered", "forced", "earlier chunk"} {
+		f := newRerunFixture(t)
+		f.requireAddition(f.NewChunk(0, 10, 1))
+		minute := 3
+		if variant == "earlier chunk" {
+			minute = 1
+		}
+		require.NoError(t, f.submitRerun(newAddition(f.NewChunk(10, 20, 1)), minute).Err)
+		shared := f.NewChunk(0, 10, 1)
+		f.beginImport(shared, 2)
+		f.reloadCheckpoint()
+		added := map[string]*pb.ChunkSpec{"partly covered": f.NewChunk(10, 15, 1), "covered": f.NewChunk(10, 20, 1)}[variant]
+		request := newReplacement(0, 20, shared, cmp.Or(added, f.NewChunk(100, 110, 1)))
+		request.Force = variant == "forced"
+		err := f.submitAtPosition(request, 100, f.GetHistoryPosition().ToProto()).Err
+		if variant == "uncovered" || variant == "partly covered" {
+			assert.ErrorContains(t, err, "would remove chunk 10:20", variant)
+		} else {
+			assert.NoError(t, err, variant)
+		}
+	}
 }

@@ -82,7 +82,7 @@ func (s *State) resolveContents(dataset *Dataset, request *pb.ChangeRequest, rev
 		return nil, err
 	}
 	if !isDeliberate(request) {
-		if err := cmp.Or(s.refuseRepeatedReplacement(change), s.refuseDiscardedRepetition(change)); err != nil {
+		if err := cmp.Or(s.refuseRepeatedReplacement(change), s.refuseChangedReplacement(change), s.refuseDiscardedRepetition(change)); err != nil {
 			return nil, err
 		}
 	}

@@ -313,6 +313,34 @@ func (s *State) refuseRemovalOfConfirmedVersion(change *Change) error {
 	return nil
 }
 
+// refuseChangedReplacement refuses a replacement that adds a chunk of a failed import,
+// and would empty keys of a version that followed that import's beginning.
+func (s *State) refuseChangedReplacement(change *Change) error {
+	if change.replacementKey == nil {
+		return nil
+	}
+	var beginning tombstone
+	hasBeginning := false
+	for _, version := range change.Adds {
+		earlier, found := s.history.tombstones.Get(tombstone{key: version.getEarlierImportKey()})
+		if !found || hasBeginning && !earlier.mayPrecede(beginning) {
+			continue
+		}
+		current, _ := change.Dataset.head.Get(version.Start)
+		if _, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)}); !wasSubmitted && !version.hasSameBytes(current) {
+			beginning, hasBeginning = earlier, true
+		}
+	}
+	for _, removed := range change.Removes {
+		if hasBeginning && (s.isLaterVersion(removed, beginning) || s.wasConfirmedAfter(removed, beginning)) &&
+			!coversRanges(change.Adds, []*Version{removed}) {
+			return Errorf(Conflict, "the request has a chunk of an import that failed, and would remove chunk %d:%d (version %d), which was submitted after that began. "+
+				"Nothing was changed; to remove it deliberately, set force (--force)", removed.Start, removed.End, removed.ID)
+		}
+	}
+	return nil
+}
+
 // explainChangeSince describes a change of the range of version that began after the action
 // whose beginning has key, or returns "".
 func (s *State) explainChangeSince(version *Version, action string, key contentKey) string {
