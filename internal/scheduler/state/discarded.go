@@ -3,8 +3,10 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -49,7 +51,13 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 		}
 	}
 	for version := range replaced.Versions() {
-		if version.IsLive() && s.Version(version.ID) == nil {
+		if s.Version(version.ID) != nil {
+			continue
+		}
+		for _, entry := range s.listEarlierReleaseUploads(version, replaced) {
+			addEntry(entry)
+		}
+		if version.IsLive() {
 			addEntry(tombstone{key: replaced.getChunkKey(version, nil), version: version.ID})
 			addEntry(tombstone{key: replaced.getStoredObjectKey(version, version.Format), version: version.ID})
 		}
@@ -62,6 +70,25 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 	}
 	s.transaction.numbered = false // Every node gets the restored state in full.
 	s.commitTransaction()
+}
+
+// listEarlierReleaseUploads returns the discarded entries that an earlier release stored under the URL of an upload
+// of the bytes of version. Their keys have anyUploadURL instead, because the repetition uploads to another URL.
+func (s *State) listEarlierReleaseUploads(version *Version, replaced *State) (entries []tombstone) {
+	prefix := hex.EncodeToString(version.SHA256[:])
+	replaced.uploads.Ascend(prefix, func(name string, uploaded upload) bool {
+		if !strings.HasPrefix(name, prefix) {
+			return false
+		}
+		for _, format := range objectKeyFormats {
+			if entry, found := s.findDiscardedEntry(version.getObjectKey(format, uploaded.url)); found {
+				entry.key = version.getObjectKey(format, anyUploadURL)
+				entries = append(entries, entry)
+			}
+		}
+		return true
+	})
+	return entries
 }
 
 // isCancellationOf excludes the effect of a dataset's deletion, which the restore undoes, and
@@ -95,7 +122,12 @@ func (s *State) getFirstVersionID(version *Version) uint64 {
 	}
 	// If the backup has a tombstone of the bytes, their discarded entry is missing, or is that of a later return.
 	entry, _ := s.findDiscardedEntry(s.getChunkKey(version, nil))
-	return min(version.ID, cmp.Or(entry.version, version.ID), cmp.Or(s.findDiscardedObjectID(version), version.ID))
+	firstID := cmp.Or(s.findDiscardedObjectID(version), entry.version, version.ID)
+	if entry.isFromEarlierRelease() {
+		// That removal stored no URL or format, so their entry may be that of a later return.
+		firstID = min(firstID, entry.version)
+	}
+	return min(version.ID, firstID)
 }
 
 // findDiscardedObjectID returns the first ID that the bytes, URL and format of version had in a discarded history, or zero.
@@ -176,7 +208,9 @@ func (s *State) recordDeliberateChange(change *Change) {
 				break
 			}
 		}
-		if s.getFirstVersionID(version) != firstID {
+		// A later version with a new URL would otherwise get the date of bytesEntry.
+		bytesEntry, found := s.findDiscardedEntry(s.getChunkKey(version, nil))
+		if s.getFirstVersionID(version) != firstID || found && bytesEntry.version < firstID {
 			s.history.tombstones.Set(tombstone{key: getDeliberateContentsKey(version), version: firstID})
 		}
 	}

@@ -36,6 +36,9 @@ type tombstone struct {
 	unixMicroseconds int64
 }
 
+// isFromEarlierRelease reports whether a change stored t below command version 3.
+func (t tombstone) isFromEarlierRelease() bool { return t.change != 0 && t.sequence == 0 }
+
 func hashContents(kind string, dataset *Dataset, data []byte) contentKey {
 	if dataset.keyGeneration != 0 {
 		kind += fmt.Sprintf(" after %d", dataset.keyGeneration)
@@ -118,6 +121,8 @@ func (s *State) listEarlierKeys(version, current *Version) []contentKey {
 	return s.listObjectKeys(version)
 }
 
+var objectKeyFormats = []pb.ChunkFormat{formatUnknown, chunkformat.JSONLines, formatOpaque, chunkformat.Parquet}
+
 // listObjectKeys returns the keys that a submission with the bytes, URL and format of version can have.
 func (s *State) listObjectKeys(version *Version) []contentKey {
 	urls := []string{version.URL}
@@ -126,7 +131,7 @@ func (s *State) listObjectKeys(version *Version) []contentKey {
 		urls = append(urls, anyUploadURL, strings.TrimSuffix(version.URL, path.Ext(version.URL)))
 	}
 	var keys []contentKey
-	for _, format := range []pb.ChunkFormat{formatUnknown, chunkformat.JSONLines, formatOpaque, chunkformat.Parquet} {
+	for _, format := range objectKeyFormats {
 		for _, objectURL := range urls {
 			// Without a declared format, the earlier version may have been given any.
 			if cmp.Or(version.declaredFormat, format) == format {
@@ -289,6 +294,10 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 			// That deletion reported a failure, so an import does not skip the chunk.
 			return nil, Errorf(Conflict, "chunk %d:%d is outdated: a deletion of its keys began after its put or import. "+
 				"Nothing was changed; to publish it deliberately, set force (--force)", version.Start, version.End)
+		case reason == "" && s.mayRepeatUnrecordedObject(version) && !s.replacesExpectedContents(version, expected):
+			// It may also be a new move, so an import does not skip the chunk.
+			return nil, Errorf(Conflict, "chunk %d:%d may be outdated: its bytes were removed before the upgrade, with an unrecorded URL and format. "+
+				"Nothing was changed; leave that chunk out, or to change its URL or format, set force (--force)", version.Start, version.End)
 		case reason == "" || s.replacesExpectedContents(version, expected) && !s.precedesConfirmedExpectation(version, request.GetImportHash()):
 			permitted = append(permitted, version)
 		case request.GetSkipOutdated() && s.isOrderInDoubt(version, request.GetImportHash()):
@@ -301,6 +310,17 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 		}
 	}
 	return permitted, nil
+}
+
+// mayRepeatUnrecordedObject reports whether version changes only the URL or format of bytes that have
+// returned since an earlier release removed them. That removal stored only the key of the bytes.
+func (s *State) mayRepeatUnrecordedObject(version *Version) bool {
+	current, _ := version.Dataset.head.Get(version.Start)
+	if !s.HasVersion3() || !version.hasSameBytes(current) || current.isIdentical(version) || s.storesChunkAgain(version, current) {
+		return false
+	}
+	entry, _ := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	return entry.isFromEarlierRelease() && s.isInEffect(version.Dataset, entry.change)
 }
 
 // replacesExpectedContents reports whether the sorted IDs expected show that the caller has seen
