@@ -122,3 +122,15 @@ func TestSecondRestoreHoldsAFailedChangeAndItsPublishedSuccessor(t *testing.T) {
 		assert.True(t, f.tryComplete(f.PendingChange(change.ID)), "change %d", change.ID)
 	}
 }
+
+func TestRevertThatIsRefusedForItsKeyKeepsTheHold(t *testing.T) {
+	f := newRerunFixture(t)
+	request := newAddition(f.NewChunk(0, 10, 1))
+	request.IdempotencyKey = "job"
+	_, err := f.Submit(request)
+	require.NoError(t, err)
+	held := f.Put(f.NewChunk(10, 20, 1))
+	f.completeRestoreOnEmptyDisks(t, encodeBackup(t, f.State))
+	f.requireRefusal(&pb.ChangeRequest{RevertChange: held.ID, IdempotencyKey: "job"}, "other contents")
+	assert.True(t, f.PendingChange(held.ID).IsHeld())
+}

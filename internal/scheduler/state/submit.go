@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
@@ -108,7 +109,9 @@ func (s *State) submitRequest(request *pb.ChangeRequest, refusal error, author s
 		change.author = author
 		return s.acceptChange(change, receipts, recordsDeletions)
 	})
-	if refusal == nil {
+	// A client retries a revert that is unavailable. After any other error, nothing needs the change.
+	var failure *Error
+	if refusal == nil && (err == nil || errors.As(err, &failure) && failure.Code == Unavailable) {
 		s.releaseRequestedChange(request.GetDataset(), cmp.Or(status.GetId(), request.GetRevertChange()))
 	}
 	return Submission{status, err}
