@@ -12,7 +12,7 @@ const (
 	exemptionDelay = time.Duration(float64(time.Second) / workerapi.MinQueryCapacity)
 	// exemptionLifetime ends the wait for a gateway that sends no further read.
 	exemptionLifetime = 3 * exemptionDelay
-	// maxTrackedGateways bounds starvationGuard.servedAt.
+	// maxTrackedGateways bounds the maps of starvationGuard.
 	maxTrackedGateways = 4096
 )
 
@@ -20,12 +20,19 @@ const (
 // It goes to the refused gateway that was served least recently. While no refused gateway waits, it goes to
 // any read that follows the last served one by exemptionDelay. The leader quarantines a worker that serves no
 // reporting gateway, and engine queries or a partitioned gateway could otherwise take all its capacity.
+//
+// A gateway that has sent no read for exemptionLifetime would miss an exemption that follows its refusal. So it
+// gets the next one up to exemptionDelay early, unless a refused gateway was served less recently.
 type starvationGuard struct {
 	mutex sync.Mutex
 	// servedAt holds the start of each gateway's last read that was exempt or finished without a refusal, by name.
 	servedAt map[string]time.Duration
 	// lastServedAt is the latest of those.
 	lastServedAt time.Duration
+	// requestedAt holds the start of each gateway's last read, by name.
+	requestedAt map[string]time.Duration
+	// chargedUntil grows by exemptionDelay with each exemption, so that an early one delays the next.
+	chargedUntil time.Duration
 	// The next exemption is available from availableAt until expiresAt, to a gateway with a servedAt of at most maxServedAt.
 	availableAt, expiresAt, maxServedAt time.Duration
 	// The running exempt read prevents the next until blockedUntil. It can last for max_query_duration.
@@ -36,14 +43,19 @@ type starvationGuard struct {
 func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	isDue := now-g.lastServedAt >= exemptionDelay
+	isRare := now-g.requestedAt[gatewayName] >= exemptionLifetime
+	g.requestedAt = recordLatestTime(g.requestedAt, gatewayName, now)
+	isDue := isRare && now >= g.chargedUntil-exemptionDelay
 	if now < g.expiresAt {
-		isDue = now >= g.availableAt && g.servedAt[gatewayName] <= g.maxServedAt
+		isDue = (isDue || now >= g.availableAt) && g.servedAt[gatewayName] <= g.maxServedAt
+	} else {
+		isDue = isDue || now >= max(g.lastServedAt+exemptionDelay, g.chargedUntil)
 	}
 	if !isDue || now < g.blockedUntil {
 		return false
 	}
 	g.blockedUntil, g.expiresAt = now+exemptionLifetime, 0
+	g.chargedUntil = max(g.chargedUntil, now) + exemptionDelay
 	g.recordServed(gatewayName, now)
 	return true
 }
@@ -60,7 +72,7 @@ func (g *starvationGuard) finishRead(r *response, isRefused bool, startedAt time
 	case !isRefused:
 		g.recordServed(name, startedAt)
 	case startedAt >= g.expiresAt:
-		g.availableAt, g.maxServedAt = startedAt+exemptionDelay, g.servedAt[name]
+		g.availableAt, g.maxServedAt = max(startedAt+exemptionDelay, g.chargedUntil), g.servedAt[name]
 		g.expiresAt = g.availableAt + exemptionLifetime
 	default:
 		g.maxServedAt = min(g.maxServedAt, g.servedAt[name])
@@ -69,8 +81,14 @@ func (g *starvationGuard) finishRead(r *response, isRefused bool, startedAt time
 
 // recordServed requires the mutex.
 func (g *starvationGuard) recordServed(gatewayName string, startedAt time.Duration) {
-	if g.servedAt == nil || len(g.servedAt) > maxTrackedGateways {
-		g.servedAt = map[string]time.Duration{}
+	g.servedAt, g.lastServedAt = recordLatestTime(g.servedAt, gatewayName, startedAt), max(g.lastServedAt, startedAt)
+}
+
+// recordLatestTime returns the updated times, or a new map if times is nil or exceeds maxTrackedGateways.
+func recordLatestTime(times map[string]time.Duration, gatewayName string, startedAt time.Duration) map[string]time.Duration {
+	if times == nil || len(times) > maxTrackedGateways {
+		times = map[string]time.Duration{}
 	}
-	g.servedAt[gatewayName], g.lastServedAt = max(g.servedAt[gatewayName], startedAt), max(g.lastServedAt, startedAt)
+	times[gatewayName] = max(times[gatewayName], startedAt)
+	return times
 }

@@ -1,15 +1,18 @@
 package server_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
 )
@@ -60,6 +63,61 @@ func TestRareReadsAreServedDuringAFloodOfEngineQueries(t *testing.T) {
 	}
 }
 
+// countServedRareReads returns the number of rounds, of roundCount, in which a read of one of two gateways is
+// served. Between the rounds, floodCount other gateways saturate the worker for intervalSeconds.
+func countServedRareReads(f fixture, floodCount, intervalSeconds, roundCount int) (servedCount int) {
+	for range roundCount {
+		for range intervalSeconds {
+			time.Sleep(time.Second)
+			for index := range 3 * floodCount {
+				f.sendRequest(http.MethodGet, "1", "", "Name", fmt.Sprint("partitioned-", index%floodCount))
+			}
+		}
+		statuses := []int{f.sendRequest(http.MethodGet, "1", "", "Name", "first").Code, f.sendRequest(http.MethodGet, "1", "", "Name", "second").Code}
+		if slices.Contains(statuses, http.StatusOK) {
+			servedCount++
+		}
+	}
+	return servedCount
+}
+
+func TestRareReadsAreServedDuringAFloodOfOtherGateways(t *testing.T) {
+	for _, capacity := range []float64{workerapi.MinQueryCapacity, 1} {
+		for _, floodCount := range []int{1, 5} {
+			for _, intervalSeconds := range []int{15, 25, 31, 35, 41, 45, 120} {
+				synctest.Test(t, func(t *testing.T) {
+					const roundCount = 12
+					f := newFixture(t, queryserver.Config{QueryCapacity: capacity, GetCaller: getCaller}, "data")
+					description := fmt.Sprintf("capacity %g, %d flooding gateways, reads every %d s", capacity, floodCount, intervalSeconds)
+					assert.GreaterOrEqual(t, countServedRareReads(f, floodCount, intervalSeconds, roundCount), roundCount/3, description)
+					statistics := f.GetStatistics()
+					assert.LessOrEqual(t, float64(statistics.Requests-statistics.Overloads), capacity*float64(roundCount*intervalSeconds)+3, description)
+				})
+			}
+		}
+	}
+}
+
+func TestRareReadsOfManyGatewaysStarveNoOtherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const secondCount, rareGatewayCount = 1200, 8
+		f := newFixture(t, queryserver.Config{QueryCapacity: workerapi.MinQueryCapacity, GetCaller: getCaller}, "data")
+		servedCount := 0
+		for second := range secondCount {
+			if second%5 == 0 {
+				f.sendRequest(http.MethodGet, "1", "", "Name", fmt.Sprint("rare-", second/5%rareGatewayCount))
+			}
+			if f.sendRequest(http.MethodGet, "1", "", "Name", "starved").Code == http.StatusOK {
+				servedCount++
+			}
+			time.Sleep(time.Second)
+		}
+		statistics := f.GetStatistics()
+		assert.GreaterOrEqual(t, servedCount, secondCount/200)
+		assert.LessOrEqual(t, float64(statistics.Requests-statistics.Overloads), workerapi.MinQueryCapacity*secondCount+3)
+	})
+}
+
 // stalledWriter is a gateway that reads no byte of its response until released is closed.
 type stalledWriter struct {
 	*httptest.ResponseRecorder
@@ -94,6 +152,31 @@ func TestLongExemptReadStarvesNoOtherGateway(t *testing.T) {
 		synctest.Wait()
 		assert.GreaterOrEqual(t, servedCount, 200/60)
 	})
+}
+
+func TestLongExemptReadsStarveNoRareRead(t *testing.T) {
+	testenv.ExpectFailure(t, "most rare reads are refused")
+	const roundCount, intervalSeconds = 12, 41
+	servedCount := 0
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, queryserver.Config{QueryCapacity: 1, GetCaller: getCaller}, "data")
+		released := make(chan struct{})
+		for second := 1; second <= roundCount*intervalSeconds; second++ {
+			time.Sleep(time.Second)
+			for range 2 {
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerapi.GetVersionPath(1), nil)
+				request.Header.Set("Name", "partitioned")
+				go f.ServeHTTP(stalledWriter{httptest.NewRecorder(), released}, request)
+				synctest.Wait()
+			}
+			if second%intervalSeconds == 0 && f.sendRequest(http.MethodGet, "1", "", "Name", "rare").Code == http.StatusOK {
+				servedCount++
+			}
+		}
+		close(released)
+		synctest.Wait()
+	})
+	assert.GreaterOrEqual(t, servedCount, roundCount/2, "most rare reads are refused")
 }
 
 func TestPendingEngineQueriesLeaveMemoryForOtherReads(t *testing.T) {
