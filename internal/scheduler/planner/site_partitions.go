@@ -70,23 +70,37 @@ func (s *site) needsExtraReplica(version *state.Version) bool {
 
 // restrictToPartition gives an extra replica to gateways that reach none of workers, preferably at their site.
 func (p *Planner) restrictToPartition(r *request, workers []*state.Worker) {
-	var selected *sitePartition
-	lacking, partitionCount := r.spread.lacking, 0
-	isUnserved := func(partition *sitePartition) bool {
-		return partition.countNeededExtras(r.version) > 0 && !slices.ContainsFunc(workers, partition.isReachable)
-	}
-	if isUnserved(&p.hotspots.unlabelledPartition) {
-		selected, partitionCount = &p.hotspots.unlabelledPartition, 1
-	}
-	for _, current := range p.fleet.sites.labelled {
-		if isUnserved(&current.reads.partition) {
-			selected, lacking, partitionCount = &current.reads.partition, []*site{current}, partitionCount+1
+	var candidates []request
+	addIfUnserved := func(partition *sitePartition, lacking []*site) {
+		if partition.countNeededExtras(r.version) > 0 && !slices.ContainsFunc(workers, partition.isReachable) {
+			candidate := *r
+			candidate.partition, candidate.spread.lacking = partition, lacking
+			candidates = append(candidates, candidate)
 		}
 	}
-	// The other extras may be needed for the read load, so only the last partitionCount are restricted.
-	if len(workers)+partitionCount >= getTarget(r.version) {
-		r.partition, r.spread.lacking = selected, lacking
+	addIfUnserved(&p.hotspots.unlabelledPartition, r.spread.lacking)
+	for _, current := range p.fleet.sites.labelled {
+		addIfUnserved(&current.reads.partition, []*site{current})
 	}
+	// The other extras may be needed for the read load, so only the last len(candidates) are restricted.
+	if len(candidates) > 0 && len(workers)+len(candidates) >= getTarget(r.version) {
+		*r = p.selectFeasibleRequest(candidates)
+	}
+}
+
+// selectFeasibleRequest returns the last of candidates that some worker can hold, preferably one without
+// failures, or else the first. So a partition without a destination blocks no other.
+func (p *Planner) selectFeasibleRequest(candidates []request) request {
+	for _, acceptsFailing := range []bool{false, true} {
+		for _, candidate := range slices.Backward(candidates) {
+			relaxed := candidate
+			relaxed.isHot, relaxed.acceptsFailing = false, acceptsFailing
+			if len(candidates) == 1 || p.isFeasible(&relaxed) {
+				return candidate
+			}
+		}
+	}
+	return candidates[0]
 }
 
 // updatePartitions returns the IDs of the versions that some site is still cut off from, in any order.

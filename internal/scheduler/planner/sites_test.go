@@ -272,13 +272,10 @@ func TestExtraReplicaForASiteIsReachableAndTemporary(t *testing.T) {
 	}
 }
 
-func TestTwoPartitionedSitesGetOneExtraReplicaEach(t *testing.T) {
-	h := newHarness(t)
-	h.hasGatewayPartition = true
-	workers := h.addSites(3, 3, 3, 3, 3)
-	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
-	for range 200 {
-		for _, site := range []string{"d", "e"} {
+// runWithPartitionedSites reports that the gateways of sites reach only their own site's workers, and fail to read version.
+func (h *harness) runWithPartitionedSites(cycleCount int, version *state.Version, workers []*state.Worker, sites ...string) {
+	for range cycleCount {
+		for _, site := range sites {
 			report := &pb.GatewayReport{Name: site, Site: site, UnservedVersions: []uint64{version.ID}}
 			for _, worker := range workers {
 				if worker.Spec.GetSite() != site {
@@ -289,5 +286,31 @@ func TestTwoPartitionedSitesGetOneExtraReplicaEach(t *testing.T) {
 		}
 		h.runCycles(1)
 	}
+}
+
+func TestTwoPartitionedSitesGetOneExtraReplicaEach(t *testing.T) {
+	h := newHarness(t)
+	h.hasGatewayPartition = true
+	workers := h.addSites(3, 3, 3, 3, 3)
+	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
+	h.runWithPartitionedSites(200, version, workers, "d", "e")
 	assert.Equal(t, []string{"a", "b", "c", "d", "e"}, listSites(version))
+}
+
+func TestPartitionedSiteWithoutSpaceBlocksNoExtraReplicaOfAnother(t *testing.T) {
+	for _, sites := range [][]string{{"d", "e"}, {"e", "d"}} {
+		siteWithSpace, fullSite := sites[0], sites[1]
+		t.Run(fullSite+" is full", func(t *testing.T) {
+			h := newHarness(t)
+			h.hasGatewayPartition = true
+			workers := h.addSites(3, 3, 3)
+			capacities := map[string]int64{siteWithSpace: 40 * chunkSize, fullSite: chunkSize / 2}
+			for _, site := range []string{"d", "e"} {
+				workers = append(workers, h.addCurrentWorkers(3, site, capacities[site], 100)...)
+			}
+			version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
+			h.runWithPartitionedSites(200, version, workers, "d", "e")
+			assert.Equal(t, []string{"a", "b", "c", siteWithSpace}, listSites(version))
+		})
+	}
 }
