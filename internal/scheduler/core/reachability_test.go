@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -200,6 +201,26 @@ func TestStatusNamesAWorkerForWhichMostGatewaysRequestProbes(t *testing.T) {
 	}
 }
 
+// reportProbeRequests reports for 20 s that reporterCount of four gateways, at reporterSite, reach no holder of version 1.
+func (h *harness) reportProbeRequests(reporterCount int, reporterSite string, isServed bool) {
+	for range 20 {
+		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+		for index := range 4 {
+			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
+			if index < reporterCount {
+				report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID, h.getRecord(1).ID, h.getRecord(2).ID}, []uint64{1}
+				report.Site = reporterSite
+			}
+			if isServed {
+				report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID}
+			}
+			batch.Gateways = append(batch.Gateways, report)
+		}
+		h.core.ReceiveBatch(batch, h.now)
+		h.runFor(time.Second)
+	}
+}
+
 func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t *testing.T) {
 	for name, test := range map[string]struct {
 		reporterCount      int
@@ -213,23 +234,17 @@ func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t
 		t.Run(name, func(t *testing.T) {
 			h := newServingHarness(t)
 			h.addWorkers(2, false)
-			for range 20 {
-				batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
-				for index := range 4 {
-					report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
-					if index < test.reporterCount {
-						report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID, h.getRecord(1).ID, h.getRecord(2).ID}, []uint64{1}
-					}
-					if test.isServed {
-						report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID}
-					}
-					batch.Gateways = append(batch.Gateways, report)
-				}
-				h.core.ReceiveBatch(batch, h.now)
-				h.runFor(time.Second)
-			}
+			h.reportProbeRequests(test.reporterCount, "", test.isServed)
 			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas)
 			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
 		})
 	}
+}
+
+func TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica(t *testing.T) {
+	testenv.ExpectFailure(t, "the site's gateways reach no replica")
+	h := newServingHarness(t)
+	h.addWorkers(2, false)
+	h.reportProbeRequests(1, "remote", true)
+	assert.EqualValues(t, 1, h.machine.State().Version(1).ExtraReplicas, "the site's gateways reach no replica")
 }
