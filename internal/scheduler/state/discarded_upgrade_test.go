@@ -140,3 +140,20 @@ func TestRerunFromBeforeTheUpgradeKeepsALaterURLOfItsBytes(t *testing.T) {
 	assert.Zero(t, f.publishRequest(newImport(moved)).GetAddedCount())
 	assert.EqualValues(t, 1, f.publishRequest(newForcedRequest(newAddition(chunk))).GetAddedCount())
 }
+
+func TestDeletionFromBeforeTheUpgradeFollowsAMoveAfterASecondRestore(t *testing.T) {
+	testenv.ExpectFailure(t, "the deletion is refused in its order")
+	f := newVersion2Fixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	f.requireAddition(chunk)
+	backup, moved := encodeBackup(t, f.State), cloneWithURL(chunk, "http://origin.test/moved")
+	for range 2 {
+		f.requireAddition(moved)
+		f.publishRequest(newReplacement(0, 10))
+		raiseCommandVersion(f.Fixture)
+		f.completeRestore(backup)
+	}
+	f.requireAddition(moved)
+	_, err := f.Submit(newReplacement(0, 10))
+	require.NoError(t, err, "the deletion is refused in its order")
+}
