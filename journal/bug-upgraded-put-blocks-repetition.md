@@ -8,6 +8,6 @@
 
 **Fix.** The restore also stores such a tombstone under the key that stands for any upload.
 
-**Open.** That needs the record of the upload and a version with its bytes, which `origin gc` and the retention remove. Earlier releases also did not record that a change was forced, so its repetition counts as new, and the next one is refused; no fix was tried.
+**Open.** That needs the record of the upload and a version with its bytes, which `origin gc` and the retention remove. Earlier releases also did not record that a change was forced, so its repetition counts as new, and the next one is refused; no fix was tried. 673dc45 also accepted the return to a former URL or format, whose repetition is now refused as a rerun.
 
-**Tests.** `TestPutAndMoveFromBeforeTheUpgradeCanBeRepeatedOnlyInTheirOrder`. Expected to fail: `TestMoveFromBeforeTheUpgradeCanBeRepeatedAfterItsUploadWasCollected`, `TestChangeAfterAForcedOneFromBeforeTheUpgradeCanBeRepeated`.
+**Tests.** `TestPutAndMoveFromBeforeTheUpgradeCanBeRepeatedOnlyInTheirOrder`. Expected to fail: `TestReturnToAFormerURLFromBeforeTheUpgradeCanBeRepeated`, `TestMoveFromBeforeTheUpgradeCanBeRepeatedAfterItsUploadWasCollected`, `TestChangeAfterAForcedOneFromBeforeTheUpgradeCanBeRepeated`.

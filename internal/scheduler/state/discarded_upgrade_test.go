@@ -157,3 +157,18 @@ func TestDeletionFromBeforeTheUpgradeFollowsAMoveAfterASecondRestore(t *testing.
 	_, err := f.Submit(newReplacement(0, 10))
 	require.NoError(t, err, "the deletion is refused in its order")
 }
+
+func TestReturnToAFormerURLFromBeforeTheUpgradeCanBeRepeated(t *testing.T) {
+	testenv.ExpectFailure(t, "the return is refused in its order")
+	f := newVersion2Fixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	chunk.Format = jsonLines
+	f.requireAddition(chunk)
+	f.requireAddition(cloneWithURL(chunk, "http://origin.test/moved"))
+	backup := encodeBackup(t, f.State)
+	f.requireAddition(chunk)
+	raiseCommandVersion(f.Fixture)
+	f.completeRestore(backup)
+	_, err := f.Submit(newAddition(chunk))
+	require.NoError(t, err, "the return is refused in its order")
+}
