@@ -11,7 +11,7 @@
 | A process on shared cores always finds a long run queue, so its limit fell below the number of clients that had stopped reading. In virtual time, it refused 3,300 of 3,600 queries at 30% of its capacity. | Small answers that are in a write do not count toward the minimum limit. | More stalled answers at once, up to the limit of concurrent queries. | `TestStalledClientsTakeNoSlotsOfASaturatedProcess` |
 | Only answers lowered the limit quickly. After an outage, 250 running queries kept timing out, and a gateway answered 30 a second instead of 200. | A query that fails in a saturated process gives up its slot. | None measured. | `TestFailingQueriesLowerTheLimitOfASaturatedProcess` |
 
-What remains is a lack of capacity. The first second after an outage has about half the throughput, with handshakes and duplicate reads. If the backlog is then 7.5 s old, and drains no faster than queries arrive, some time out. In `stalls` on three cores, the excess reaches the 40% at which the gate refuses. Many late answers coincide with stalls of the test's own client.
+What remains is a lack of capacity. The first second after an outage has about half the throughput, with handshakes and duplicate reads. If the backlog is then 7.5 s old, and drains no faster than queries arrive, some time out. In `stalls` on three cores, the excess reaches the 40% at which the gate refuses. Many late answers coincide with stalls of the test's own client. `TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity` and `TestTemporaryExcessOfHalfTheCapacityIsServed` show the two cases, and are expected to fail.
 
 ## Runs
 

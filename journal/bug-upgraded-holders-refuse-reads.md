@@ -5,4 +5,4 @@
 - **Cause:** A gateway does not read from a worker without proofs while an upgraded holder is overloaded.
 - **Fix:** None is safe. An old worker's honest range of one file, and its forged range of another, can be the same bytes, and a root can be compared with a range only through a proof or the whole file. Any client can cause overload, so a fallback lets that worker [falsify reads](bug-overload-reaches-unproven-worker.md) at will. Fetching and hashing the whole file for each read would multiply the load that caused the refusal. The limit is now an upgrade step.
 - **Cost:** During that upgrade, a chunk has only the capacity of its upgraded holders.
-- **Test:** `TestOverloadOfUpgradedHoldersAdmitsNoUnprovenAnswer`.
+- **Test:** `TestOverloadOfUpgradedHoldersAdmitsNoUnprovenAnswer`. `TestOldWorkerAddsCapacityToOverloadedUpgradedOnes` shows the refusal, and is expected to fail.
