@@ -13,12 +13,15 @@
 package localcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -27,7 +30,11 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
-const schedulerCount = 3
+const (
+	schedulerCount    = 3
+	formerNodeTimeout = 30 * time.Second
+	lockPollInterval  = 10 * time.Millisecond
+)
 
 // Config describes a cluster. The hooks are optional. Each is called once for a
 // node, or for a link, while Open or AddNodes builds the node's command; they may
@@ -108,7 +115,29 @@ func (c *Cluster) lockDirectory() error {
 	return removeDescription(c.config.Directory)
 }
 
+// waitForFormerNodes waits until no data directory is locked. The nodes of a killed
+// run exit after their parent, so they hold their locks for longer than it does.
+func (c *Cluster) waitForFormerNodes(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	paths, err := fs.Glob(os.DirFS(c.config.Directory), "data/*/*lock")
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		lock := flock.New(c.getPath(path))
+		_, err := lock.TryLockContext(ctx, lockPollInterval)
+		if err = errors.Join(err, lock.Unlock()); err != nil {
+			return fmt.Errorf("wait for a node of an earlier run to release %s: %w", lock.Path(), err)
+		}
+	}
+	return nil
+}
+
 func (c *Cluster) startSavedNodes() error {
+	if err := c.waitForFormerNodes(formerNodeTimeout); err != nil {
+		return err
+	}
 	nodes, err := c.loadNodes()
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -127,6 +128,21 @@ func TestReopenKeepsIdentitiesAndFreeAddresses(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, pki.Identity{Role: pki.RoleWorker, Name: "worker-1", Operator: "alice"}, token.Identity)
 	assert.Equal(t, "worker-3", addWorker(t, second).Name)
+}
+
+func TestReopenWaitsForTheNodesOfAKilledRun(t *testing.T) {
+	config := Config{Directory: t.TempDir()}
+	first := openCluster(t, config)
+	dataDirectory := first.GetNode("scheduler-2").DataDirectory
+	require.NoError(t, first.Close())
+	require.NoError(t, os.MkdirAll(dataDirectory, 0o700))
+	lock := flock.New(filepath.Join(dataDirectory, "consensus.lock"))
+	require.NoError(t, lock.Lock())
+	require.ErrorContains(t, first.waitForFormerNodes(time.Millisecond), "consensus.lock")
+
+	time.AfterFunc(500*time.Millisecond, func() { _ = lock.Unlock() })
+	openCluster(t, config)
+	assert.False(t, lock.Locked(), "Open started a node whose data directory was locked")
 }
 
 func TestHooksShapeTheCommands(t *testing.T) {
