@@ -92,7 +92,12 @@ type vote struct {
 func (q *Query) openAgreement(ctx context.Context, chunk *Chunk, target readTarget) (*Reader, error) {
 	s := &agreementStream{query: q, chunk: chunk, target: target, votes: make(chan vote), requests: map[string]operatorRequest{}}
 	if operatorCount := len(s.listUnaskedOperators()); operatorCount < agreementQuorum {
-		return nil, fmt.Errorf("%w: version %d has replicas at only %d known operators; %s", ErrNoAgreement, chunk.Version, operatorCount, skipAgreementAdvice)
+		cause := ErrNoAgreement
+		if len(s.rankReplicas()) < int(q.snapshot.Dataset(chunk.Dataset()).Replicas) {
+			// A retry can succeed after the repair.
+			cause = ErrUnavailable
+		}
+		return nil, fmt.Errorf("%w: version %d has replicas at only %d known operators; %s", cause, chunk.Version, operatorCount, skipAgreementAdvice)
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.timeouts = time.NewTicker(q.snapshot.Settings().SilenceTimeout())

@@ -92,6 +92,27 @@ func TestOneAnswerBesideUnavailableReplicasIsNoDisagreement(t *testing.T) {
 	require.ErrorContains(t, err, "require_agreement=false")
 }
 
+func TestLostReplicasAreNoDisagreement(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		floor       uint32
+		replicas    []uint32
+		expectedErr error
+	}{
+		"one of three":  {3, []uint32{1}, router.ErrUnavailable},
+		"none of three": {3, []uint32{}, router.ErrUnavailable},
+		"floor of one":  {1, []uint32{1}, router.ErrNoAgreement},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := fakecluster.New(t, nil)
+			cluster.Replicas = testCase.replicas
+			cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: fakecluster.Dataset, KeyField: "key", Replicas: testCase.floor}}})
+			_, err := startRouterOf(t, cluster, router.Config{}).runEngine(true)
+			require.ErrorIs(t, err, testCase.expectedErr)
+			require.ErrorContains(t, err, "require_agreement=false")
+		})
+	}
+}
+
 func TestAgreementWaitsForSuspectWorkersThatResume(t *testing.T) {
 	r := startRouter(t, map[string]string{"heartbeat_interval": "200ms"}, router.Config{})
 	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.Liveness = pb.Liveness_LIVENESS_SUSPECT })
