@@ -16,10 +16,13 @@ import (
 // This file dates the records that a manifest shares with a failed submission of another manifest.
 // Its other records keep their own beginning, because they may be newer than a change since that failure.
 
-// maxRecordsPerCall keeps the log entry of a call below 256 KiB.
-const maxRecordsPerCall = 2000
+// maxRecordsPerCall and maxURLBytesPerCall keep the log entry of a call below 256 KiB.
+const (
+	maxRecordsPerCall  = 1000
+	maxURLBytesPerCall = 128 << 10
+)
 
-// recordHashSize is the size of the result of hashRecord.
+// recordHashSize is the size of the results of hashRecord and hashRecordObject.
 const recordHashSize = 8
 
 // hashRecord identifies a chunk by its range and bytes, as the schedulers do.
@@ -28,12 +31,18 @@ func hashRecord(chunk *pb.ChunkSpec) string {
 	return string(digest[:recordHashSize])
 }
 
+// hashRecordObject also covers the URL and format, which are all that a move alters.
+func hashRecordObject(chunk *pb.ChunkSpec) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d %s", hashRecord(chunk), chunk.GetFormat(), chunk.GetUrl()))
+	return string(digest[:recordHashSize])
+}
+
 // earlierMarker is the file of another submission that began before the current one.
 type earlierMarker struct {
 	path         string
 	startedAt    time.Time
 	sharedChunks []*pb.ChunkSpec
-	// otherRecords has the hashes of its other chunks.
+	// otherRecords has the hashes that match no chunk of the current submission.
 	otherRecords []byte
 }
 
@@ -41,9 +50,9 @@ type earlierMarker struct {
 func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec) (markers []earlierMarker) {
 	directory, ownName := filepath.Split(m.paths[0])
 	entries, _ := os.ReadDir(directory)
-	prefix, chunksByHash := ownName[:strings.LastIndexByte(ownName, '_')+1], map[string]*pb.ChunkSpec{}
-	for index, chunk := range chunks {
-		chunksByHash[string(m.records[index*recordHashSize:][:recordHashSize])] = chunk
+	prefix, hashIndexes := ownName[:strings.LastIndexByte(ownName, '_')+1], map[string]int{}
+	for index := range 2 * len(chunks) {
+		hashIndexes[string(m.records[index*recordHashSize:][:recordHashSize])] = index
 	}
 	for _, entry := range entries {
 		if name := entry.Name(); len(name) != len(ownName) || !strings.HasPrefix(name, prefix) {
@@ -55,19 +64,45 @@ func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec) (markers []earl
 			continue
 		}
 		marker := earlierMarker{path: path, startedAt: startedAt}
-		for record := range slices.Chunk(records, recordHashSize) {
-			if chunk, found := chunksByHash[string(record)]; found {
-				marker.sharedChunks = append(marker.sharedChunks, &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Sha256: chunk.GetSha256()})
-			} else {
-				marker.otherRecords = append(marker.otherRecords, record...)
-			}
-		}
-		if len(marker.sharedChunks) > 0 {
+		if marker.matchRecords(records, chunks, hashIndexes); len(marker.sharedChunks) > 0 {
 			markers = append(markers, marker)
 		}
 	}
 	slices.SortFunc(markers, func(a, b earlierMarker) int { return a.startedAt.Compare(b.startedAt) })
 	return markers
+}
+
+// matchRecords sets sharedChunks and otherRecords. hashIndexes has the index of each hash in startMarker.records of chunks.
+func (m *earlierMarker) matchRecords(records []byte, chunks []*pb.ChunkSpec, hashIndexes map[string]int) {
+	var previous, shared *pb.ChunkSpec
+	for record := range slices.Chunk(records, recordHashSize) {
+		index, found := hashIndexes[string(record)]
+		if !found {
+			m.otherRecords = append(m.otherRecords, record...)
+			continue
+		}
+		chunk := chunks[index/2]
+		if shared == nil || chunk != previous {
+			previous, shared = chunk, &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Sha256: chunk.GetSha256()}
+			m.sharedChunks = append(m.sharedChunks, shared)
+		}
+		if isObjectHash := index%2 == 1; isObjectHash {
+			shared.Url, shared.Format = chunk.GetUrl(), chunk.GetFormat()
+		}
+	}
+}
+
+// splitRecords returns the chunks of each call.
+func splitRecords(chunks []*pb.ChunkSpec) (batches [][]*pb.ChunkSpec) {
+	urlBytes := 0
+	for _, chunk := range chunks {
+		urlBytes += len(chunk.Url)
+		if len(batches) == 0 || len(batches[len(batches)-1]) == maxRecordsPerCall || urlBytes > maxURLBytesPerCall {
+			batches, urlBytes = append(batches, nil), len(chunk.Url)
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], chunk)
+	}
+	return batches
 }
 
 // removeSharedRecords follows a successful submission. It ignores errors, because a remaining record only repeats a call.
@@ -102,7 +137,7 @@ func (c *Client) orderSubmission(ctx context.Context, check orderCheck, earlierM
 		if err != nil {
 			return err
 		}
-		for chunks := range slices.Chunk(marker.sharedChunks, maxRecordsPerCall) {
+		for _, chunks := range splitRecords(marker.sharedChunks) {
 			request := &pb.CreateUploadRequest{Dataset: check.dataset, RecordOnly: true, ImportedChunks: chunks, Beginning: beginning}
 			if _, err := c.createUpload(ctx, request, marker.startedAt); err != nil {
 				return err

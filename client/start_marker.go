@@ -37,7 +37,7 @@ type startMarker struct {
 	paths     []string
 	startedAt time.Time
 	isRerun   bool
-	// records has the result of hashRecord for each chunk of a submission.
+	// records has the results of hashRecord and hashRecordObject for each chunk of a submission.
 	records        []byte
 	earlierMarkers []earlierMarker
 	// hasPassedChecks means that an upload has begun, or that a part of an import was submitted.
@@ -89,7 +89,7 @@ func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options
 	// Put sets newObjects, and has its own marker.
 	if c.config.credentialsDirectory != "" && !options.DryRun && !options.newObjects {
 		for _, chunk := range chunks {
-			marker.records = append(marker.records, hashRecord(chunk)...)
+			marker.records = append(marker.records, hashRecord(chunk)+hashRecordObject(chunk)...)
 		}
 		marker.openFile(filepath.Join(c.config.credentialsDirectory, fmt.Sprintf("change-%s_%016x", url.PathEscape(dataset), importHash)))
 		marker.earlierMarkers = marker.findEarlierMarkers(chunks)

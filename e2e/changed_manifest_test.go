@@ -69,3 +69,24 @@ func TestRerunOfARepartitionWithAChangedRecordKeepsALaterCorrection(t *testing.T
 	assert.Equal(t, buildRows(0, 100, 2), w.runCommand("query events"))
 	w.runCommand("%s --force", command)
 }
+
+func TestRerunOfAMoveWithAChangedManifestKeepsALaterMove(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	storeManifest := func(name, otherRecords string) {
+		w.writeFile(name+".csv", manifestHeader+w.storeObject(dev, name, 0, 100, buildRows(0, 100, 1))+otherRecords)
+	}
+	importManifest := func(name, otherRecords string) (currentURL string) {
+		storeManifest(name, otherRecords)
+		w.runCommand("chunk import events %s.csv --wait", name)
+		return w.listChunks()[0].Chunk.Url
+	}
+	importManifest("original", "")
+	storeManifest("failed", "")
+	w.restartSchedulers(dev, func() {
+		require.Contains(t, w.runFailingCommand("chunk import events failed.csv --timeout 1s"), "timed out")
+	})
+	assert.Contains(t, importManifest("later", ""), "/later")
+	assert.Contains(t, importManifest("failed", w.storeObject(dev, "gained", 100, 200, buildRows(100, 200, 1))), "/later")
+	assert.Contains(t, importManifest("newest", ""), "/newest")
+}

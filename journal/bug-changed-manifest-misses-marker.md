@@ -12,6 +12,6 @@ Dating the whole manifest by the earlier marker was rejected: a changed record w
 
 **Cost.** 8 bytes of marker for each record. After a failure, one commit for each 2,000 shared records, and two tombstones for each.
 
-**Open.** A record that alters only a URL or format has the same hash as any other move, so it stays a new command: `TestMoveInAChangedManifestKeepsALaterMove` is expected to fail.
+**Later.** For a record that alters only a URL or format, see `bug-move-in-changed-manifest.md`.
 
 **Tests.** `TestRerunOfAnImportWithAChangedManifestKeepsALaterCorrection`, `TestRerunOfARepartitionWithAChangedRecordKeepsALaterCorrection`, `TestChunkOfAnEarlierManifestPrecedesAnEmptyDeletion`, `TestChangedManifestIsCheckedUnderAnEarlierLeader`.

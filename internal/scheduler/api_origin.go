@@ -22,8 +22,9 @@ const (
 	defaultCollectionAge = 30 * 24 * time.Hour
 	// maxUploadRanges bounds the log entry of an upload.
 	maxUploadRanges = 10_000
-	// maxImportedChunks bounds the log entry of CreateUploadRequest.imported_chunks.
-	maxImportedChunks = 2000
+	// maxImportedChunks and maxImportedURLBytes bound the log entry of CreateUploadRequest.imported_chunks.
+	maxImportedChunks   = 2000
+	maxImportedURLBytes = 128 << 10
 )
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
@@ -93,11 +94,18 @@ func (s apiService) recordImportedChunks(ctx context.Context, request *pb.Create
 		return state.Errorf(state.Invalid, "imported_chunks has %d chunks, expected at most %d", count, maxImportedChunks)
 	}
 	target := &pb.UploadTarget{Dataset: request.GetDataset(), Beginning: request.GetBeginning()}
+	urlBytes := 0
 	for _, chunk := range request.GetImportedChunks() {
+		urlBytes += len(chunk.GetUrl())
 		// The submission refuses any other length, with a better message.
 		if len(chunk.GetSha256()) == 2*sha256.Size {
-			target.ImportedChunks = append(target.ImportedChunks, &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Sha256: chunk.GetSha256()})
+			target.ImportedChunks = append(target.ImportedChunks, &pb.ChunkSpec{
+				Start: chunk.GetStart(), End: chunk.GetEnd(), Sha256: chunk.GetSha256(), Url: chunk.GetUrl(), Format: chunk.GetFormat(),
+			})
 		}
+	}
+	if urlBytes > maxImportedURLBytes {
+		return state.Errorf(state.Invalid, "the URLs of imported_chunks have %d bytes, expected at most %d", urlBytes, maxImportedURLBytes)
 	}
 	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: target}}})
 	return err

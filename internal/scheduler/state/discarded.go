@@ -44,7 +44,7 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 	for entry := range replaced.history.tombstones.Scan {
 		// A beginning without a sequence may have been moved before the repeated changes.
 		_, isRepeated := replaced.findDiscardedEntry(entry.key)
-		isRewound := isRepeated && entry.sequence == 0 && entry.unixMicroseconds != 0
+		isRewound := isRepeated && entry.key != getDiscardedKey(entry.key) && entry.sequence == 0 && entry.unixMicroseconds != 0
 		// Another change means that the contents were submitted again after the backup.
 		if stored, found := backupTombstones.Get(entry); (!found || stored.change != entry.change) && !isRewound {
 			addEntry(entry)
@@ -297,6 +297,10 @@ func (s *State) isOutdatedRepetition(version *Version, request *pb.ChangeRequest
 func (s *State) isOutdatedObjectRepetition(version, current *Version, request *pb.ChangeRequest) bool {
 	if current.isIdentical(version) || s.storesChunkAgain(version, current) {
 		return false
+	}
+	// The discarded entry of a skipped move has the date of the skip.
+	if s.hasChangeSinceBeginning(version, version.getObjectBeginningKey()) {
+		return true
 	}
 	if firstID := s.findDiscardedObjectID(version); firstID != 0 {
 		return s.getFirstVersionID(current) > firstID || !s.isDeliberateReturn(current) && cmp.Or(s.findDiscardedObjectID(current), current.ID) > firstID

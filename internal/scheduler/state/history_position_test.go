@@ -344,7 +344,6 @@ func TestFormerlyEmptyDeletionThatRemovesARebuiltChunkOutdatesEarlierJobs(t *tes
 }
 
 func TestMoveInAChangedManifestKeepsALaterMove(t *testing.T) {
-	testenv.ExpectFailure(t, "the rerun replaced the URL")
 	f := newRerunFixture(t)
 	chunk := f.NewChunk(0, 10, 1)
 	f.requireAddition(chunk)

@@ -34,7 +34,8 @@ func (s *State) isOrderInDoubt(version *Version, importHash uint64) bool {
 	if !s.HasVersion3() || s.explainEarlierSubmission(version, current) != "" {
 		return false
 	}
-	return !slices.ContainsFunc([]contentKey{getImportKey(version.Dataset, importHash), version.getUploadKey()}, func(key contentKey) bool {
+	_, chunkKey := s.selectBeginningKey(version, current)
+	return !slices.ContainsFunc([]contentKey{getImportKey(version.Dataset, importHash), chunkKey}, func(key contentKey) bool {
 		beginning, found := s.history.tombstones.Get(tombstone{key: key})
 		return found && !s.mayHaveUnknownTime(beginning) && s.hasCertainlyLaterChange(version, beginning)
 	})
@@ -62,8 +63,13 @@ func (s *State) hasCertainlyLaterChange(version *Version, beginning tombstone) b
 		return !isDeliberate
 	}
 	for newer := range dataset.iterateHead(version.Start, version.End) {
-		if s.isLaterVersion(newer, beginning) &&
-			beganLater(getDeliberateVersionKey(dataset, newer.ID), getVersionBeginningKey(dataset, newer.ID), newer.getUploadKey()) {
+		beginningKeys := []contentKey{getVersionBeginningKey(dataset, newer.ID)}
+		// A move shares the upload key of newer, and has stored its own beginning there if newer had none.
+		upload, _ := s.history.tombstones.Get(tombstone{key: newer.getUploadKey()})
+		if upload.key = beginning.key; upload != beginning || !version.hasSameBytes(newer) {
+			beginningKeys = append(beginningKeys, newer.getUploadKey())
+		}
+		if s.isLaterVersion(newer, beginning) && beganLater(getDeliberateVersionKey(dataset, newer.ID), beginningKeys...) {
 			return true
 		}
 	}

@@ -236,11 +236,11 @@ func (s *State) explainOutdated(version *Version, importHash uint64) string {
 			return reason
 		}
 	}
-	// An upload's key has neither URL nor format, so a new move or change of the format finds it too.
-	if version.hasSameBytes(current) && (!s.isUploadOf(version, current) || s.storesChunkAgain(version, current)) {
+	if version.hasSameBytes(current) && s.storesChunkAgain(version, current) {
 		return ""
 	}
-	return s.explainChangeSince(version, "upload", version.getUploadKey())
+	action, key := s.selectBeginningKey(version, current)
+	return s.explainChangeSince(version, action, key)
 }
 
 // explainEarlierSubmission is explainOutdated without the beginnings. current is the head version with the same start, or nil.

@@ -38,10 +38,29 @@ func (v *Version) getEarlierImportKey() contentKey {
 	return hashContents("earlier import", v.Dataset, v.appendContents(nil))
 }
 
+// getObjectBeginningKey is getEarlierImportKey for the bytes, URL and format, and so tells one move from another.
+func (v *Version) getObjectBeginningKey() contentKey {
+	objectKey := v.getObjectKey(v.declaredFormat, v.URL)
+	return hashContents("object beginning", v.Dataset, objectKey[:])
+}
+
+// selectBeginningKey returns the key that dates version in any manifest. current is the head version with the same start, or nil.
+func (s *State) selectBeginningKey(version, current *Version) (action string, key contentKey) {
+	// An upload's key has neither URL nor format, so a new move or change of the format would find it too.
+	if version.hasSameBytes(current) && !s.isUploadOf(version, current) {
+		return "import", version.getObjectBeginningKey()
+	}
+	return "upload", version.getUploadKey()
+}
+
 // findChunkBeginning returns the beginning that has key, or that of a failed import of version if it may be earlier.
 func (s *State) findChunkBeginning(version *Version, key contentKey) (tombstone, bool) {
+	earlierKey := version.getEarlierImportKey()
+	if current, _ := version.Dataset.head.Get(version.Start); version.hasSameBytes(current) {
+		earlierKey = version.getObjectBeginningKey()
+	}
 	beginning, found := s.history.tombstones.Get(tombstone{key: key})
-	earlier, hasEarlier := s.history.tombstones.Get(tombstone{key: version.getEarlierImportKey()})
+	earlier, hasEarlier := s.history.tombstones.Get(tombstone{key: earlierKey})
 	if hasEarlier && (!found || earlier.change < beginning.change || earlier.mayPrecede(beginning)) {
 		return earlier, true
 	}
@@ -51,13 +70,23 @@ func (s *State) findChunkBeginning(version *Version, key contentKey) (tombstone,
 // recordChunkBeginnings dates chunks of an import that no change has added, so that another manifest cannot renew them.
 func (s *State) recordChunkBeginnings(dataset *Dataset, chunks []*pb.ChunkSpec, beginning tombstone) {
 	for _, chunk := range chunks {
-		version := &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd()}
+		version := &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd(), URL: chunk.GetUrl(), declaredFormat: chunk.GetFormat()}
 		if parseDigest(&version.SHA256, "sha256", chunk.GetSha256()) != nil {
 			continue
 		}
 		for _, beginning.key = range []contentKey{version.getUploadKey(), version.getEarlierImportKey()} {
 			s.addFirstTombstone(beginning)
 		}
+		if version.URL != "" {
+			s.recordObjectBeginning(version, beginning)
+		}
+	}
+}
+
+func (s *State) recordObjectBeginning(version *Version, beginning tombstone) {
+	if s.HasVersion3() {
+		beginning.key = version.getObjectBeginningKey()
+		s.addFirstTombstone(beginning)
 	}
 }
 
@@ -128,6 +157,9 @@ func (s *State) recordImportBeginning(change *Change) {
 			entry := beginning
 			entry.key = version.getUploadKey()
 			s.addFirstTombstone(entry)
+			if current, _ := change.Dataset.head.Get(version.Start); version.hasSameBytes(current) {
+				s.recordObjectBeginning(version, beginning)
+			}
 		}
 	}
 	firstRun, wasDiscarded := s.findDiscardedEntry(beginning.key)
@@ -358,7 +390,7 @@ func (s *State) explainChangeSince(version *Version, action string, key contentK
 func (s *State) explainChangeAfter(version *Version, action string, beginning tombstone) string {
 	dataset := version.Dataset
 	for newer := range dataset.iterateHead(version.Start, version.End) {
-		if s.isLaterVersion(newer, beginning) || s.precedesConfirmation(version, newer, beginning) {
+		if s.isLaterVersion(newer, beginning) || s.precedesConfirmation(version, newer, beginning) || s.mayBeLaterObject(version, newer, beginning) {
 			return fmt.Sprintf("chunk %d:%d is outdated: version %d was submitted after its first %s began", version.Start, version.End, newer.ID, action)
 		}
 	}
@@ -373,6 +405,16 @@ func (s *State) explainChangeAfter(version *Version, action string, beginning to
 func (s *State) isLaterVersion(version *Version, beginning tombstone) bool {
 	firstRun := tombstone{version: beginning.version, sequence: beginning.change + 1}
 	return s.wasRequestedAfter(version, firstRun) && !s.isFromEarlierUpload(version, beginning)
+}
+
+// mayBeLaterObject reports whether current has the bytes of version, was submitted after beginning, and may have
+// the date of a failed import of those bytes. That date does not apply to its URL and format.
+func (s *State) mayBeLaterObject(version, current *Version, beginning tombstone) bool {
+	if current.Start != version.Start || !version.hasSameBytes(current) {
+		return false
+	}
+	_, hasFailedImport := s.history.tombstones.Get(tombstone{key: current.getEarlierImportKey()})
+	return hasFailedImport && s.wasRequestedAfter(current, tombstone{version: beginning.version, sequence: beginning.change + 1})
 }
 
 // isLaterDeletion requires a changeID above beginning.change.

@@ -829,7 +829,8 @@ type CreateUploadRequest struct {
 	// With keys: that of an earlier response in this job. The earlier of the two beginnings counts.
 	Beginning *HistoryPosition `protobuf:"bytes,11,opt,name=beginning,proto3" json:"beginning,omitempty"`
 	// With record_only, instead of keys: at most 2,000 chunks of an import that began elapsed_microseconds ago, of
-	// which only the range and sha256 count. It needs records_beginnings in a response of ListChanges.
+	// which only the range, sha256, url and format count. The url is empty if it or the format has changed since, and
+	// all urls have at most 128 KiB. It needs records_beginnings in a response of ListChanges.
 	ImportedChunks []*ChunkSpec `protobuf:"bytes,12,rep,name=imported_chunks,json=importedChunks,proto3" json:"imported_chunks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -1286,7 +1286,7 @@ type UploadTarget struct {
 	Replace []*KeyRange            `protobuf:"bytes,4,rep,name=replace,proto3" json:"replace,omitempty"`
 	// Not set selects the position of this command.
 	Beginning *HistoryPosition `protobuf:"bytes,5,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	// Instead of keys: chunks of an import, with only their range and sha256.
+	// Instead of keys: chunks of an import, with only their range and sha256, and optionally their url and format.
 	ImportedChunks []*ChunkSpec `protobuf:"bytes,6,rep,name=imported_chunks,json=importedChunks,proto3" json:"imported_chunks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
