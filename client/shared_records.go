@@ -39,9 +39,9 @@ func hashRecordObject(chunk *pb.ChunkSpec) string {
 
 // earlierMarker is the file of another submission that began before the current one.
 type earlierMarker struct {
-	path         string
-	startedAt    time.Time
-	sharedChunks []*pb.ChunkSpec
+	path, timeLine string
+	startedAt      time.Time
+	sharedChunks   []*pb.ChunkSpec
 	// otherRecords has the hashes that match no chunk of the current submission.
 	otherRecords []byte
 }
@@ -55,15 +55,16 @@ func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec) (markers []earl
 		hashIndexes[string(m.records[index*recordHashSize:][:recordHashSize])] = index
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); len(name) != len(ownName) || !strings.HasPrefix(name, prefix) {
+		if name := entry.Name(); name == ownName || len(name) != len(ownName) || !strings.HasPrefix(name, prefix) {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
-		startedAt, records, err := readMarkerFile(path)
+		timeLine, records := readMarkerFile(path)
+		startedAt, err := parseMarkerTime(timeLine)
 		if err != nil || !startedAt.Before(m.startedAt) {
 			continue
 		}
-		marker := earlierMarker{path: path, startedAt: startedAt}
+		marker := earlierMarker{path: path, timeLine: timeLine, startedAt: startedAt}
 		if marker.matchRecords(records, chunks, hashIndexes); len(marker.sharedChunks) > 0 {
 			markers = append(markers, marker)
 		}
@@ -113,7 +114,7 @@ func (m earlierMarker) removeSharedRecords() {
 		return
 	}
 	defer file.Close()
-	if size, err := file.Write(encodeMarker(m.startedAt, m.otherRecords)); err == nil {
+	if size, err := file.Write(encodeMarker(m.timeLine, m.otherRecords)); err == nil {
 		_ = file.Truncate(int64(size))
 	}
 }

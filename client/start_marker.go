@@ -102,32 +102,30 @@ func getElapsedMicroseconds(startedAt time.Time) int64 {
 	return max(time.Since(startedAt), time.Since(startedAt.Round(0)), time.Microsecond).Microseconds()
 }
 
-func encodeMarker(startedAt time.Time, records []byte) []byte {
-	return slices.Concat([]byte(startedAt.UTC().Format(time.RFC3339Nano)+"\n"), records)
+func encodeMarker(timeLine string, records []byte) []byte {
+	return slices.Concat([]byte(timeLine+"\n"), records)
 }
 
-// readMarkerFile replaces a future time with unknownStart, because the clock has been set back by an unknown duration.
-func readMarkerFile(path string) (startedAt time.Time, records []byte, err error) {
-	content, _ := os.ReadFile(path) // The parser refuses empty content.
-	text, records, _ := bytes.Cut(content, []byte("\n"))
-	startedAt, err = time.Parse(time.RFC3339Nano, string(text))
-	if startedAt.After(time.Now()) {
-		startedAt = unknownStart
-	}
-	return startedAt, records, err
+// readMarkerFile returns an empty timeLine, which parseMarkerTime refuses, if the file is unreadable.
+func readMarkerFile(path string) (timeLine string, records []byte) {
+	content, _ := os.ReadFile(path)
+	line, records, _ := bytes.Cut(content, []byte("\n"))
+	return string(line), records
 }
 
 func (m *startMarker) openFile(path string) {
-	firstStart, _, err := readMarkerFile(path)
+	timeLine, _ := readMarkerFile(path)
+	firstStart, err := parseMarkerTime(timeLine)
+	ownStart := correctClockStep(m.startedAt)
 	outdatedPaths := []string{path}
-	if err == nil && !firstStart.After(m.startedAt) {
+	if err == nil && !firstStart.After(ownStart) {
 		outdatedPaths = nil
 	}
-	if err == nil && firstStart.Before(m.startedAt) {
+	if err == nil && firstStart.Before(ownStart) {
 		m.startedAt, m.isRerun, outdatedPaths = firstStart, true, m.paths
 	}
 	for _, outdatedPath := range outdatedPaths {
-		_ = os.WriteFile(outdatedPath, encodeMarker(m.startedAt, m.records), 0o600)
+		_ = os.WriteFile(outdatedPath, encodeMarker(formatMarkerTime(m.startedAt), m.records), 0o600)
 	}
 	m.paths = append(m.paths, path)
 }

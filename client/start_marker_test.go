@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -93,9 +95,24 @@ func TestReorderedChunksFindTheirMarker(t *testing.T) {
 	assert.Equal(t, hashChunks(chunks, nil), hashChunks([]*pb.ChunkSpec{chunks[1], chunks[0]}, nil))
 }
 
+// shiftBootTime gives timeLine the boot time of a clock that is ahead by clockLead, and optionally another boot ID.
+func shiftBootTime(t *testing.T, timeLine string, clockLead time.Duration, hasRebooted bool) string {
+	if runtime.GOOS != "linux" {
+		t.Skip("a marker has a boot ID only on Linux")
+	}
+	var text, bootID string
+	var bootNanoseconds int64
+	_, err := fmt.Sscan(timeLine, &text, &bootID, &bootNanoseconds)
+	require.NoError(t, err)
+	if hasRebooted {
+		bootID = "earlier-boot"
+	}
+	return fmt.Sprintf("%s %s %d", text, bootID, bootNanoseconds+clockLead.Nanoseconds())
+}
+
 // rerunAfterClockStep repeats an import that failed an hour ago, while the client's clock was ahead by
 // clockLead. Its chunk was corrected half an hour ago.
-func rerunAfterClockStep(t *testing.T, clockLead time.Duration, rerunChunks []*pb.ChunkSpec) error {
+func rerunAfterClockStep(t *testing.T, clockLead time.Duration, hasRebooted bool, rerunChunks []*pb.ChunkSpec) error {
 	cluster := newTestClient(t, serveSchedulers(t, mockScheduler{
 		changes: []*pb.Change{{Id: 1, AddedCount: 1, RemovedCount: 1, SubmittedAtUnixMilliseconds: time.Now().Add(-time.Hour / 2).UnixMilli()}},
 		submitChange: func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error) {
@@ -104,18 +121,38 @@ func rerunAfterClockStep(t *testing.T, clockLead time.Duration, rerunChunks []*p
 	}))
 	cluster.config.credentialsDirectory = t.TempDir()
 	chunks := buildChunks(1)
-	cluster.openSubmissionMarker("events", hashChunks(chunks, nil), ChangeOptions{StartedAt: time.Now().Add(clockLead - time.Hour)}, chunks...)
+	marker := cluster.openSubmissionMarker("events", hashChunks(chunks, nil), ChangeOptions{StartedAt: time.Now().Add(clockLead - time.Hour)}, chunks...)
+	timeLine, records := readMarkerFile(marker.paths[0])
+	require.NoError(t, os.WriteFile(marker.paths[0], encodeMarker(shiftBootTime(t, timeLine, clockLead, hasRebooted), records), 0o600))
 	_, err := cluster.Submit(t.Context(), "events", rerunChunks, ChangeOptions{AllowShrink: true})
 	return err
 }
 
 func TestMarkerWithAFutureTimeKeepsACorrection(t *testing.T) {
 	for _, rerunChunks := range [][]*pb.ChunkSpec{buildChunks(1), buildChunks(2)} {
-		assert.ErrorContains(t, rerunAfterClockStep(t, 2*time.Hour, rerunChunks), "cannot be ordered with change 1")
+		for _, hasRebooted := range []bool{false, true} {
+			assert.ErrorContains(t, rerunAfterClockStep(t, 2*time.Hour, hasRebooted, rerunChunks), "cannot be ordered with change 1")
+		}
 	}
 }
 
 func TestMarkerOfAFastClockKeepsACorrectionAfterItsTimeHasPassed(t *testing.T) {
+	for _, rerunChunks := range [][]*pb.ChunkSpec{buildChunks(1), buildChunks(2)} {
+		assert.ErrorContains(t, rerunAfterClockStep(t, 45*time.Minute, false, rerunChunks), "cannot be ordered with change 1")
+	}
+}
+
+func TestMarkerOfAFastClockKeepsACorrectionAfterAReboot(t *testing.T) {
 	testenv.ExpectFailure(t, "the rerun replaced the correction")
-	assert.Error(t, rerunAfterClockStep(t, 45*time.Minute, buildChunks(1)), "the rerun replaced the correction")
+	assert.Error(t, rerunAfterClockStep(t, 45*time.Minute, true, buildChunks(1)), "the rerun replaced the correction")
+}
+
+func TestMarkerTimeMovesOnlyByABackwardStep(t *testing.T) {
+	startedAt := time.Now().Add(-time.Hour).Round(0)
+	for _, clockLead := range []time.Duration{-time.Minute, 0, time.Minute} {
+		parsed, err := parseMarkerTime(shiftBootTime(t, formatMarkerTime(startedAt), clockLead, false))
+		require.NoError(t, err)
+		step := max(clockLead, 0)
+		assert.WithinDuration(t, startedAt.Add(-step), parsed, step/10, "clockLead %s", clockLead)
+	}
 }

@@ -62,7 +62,7 @@ func (s *historySample) showsEarlierChange(change *pb.Change, startedAt time.Tim
 	if change.SubmittedAtUnixMilliseconds == 0 {
 		maxDelay = maxSampleDelay
 	}
-	if s.page == nil || s.receivedAt.Round(0).Sub(startedAt) > maxDelay {
+	if s.page == nil || max(s.receivedAt.Sub(startedAt), s.receivedAt.Round(0).Sub(startedAt)) > maxDelay {
 		return false
 	}
 	return change.Id < s.page.NextBeforeId || len(s.page.Changes) > 0 && change.Id <= s.page.Changes[0].Id
@@ -174,7 +174,7 @@ func (c *Client) listLaterChanges(ctx context.Context, check orderCheck) (laterC
 	}
 	isEarlier := func(change *pb.Change) bool {
 		submittedAt := change.SubmittedAtUnixMilliseconds
-		return submittedAt != 0 && submittedAt <= check.startedAt.Add(clockOffset).UnixMilli() ||
+		return submittedAt != 0 && submittedAt <= correctClockStep(check.startedAt).Add(clockOffset).UnixMilli() ||
 			!check.isRerun && check.options.sample.showsEarlierChange(change, check.startedAt)
 	}
 	if len(page.Changes) > 0 && isEarlier(page.Changes[0]) || len(page.Changes) == 0 && page.NextBeforeId == 0 {
