@@ -86,7 +86,12 @@ func (c *Client) submitChange(ctx context.Context, dataset string, additions []*
 			return nil, err
 		}
 	}
-	response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
+	// With the same key, the check's dry run finds an attempt that was committed.
+	options.IdempotencyKey = request.Change.IdempotencyKey
+	checkOrder := func() error {
+		return c.refuseUnorderedCommand(ctx, c.newSubmissionCheck(ctx, dataset, additions, options, marker))
+	}
+	response, err := callSchedulerWithCheck(ctx, c, 1, checkOrder, func(service schedulerService, ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
 		if !options.hasRecordedBeginning {
 			request.ImportHash, request.ElapsedMicroseconds = hashChunks(additions, options.Replace), getElapsedMicroseconds(marker.startedAt)
 		}

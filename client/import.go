@@ -180,16 +180,14 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 		for _, change := range batch {
 			batchChunks = append(batchChunks, change.Add...)
 		}
-		// The validation, or an earlier batch, may have stalled.
+		// The validation, an earlier batch or an earlier attempt may have stalled.
 		check := newOrderCheck(batch[0].Dataset, batchChunks, options.ChangeOptions, options.marker, func() ([]*pb.Change, error) {
 			return c.validateBatches(ctx, []*pb.SubmitChangesRequest{proto.CloneOf(request)}, options)
 		})
 		check.ownChanges = changes
-		if err := c.refuseUnorderedCommand(ctx, check); err != nil {
-			return changes, err
-		}
+		checkOrder := func() error { return c.refuseUnorderedCommand(ctx, check) }
 		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
-		response, err := callScheduler(ctx, c, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
+		response, err := callSchedulerWithCheck(ctx, c, 1, checkOrder, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
 			if !options.DryRun && (len(changes) == 0 || options.marker.isRerun) {
 				request.Beginning, request.ElapsedMicroseconds = beginning, getElapsedMicroseconds(options.marker.startedAt)
 			}

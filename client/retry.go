@@ -37,7 +37,7 @@ const (
 )
 
 // ErrUnavailable means that every attempt failed for a transient reason, or that
-// the credentials were refused after such an attempt. A change
+// the credentials, or a retry that may be outdated, were refused after such an attempt. A change
 // may have been committed all the same: submit it again with the same idempotency key.
 var ErrUnavailable = errors.New("cluster unavailable")
 
@@ -255,12 +255,26 @@ func callScheduler[Request proto.Message, Response any](ctx context.Context, c *
 // callSchedulerWithTimeoutFactor multiplies each attempt's timeout for the answer, but not those of the probes.
 func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int,
 	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
+) (*Response, error) {
+	return callSchedulerWithCheck(ctx, c, timeoutFactor, func() error { return nil }, method, request)
+}
+
+// callSchedulerWithCheck calls checkAttempt before each attempt, outside its timeout. An error of that check ends the call.
+func callSchedulerWithCheck[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int, checkAttempt func() error,
+	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (response *Response, err error) {
 	c.identifyRequest(request)
 	requestBytes := proto.Size(request)
 	timeoutFactor += requestBytes / requestBytesPerTimeout
 	probeFactor := 1 + requestBytes/requestBytesPerProbeTimeout
+	var checkError error
+	var wasSent bool
 	err = c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
+		// The check has made its own retries.
+		if checkError = checkAttempt(); checkError != nil {
+			return nil //nolint:nilerr // checkError is returned below.
+		}
+		wasSent = true
 		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*(timeout+c.commitDelay.GetDelay()))
 		defer cancel()
 		return c.runWatched(attemptContext, addresses, index, time.Duration(probeFactor)*timeout, func(ctx context.Context) (err error) {
@@ -268,6 +282,15 @@ func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx con
 			return err
 		})
 	})
+	if checkError != nil {
+		c.lastAttemptAnswered.Store(false)
+		if wasSent && errors.As(checkError, new(*RefusalError)) {
+			// A RefusalError would claim that nothing was changed.
+			reason, _, _ := strings.Cut(checkError.Error(), ". Nothing was changed")
+			return nil, fmt.Errorf("%w: an earlier attempt may have been committed, and its retry was refused: %s", ErrUnavailable, reason)
+		}
+		return nil, checkError
+	}
 	if err != nil {
 		return response, err
 	}

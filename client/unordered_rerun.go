@@ -139,7 +139,8 @@ func (c *Client) refuseUnorderedCommand(ctx context.Context, check orderCheck) e
 		return err
 	}
 	addedKeys, removedKeys := check.collectKeys(previews, (*pb.Change).GetAddedCount), check.collectKeys(previews, (*pb.Change).GetRemovedCount)
-	// The dry run may have been slow.
+	// An earlier attempt may have committed a part of a batch, and the dry run may have been slow.
+	check.ownChanges = slices.Concat(check.ownChanges, previews)
 	laterChanges, err := c.listLaterChanges(ctx, check)
 	for _, change := range laterChanges {
 		if change.AddedCount > 0 && mayOverlap(change, removedKeys) || change.RemovedCount > 0 && mayOverlap(change, addedKeys) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,7 +130,6 @@ func TestRerunUnderAnEarlierLeaderIsDatedByTheSchedulersClock(t *testing.T) {
 }
 
 func TestRetriedSubmissionKeepsACorrectionUnderAnEarlierLeader(t *testing.T) {
-	testenv.ExpectFailure(t, "the retry replaced the correction")
 	leader := &mockReleasedLeader{}
 	var failure sync.Once
 	leader.onSubmission = func() (err error) {
@@ -140,6 +140,66 @@ func TestRetriedSubmissionKeepsACorrectionUnderAnEarlierLeader(t *testing.T) {
 		return err
 	}
 	assert.Error(t, deleteFirstChunk(t, leader.openClient(t), ChangeOptions{}), "the retry replaced the correction")
+}
+
+func TestSubmissionInTransitKeepsACorrectionUnderAnEarlierLeader(t *testing.T) {
+	testenv.ExpectFailure(t, "the submission replaced the correction")
+	leader := &mockReleasedLeader{}
+	leader.onSubmission = func() error {
+		leader.addChange(time.Now().UnixMilli() + 1)
+		return nil
+	}
+	assert.Error(t, deleteFirstChunk(t, leader.openClient(t), ChangeOptions{}), "the submission replaced the correction")
+}
+
+func TestRefusedRetryHasAnUnknownOutcomeAndKeepsItsMarker(t *testing.T) {
+	leader := &mockReleasedLeader{}
+	leader.onSubmission = func() error {
+		leader.addChange(0)
+		return errNoLeader
+	}
+	cluster := leader.openClient(t)
+	err := deleteFirstChunk(t, cluster, ChangeOptions{})
+	assert.ErrorIs(t, err, ErrUnavailable)
+	assert.NotErrorAs(t, err, new(*RefusalError))
+	assert.ErrorAs(t, deleteFirstChunk(t, cluster, ChangeOptions{}), new(*RefusalError))
+}
+
+func TestCommittedAttemptRefusesNoRetryUnderAnEarlierLeader(t *testing.T) {
+	for _, chunkCount := range []int{1, 3} {
+		var committedKey atomic.Pointer[string]
+		committed := &pb.Change{Id: 1, AddedCount: 1, RemovedCount: 1}
+		// The first attempt commits one change, and loses its connection.
+		submitRequest := func(request *pb.ChangeRequest, isDryRun bool) *pb.Change {
+			if !isDryRun && committedKey.CompareAndSwap(nil, &request.IdempotencyKey) {
+				panic(http.ErrAbortHandler)
+			}
+			if key := committedKey.Load(); key != nil && *key == request.IdempotencyKey {
+				return committed
+			}
+			return &pb.Change{AddedCount: 1, RemovedCount: 1}
+		}
+		cluster := newTestClient(t, serveSchedulers(t, mockScheduler{
+			listChanges: func() []*pb.Change {
+				if committedKey.Load() == nil {
+					return nil
+				}
+				return []*pb.Change{committed}
+			},
+			submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+				return submitRequest(request.Change, request.DryRun), nil
+			},
+			submitChanges: func(request *pb.SubmitChangesRequest) (results []*pb.SubmitResult) {
+				for _, change := range request.Changes {
+					results = append(results, &pb.SubmitResult{Change: submitRequest(change, request.DryRun)})
+				}
+				return results
+			},
+		}))
+		changes, err := cluster.Import(t.Context(), "events", buildChunks(chunkCount), ImportOptions{ChangeOptions: ChangeOptions{AllowShrink: true}})
+		require.NoError(t, err)
+		assert.Len(t, changes, chunkCount)
+	}
 }
 
 func TestSlowFirstCallKeepsACorrectionWithoutATime(t *testing.T) {

@@ -79,7 +79,7 @@ func TestRerunOfAMoveWithAChangedManifestKeepsALaterMove(t *testing.T) {
 	importManifest := func(name, otherRecords string) (currentURL string) {
 		storeManifest(name, otherRecords)
 		w.runCommand("chunk import events %s.csv --wait", name)
-		return w.listChunks()[0].Chunk.Url
+		return w.listChunks()[0].URL
 	}
 	importManifest("original", "")
 	storeManifest("failed", "")

@@ -10,6 +10,6 @@
 
 **Cost.** One more concurrent call for each command, and one or more before each submission during an upgrade. Under b376605, a concurrent change of other keys of the dataset can refuse a command, and so can any earlier change if its first call takes over 5 s. It then needs `--force` or `--expect`.
 
-**Open.** The check and the submission are two calls, and an earlier leader cannot make the second conditional. A shorter limit than 5 s would refuse ordinary commands after each failover. `TestRetriedSubmissionKeepsACorrectionUnderAnEarlierLeader` and `TestSlowFirstCallKeepsACorrectionWithoutATime` are expected to fail.
+**Open.** The check and the submission are two calls, and an earlier leader cannot make the second conditional. A shorter limit than 5 s would refuse ordinary commands after each failover. See `bug-retry-under-earlier-leader.md` for the later attempts.
 
 **Tests.** `TestStalledFirstRunKeepsALaterCorrectionUnderAReleasedLeader`, `TestStalledDeletionIsCheckedUnderAnEarlierLeader`, `TestRerunUnderAnEarlierLeaderIsDatedByTheSchedulersClock`.
