@@ -38,3 +38,16 @@ func TestManifestWithoutARootReplacesAPendingVersionWithAWrongOne(t *testing.T) 
 	f.submitPending(newImport(mistaken))
 	assert.Len(t, f.submitPending(newImport(corrected)).Adds, 1, "the second change only repeats the first")
 }
+
+func TestOutdatedRerunWithoutARootEndsWithThePendingChangeThatItRepeats(t *testing.T) {
+	f := newRerunFixture(t)
+	outdated := f.NewChunk(0, 10, 1)
+	outdated.Root = ""
+	f.requireAddition(outdated)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	withRoot := proto.CloneOf(outdated)
+	withRoot.Root = strings.Repeat("1", 64)
+	forced, rerun := f.submitPending(newForcedRequest(newImport(withRoot))), f.submitPending(newImport(outdated))
+	f.failChange(forced)
+	assert.False(t, rerun.IsPending(), "the rerun would replace the correction")
+}
