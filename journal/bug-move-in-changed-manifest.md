@@ -15,6 +15,6 @@ Attempts to break the fix found four related faults, which are fixed too:
 - After an in-place restore, a skipped move counted as of its skip, and its repetition was applied.
 - A second restore dropped every discarded beginning without a sequence, because the test for a rewound beginning also matched the discarded entry itself.
 
-**Cost.** A marker has 16 bytes for each record instead of 8. After a failure, one commit for each 1,000 shared records or 128 KiB of URLs, and a third tombstone for each record.
+**Cost.** A marker has 16 bytes for each record instead of 8. After a failure, one commit for each 1,000 shared records or 128 KiB of URLs, and a third tombstone for each record. A move to the URL of an abandoned import counts as its rerun, in any manifest.
 
 **Tests.** `TestMoveInAChangedManifestKeepsALaterMove`, `TestRerunOfAMoveWithAChangedManifestKeepsALaterMove`, `TestSharedRecordHasAURLOnlyIfThatIsUnchanged`, and those of `move_order_test.go`.
