@@ -135,22 +135,7 @@ func (p *Planner) startChange(current *changeTask) {
 			p.admission.getWaiting(dependent).addChange(dependent)
 		}
 	}
-	// A correction to a hot chunk places its extra replicas along with its floor.
-	current.inheritedExtras = nil
-	for _, removed := range current.change.Removes {
-		if removed.ExtraReplicas == 0 {
-			continue
-		}
-		successors := state.FindOverlapping(current.change.Adds, removed.Start, removed.End)
-		for _, added := range successors {
-			if current.inheritedExtras == nil {
-				current.inheritedExtras = map[*state.Version]int{}
-			}
-			p.hotspots.trackSuccessor(added, removed)
-			current.inheritedExtras[added] += (int(removed.ExtraReplicas) + len(successors) - 1) / len(successors)
-			p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: added.ID, Amount: int64(current.inheritedExtras[added])})
-		}
-	}
+	p.inheritExtras(current)
 }
 
 // findStartBlocker returns why the change cannot start now, or "".

@@ -41,6 +41,8 @@ type changeTask struct {
 	retryAt time.Duration
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
 	inheritedExtras map[*state.Version]int
+	// hadExtras means that an earlier start gave it some.
+	hadExtras bool
 
 	// addCount is the number of additions at its start, of which readyCount have their floor.
 	addCount   int

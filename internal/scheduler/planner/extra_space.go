@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
@@ -66,4 +67,34 @@ func (p *Planner) limitExtraSpace() bool {
 		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: extraCount})
 	}
 	return true
+}
+
+// inheritExtras lets a correction to a hot chunk place its extra replicas along with its floor, whose
+// space must be reserved already. Pending extras never shrink, so it gets none if they need over half of
+// the spare space, or if an earlier start had some, which may have caused its suspension.
+func (p *Planner) inheritExtras(current *changeTask) {
+	change, extras := current.change, map[*state.Version]int{}
+	var extraBytes int64
+	for _, removed := range change.Removes {
+		if removed.ExtraReplicas == 0 {
+			continue
+		}
+		successors := state.FindOverlapping(change.Adds, removed.Start, removed.End)
+		for _, added := range successors {
+			p.hotspots.trackSuccessor(added, removed)
+			count := (int(removed.ExtraReplicas) + len(successors) - 1) / len(successors)
+			extras[added] += count
+			extraBytes += int64(count) * added.Size
+		}
+	}
+	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds, func(added *state.Version) bool { return added.ExtraReplicas > 0 })
+	if len(extras) == 0 || current.hadExtras || extraBytes > p.getSpareBytes(change.IsBulk())/2 {
+		extras = nil
+	}
+	current.inheritedExtras = extras
+	for _, added := range change.Adds {
+		if extras[added] != int(added.ExtraReplicas) {
+			p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: added.ID, Amount: int64(extras[added])})
+		}
+	}
 }

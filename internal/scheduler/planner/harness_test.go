@@ -43,6 +43,8 @@ type harness struct {
 	failure *pb.DownloadFailure
 	// failures overrides failure for single workers.
 	failures map[*state.Worker]*pb.DownloadFailure
+	// retrying versions have a source that is down. Workers report that, and run their other downloads.
+	retrying []*state.Version
 	// hung workers receive every byte, and never confirm.
 	hung     map[*state.Worker]bool
 	reports  map[*state.Worker]*pb.WorkerReport
@@ -97,7 +99,11 @@ func (h *harness) runWorker(worker *state.Worker, step *planner.Step) {
 	for _, version := range worker.Versions {
 		switch statetest.GetReplicaState(version, worker) {
 		case state.Assigned:
-			downloads = append(downloads, version)
+			if slices.Contains(h.retrying, version) {
+				report.Progress = append(report.Progress, &pb.DownloadProgress{Version: version.ID, Error: "connection refused"})
+			} else {
+				downloads = append(downloads, version)
+			}
 		case state.Cancelling, state.Dropping:
 			delete(h.received[worker], version.ID)
 			step.Add(h.NewOperation(state.OpRecordAbsent, version, worker))
@@ -133,7 +139,7 @@ func (h *harness) runDownload(worker *state.Worker, version *state.Version, repo
 		report.ReceivedBytes += byteCount
 	}
 	progress.Received, progress.Written = h.received[worker][version.ID], h.received[worker][version.ID]
-	report.Progress = []*pb.DownloadProgress{progress}
+	report.Progress = append(report.Progress, progress)
 	if progress.Written >= version.Size && !h.hung[worker] {
 		step.Add(h.NewOperation(state.OpRecordComplete, version, worker))
 	}

@@ -27,7 +27,7 @@ const (
 	// maxDownloads limits a worker's queue of one reason, however small the chunks are.
 	maxDownloads = 128
 	// maxPreemption ages waiting downloads. Once a reason has put this many mean transfers
-	// ahead of them, the worker takes no more of that reason until one of them is complete.
+	// ahead of them, the worker takes no more of that reason until one of them is complete, or they are failing.
 	maxPreemption = 6
 )
 
@@ -136,7 +136,7 @@ func (n *node) updateLoads(model *costModel) {
 	lowerCount := 0
 	for _, reason := range slices.Backward(servingOrder) {
 		n.loads[reason].delayWeight = delayWeight
-		if lowerCount == 0 {
+		if lowerCount == 0 || n.preemptedSeconds[reason] > 0 && n.loads[reason].ownCount == 0 && n.areLowerPrioritiesFailing(reason) {
 			n.preemptedSeconds[reason] = 0
 		}
 		lowerCount += n.loads[reason].ownCount
@@ -144,6 +144,21 @@ func (n *node) updateLoads(model *costModel) {
 			delayWeight = max(delayWeight, policies[reason].delayWeight)
 		}
 	}
+}
+
+// areLowerPrioritiesFailing reports whether, among the downloads that reason preempts, one is
+// retrying an error and none is advancing. Such downloads may never end, and use no budget.
+func (n *node) areLowerPrioritiesFailing(reason pb.Reason) (hasError bool) {
+	for _, entry := range n.downloads {
+		switch {
+		case !nodeprotocol.Precedes(reason, entry.reason):
+		case entry.lastError != "":
+			hasError = true
+		case entry.written > 0:
+			return false
+		}
+	}
+	return hasError
 }
 
 // getWait returns the seconds until a new download of this reason starts.

@@ -137,6 +137,13 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	if isListing || c.reportingCount < c.aliveCount {
 		return
 	}
+	for _, replica := range version.Replicas {
+		// Its worker was not eligible at the publication. A retired copy can still be listed.
+		isUnlistable := replica.State == state.Confirmed && replica.Worker.IsQuarantined() && replica.Worker.Liveness != state.Dead
+		if isUnlistable && version.CountEligible(state.Listed) >= version.Floor() {
+			p.emit(task, state.OpRetire, replica.Worker, noReason)
+		}
+	}
 	if surplus := p.selectSurplusReplica(task, c); surplus != nil {
 		p.emit(task, state.OpRetire, surplus, noReason)
 	}
