@@ -12,4 +12,14 @@
 
 **Test.** `TestDrainLeavesTheSpaceThatAPendingChangeHasReserved`.
 
-**Open.** Reservations are a sum over the fleet, so a replacement can still fill the one operator that the change needs (`TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator`, expected to fail). Reservations by operator were not tried.
+## At one operator
+
+**Cause.** Reservations are a sum over the fleet, so a replacement could still fill the one operator that the change needed.
+
+**Fix.** The planner also sums, for each k below the floor, the missing replicas that k operators cannot take. If the space outside the k emptiest operators is no larger, a replacement goes only to one of those k, or to an operator with space beyond every incomplete chunk that it lacks. Dividing the reservation by the floor was rejected: it underestimates the need once a fast operator is ahead.
+
+**Check.** In 432 random tight fleets with a drain during a change, 98 changes were suspended before the fix and 75 after it. A planner without any replacement suspends 74, because the drained worker's own space is missing. No change that was published before stayed pending.
+
+**Cost.** If only the change or the drain fits, the change now wins: 19 drains waited for capacity instead of 7. A drain also waits for space that a stalled change may need.
+
+**Tests.** `TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator`, `TestDrainUsesAnOperatorThatThePendingChangeNoLongerNeeds`.

@@ -80,6 +80,7 @@ type admission struct {
 	proposed []*changeTask
 	// reservedBytes is the part of the started changes' footprints not yet assigned.
 	reservedBytes int64
+	missing       missingReplicaTotals
 	// waitingBytes sums the footprints of the unstarted changes that could fit.
 	waitingBytes int64
 	// pendingBytes and pendingReplicaCount sum over all pending changes, and appendBytes over the appends.
@@ -90,7 +91,7 @@ type admission struct {
 }
 
 func newAdmission() admission {
-	return admission{changes: map[*state.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}}
+	return admission{changes: map[*state.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals()}
 }
 
 // getUnplacedBytes returns the size of the replicas that pending changes have yet to be assigned.
@@ -135,6 +136,7 @@ func (a *admission) findStarted(change *state.Change, task *task) *changeTask {
 	if task.change != nil {
 		setCountedFlag(&task.isReady, &task.change.readyCount, false)
 		a.setReservation(task, 0)
+		a.missing.setReplicas(task, 0, nil)
 	}
 	return nil
 }
@@ -215,6 +217,7 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 		if isStarted {
 			task.change, task.isReady = current, task.isReady && task.change == current
 			p.reserveReplicas(task, version.Floor())
+			a.missing.setReplicas(task, version.Floor(), nil)
 		}
 		if isStarted && current.reason == smallChange {
 			p.changeSizes.addSize(version.Size)
@@ -269,6 +272,8 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified)
 	p.updatePriority(current)
 	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
+	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
+	p.admission.missing.setReplicas(task, version.Floor()-len(operators), operators)
 	if current.readyCount == int64(len(current.change.Adds)) {
 		p.admission.publishable.Set(current.change.ID, current)
 	}

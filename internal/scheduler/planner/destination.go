@@ -32,6 +32,8 @@ type request struct {
 	isExtra, isSpare bool
 	// hasFloorWithDraining means that a pending version has draining holders, and meets its floor with them.
 	hasFloorWithDraining bool
+	// minOperatorFreeBytes, if not zero, means that started changes may need the space of an operator with less.
+	minOperatorFreeBytes int64
 	// needsIdleWorker excludes the workers that have a download of this reason.
 	needsIdleWorker bool
 	// inheritsOriginShare means that it replaces a download that releases its share of origin_budget.
@@ -61,6 +63,9 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 		r.excludedOperators = operators
 	}
 	r.hasFloorWithDraining = len(c.drainingHolders) > 0 && len(listOperators(c.holders, c.drainingHolders, c.incoming)) >= version.Floor()
+	if r.hasFloorWithDraining {
+		r.minOperatorFreeBytes = p.getMinOperatorFreeBytes(version.Size)
+	}
 	if r.isExtra && reason == hot {
 		p.restrictToPartition(&r, slices.Concat(c.holders, c.incoming))
 	}
@@ -104,7 +109,7 @@ func (p *Planner) canHold(r *request, candidate *node) bool {
 	if r.requiredOperator != "" && r.requiredOperator != candidate.worker.Operator {
 		return false
 	}
-	return r.allows(candidate) && (!r.isHot || p.hasQueryHeadroom(candidate))
+	return r.allows(candidate) && (!r.isHot || p.hasQueryHeadroom(candidate)) && p.canOperatorSpareSpace(r, candidate.worker.Operator)
 }
 
 // relaxUntilFeasible drops preferences until some usable worker, busy or not, can
@@ -113,7 +118,7 @@ func (p *Planner) relaxUntilFeasible(r *request) bool {
 	if r.isExtra && (r.reason == hot || r.isSpare) && p.getSpareBytes(r.isSpare) < r.version.Size {
 		return false
 	}
-	if r.hasFloorWithDraining && p.admission.reservedBytes > 0 && p.getSpareBytes(false) < r.version.Size {
+	if r.hasFloorWithDraining && !p.fitsBesideMissingReplicas(r.version.Size) {
 		// Its change does not need this replica, but may need the reserved space.
 		return false
 	}
@@ -264,7 +269,8 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 func (p *Planner) canBuildLocally(r *request, source state.LocalSource) bool {
 	worker, holder := source.Worker, p.fleet.getNode(source.Worker)
 	// The worker stores the patch until it has built the copy.
-	hasSpace := holder.getFreeBytes() >= r.version.Size+source.TransferSize || slices.Contains(p.state.ListLinkHolders(r.version), worker)
+	hasSpace := holder.getFreeBytes() >= r.version.Size+source.TransferSize && p.canOperatorSpareSpace(r, worker.Operator) ||
+		slices.Contains(p.state.ListLinkHolders(r.version), worker)
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
 	return isWorking && (!worker.Draining || r.acceptsDraining) && hasCurrentFeatures(worker) && hasSpace && r.allowsWorker(holder)
 }

@@ -132,7 +132,6 @@ func TestDrainLeavesTheSpaceThatAPendingChangeHasReserved(t *testing.T) {
 }
 
 func TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator(t *testing.T) {
-	testenv.ExpectFailure(t, "the change is suspended")
 	h := newHarness(t)
 	h.setFloor(2)
 	large, draining := h.AddWorkers(1, 1000*chunkSize)[0], h.AddWorkers(1, 20*chunkSize)[0]
@@ -146,6 +145,23 @@ func TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator(t *testing.T) {
 	}
 	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, draining))
 	h.runUntilVisibleWithoutSuspension(2000, change)
+}
+
+func TestDrainUsesAnOperatorThatThePendingChangeNoLongerNeeds(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(2)
+	workers := h.addWorkersOfOperator("a", 2, 20*chunkSize)
+	h.stalled[h.addWorkersOfOperator("b", 1, 1000*chunkSize)[0]] = true
+	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 20), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+	require.NoError(t, err)
+	change := h.PendingChange(status.GetId())
+	h.Start(change)
+	for _, version := range change.Adds {
+		h.Place(version, workers[0])
+	}
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.runUntil(400, func() bool { return len(workers[0].Versions) == 0 })
+	assert.True(t, change.IsPending())
 }
 
 func TestChangeWithADrainingHolderIsNotSuspendedForAnExtraReplica(t *testing.T) {

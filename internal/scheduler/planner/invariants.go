@@ -18,6 +18,8 @@ func (p *Planner) CheckSettled() error {
 		return fmt.Errorf("the planner tracks %d changes, of which %d are started", len(a.changes), a.started.Len())
 	case a.getUnplacedBytes() != 0 || a.pendingBytes != 0 || p.copyBytes != [reasonCount]int64{}:
 		return fmt.Errorf("the planner counts %d unplaced, %d pending and %v assigned bytes", a.getUnplacedBytes(), a.pendingBytes, p.copyBytes)
+	case a.missing.versionBytes != 0 || len(a.missing.heldBytes) > 0:
+		return fmt.Errorf("the planner counts missing replicas: %+v", a.missing)
 	case p.belowFloorCount != 0 || p.unavailableCount != 0:
 		return fmt.Errorf("the planner counts %d chunks below their floor and %d unavailable", p.belowFloorCount, p.unavailableCount)
 	case p.hotspots.tracked.Len() > 0:

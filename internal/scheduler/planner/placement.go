@@ -116,6 +116,7 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 	}
 	if task.change != nil {
 		p.admission.setReservation(task, max(task.reservedBytes-version.Size, 0))
+		p.admission.missing.recordAssignment(task, destination.worker.Operator)
 		task.change.noSpaceSince = 0
 		p.admission.clearStarved(task.change)
 	}

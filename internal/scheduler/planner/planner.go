@@ -142,6 +142,7 @@ type task struct {
 	change                  *changeTask
 	isReady, isSpareRefused bool
 	reservedBytes           int64
+	missing                 missingReplicas
 	// verifiedIn is the last step that sets its root or the state of its object.
 	verifiedIn uint64
 

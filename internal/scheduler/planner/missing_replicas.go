@@ -1,0 +1,98 @@
+package planner
+
+import "slices"
+
+// An operator takes one copy of a chunk, so a change can lack space in a fleet that has plenty.
+// The replacement of a draining holder, which no change needs, leaves that space at each operator.
+
+// missingReplicas describes the replicas of a started change's version that are not yet assigned.
+type missingReplicas struct {
+	count, floor int
+	size         int64
+	// holdingOperators have a copy or a download, and so can take none of them.
+	holdingOperators []string
+}
+
+// missingReplicaTotals sums missingReplicas. Unlike admission.reservedBytes, it includes the imports of a migration.
+type missingReplicaTotals struct {
+	// bytesOutside[k] bounds the bytes that any k operators cannot take, whatever their space.
+	bytesOutside []int64
+	// versionBytes is the size of one copy of each version, and heldBytes the part of it that each operator has.
+	versionBytes int64
+	heldBytes    map[string]int64
+}
+
+func newMissingReplicaTotals() missingReplicaTotals {
+	return missingReplicaTotals{bytesOutside: []int64{0}, heldBytes: map[string]int64{}}
+}
+
+func (t *missingReplicaTotals) addReplicas(missing *missingReplicas, sign int64) {
+	if missing.count <= 0 {
+		return
+	}
+	size := sign * missing.size
+	for operatorCount := range missing.floor {
+		if operatorCount == len(t.bytesOutside) {
+			t.bytesOutside = append(t.bytesOutside, 0)
+		}
+		t.bytesOutside[operatorCount] += size * int64(min(missing.count, missing.floor-operatorCount))
+	}
+	t.versionBytes += size
+	for _, operator := range missing.holdingOperators {
+		if t.heldBytes[operator] += size; t.heldBytes[operator] == 0 {
+			delete(t.heldBytes, operator)
+		}
+	}
+}
+
+func (t *missingReplicaTotals) setReplicas(task *task, count int, holdingOperators []string) {
+	t.addReplicas(&task.missing, -1)
+	task.missing = missingReplicas{}
+	if count > 0 {
+		task.missing = missingReplicas{count, task.version.Floor(), task.version.Size, slices.Clone(holdingOperators)}
+	}
+	t.addReplicas(&task.missing, +1)
+}
+
+func (t *missingReplicaTotals) recordAssignment(task *task, operator string) {
+	if missing := task.missing; missing.count > 0 && !slices.Contains(missing.holdingOperators, operator) {
+		t.setReplicas(task, missing.count-1, append(missing.holdingOperators, operator))
+	}
+}
+
+// fitsBesideMissingReplicas reports whether the fleet has size bytes beyond the missing replicas and the headroom.
+func (p *Planner) fitsBesideMissingReplicas(size int64) bool {
+	missingBytes := p.admission.missing.bytesOutside[0]
+	return missingBytes == 0 || p.fleet.freeBytes-missingBytes-p.getHeadroom(false) >= size
+}
+
+// getSizeWithFragmentation adds the end of each disk, which may be too small for a chunk.
+func (p *Planner) getSizeWithFragmentation(size int64) int64 {
+	return size * int64(1+p.fleet.usable.Len())
+}
+
+// getMinOperatorFreeBytes returns request.minOperatorFreeBytes. If the missing replicas may need all space
+// outside the k operators with the most, only an operator that stays among those k can spare size bytes.
+func (p *Planner) getMinOperatorFreeBytes(size int64) (minFreeBytes int64) {
+	bytesOutside := p.admission.missing.bytesOutside
+	operatorCount, freeOutside := 0, p.fleet.operators.totalFree
+	p.fleet.operators.bySpace.Reverse(func(operator operatorSpace) bool {
+		if needed := bytesOutside[operatorCount]; needed > 0 && freeOutside-needed < p.getSizeWithFragmentation(size) {
+			minFreeBytes = operator.freeBytes + size
+			return false
+		}
+		operatorCount, freeOutside = operatorCount+1, freeOutside-operator.freeBytes
+		return operatorCount < len(bytesOutside)
+	})
+	return minFreeBytes
+}
+
+// canOperatorSpareSpace reports whether the missing replicas do not need the space that r takes at operator.
+func (p *Planner) canOperatorSpareSpace(r *request, operator string) bool {
+	if r.minOperatorFreeBytes == 0 {
+		return true
+	}
+	missing, freeBytes := &p.admission.missing, p.fleet.operators.freeBytes[operator]
+	maxNeededBytes := missing.versionBytes - missing.heldBytes[operator]
+	return freeBytes >= r.minOperatorFreeBytes || maxNeededBytes == 0 || freeBytes-maxNeededBytes >= p.getSizeWithFragmentation(r.version.Size)
+}
