@@ -219,7 +219,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 		}
 		task.reviewedIn, task.planned = p.stepCount, nil
 	}
-	if version.Phase != state.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.isAdoptionOnly(task)) {
+	if version.Phase != state.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.awaitsAdoption(task, reason)) {
 		return demandEnded
 	}
 	c := p.classifyReplicas(task)

@@ -191,9 +191,31 @@ func newDrainDuringMigration(t *testing.T) (*harness, *state.Worker) {
 }
 
 func TestDrainReplacesAnAdoptedCopyDuringAMigration(t *testing.T) {
-	testenv.ExpectFailure(t, "the drained worker has replicas")
 	_, holder := newDrainDuringMigration(t)
 	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
+}
+
+func TestDrainEndsDuringAMigration(t *testing.T) {
+	testenv.ExpectFailure(t, "the drained worker has copies")
+	_, holder := newDrainDuringMigration(t)
+	assert.Zero(t, holder.Usage.UsedBytes, "the drained worker has copies")
+}
+
+func TestDrainLeavesTheSpaceForLaterAdoptions(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	h.SetSetting("migrating", "true")
+	workers := h.AddWorkers(2, chunkSize)
+	change := h.putChunks(0, 2, chunkSize)
+	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[0], workers[0]))
+	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(state.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.runCycles(100)
+	h.changeLeader()
+	h.runCycles(100)
+	require.Empty(t, h.assignedCount)
+	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[1], workers[1]))
+	h.runUntilVisibleWithoutSuspension(30, change)
 }
 
 func TestDrainEndsAfterAMigration(t *testing.T) {

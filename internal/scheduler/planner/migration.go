@@ -4,9 +4,10 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// During a migration, an imported chunk gets replicas only by adoption, because a
+// During a migration, an imported chunk gets its floor only by adoption, because a
 // worker that has not yet started may have its file.
 
 const migrationReason = "waiting for workers to adopt its files; `chunksched migration finish` downloads those that no worker has"
@@ -14,6 +15,12 @@ const migrationReason = "waiting for workers to adopt its files; `chunksched mig
 // isAdoptionOnly reports whether the task's version belongs to an import that a migration holds.
 func (p *Planner) isAdoptionOnly(task *task) bool {
 	return task.change != nil && p.state.IsAdoptionOnly(task.change.change)
+}
+
+// awaitsAdoption reports whether a migration withholds the downloads for deficit. A version
+// with the deficit drain has its floor, so its draining holder is replaced as a visible version's is.
+func (p *Planner) awaitsAdoption(task *task, deficit pb.Reason) bool {
+	return deficit != drain && p.isAdoptionOnly(task)
 }
 
 // hasRetiredCopy reports whether a connected worker has a copy that the change can adopt.

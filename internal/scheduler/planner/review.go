@@ -56,7 +56,7 @@ func (p *Planner) review(task *task) {
 		task.queuedAs, task.waitingReason = noReason, fmt.Sprintf("waiting for change %d, which adds the base of its patch", baseChange.ID)
 	case isSuspended:
 		task.queuedAs = noReason
-	case reason != noReason && p.isAdoptionOnly(task):
+	case reason != noReason && p.awaitsAdoption(task, reason):
 		task.queuedAs, task.waitingReason = noReason, migrationReason
 	case reason != noReason:
 		if task.waitingReason == migrationReason {
