@@ -1,11 +1,13 @@
-# Open: a cut-off site with a minority of the gateways gets no extra replica
+# A cut-off site with a minority of the gateways got no extra replica
 
 **Found by** an independent tester (a model) of the clients. 673dc45 has it too.
 
 **Symptom.** Two of five gateways, at one of five sites, lost all remote workers. 12 of 30 chunks stayed unreadable there, and `status` had no warning.
 
-**Cause.** A gateway that reaches under half of the workers sends only probe requests. `detectGatewayPartition` counts those only from most of the fleet's gateways, not most of a site's.
+**Cause.** A gateway that reaches under half of the workers sends only probe requests. `detectGatewayPartition` counted those only from most of the fleet's gateways, not most of a site's.
 
-**Fix.** None was tried, for lack of time. A majority for each site would let a site's only gateway cause extra replicas, which the present rule prevents on purpose.
+**Fix.** The same rule also applies to each named site, for that site's reports only, and `status` names the workers. Liveness is unaffected. Such a site without workers has its own set of unreachable workers: in the shared set, the two sides of a failed link would exclude every worker.
 
-**Test.** `TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica` is expected to fail. Its gateways have sites, and its workers have none.
+**Cost.** A site's only gateway can cause extra replicas of the chunks that it fails to read, within the budgets and the space for extras, until no worker has served it for `repair_delay` or a minute.
+
+**Tests.** `TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica`, `TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed`, `TestSitesWithoutWorkersGetTheirOwnExtraReplicas`.

@@ -45,7 +45,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 
 func (l *leader) planStep(now time.Duration) *planner.Step {
 	step := &planner.Step{Now: now, ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
-	step.AreProbeRequestsConfirmed = l.workers.areProbeRequestsConfirmed
+	step.AreProbeRequestsConfirmed, step.PartitionedSites = l.workers.areProbeRequestsConfirmed, l.workers.partitionedSites
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now)

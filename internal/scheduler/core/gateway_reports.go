@@ -25,6 +25,8 @@ const (
 type gatewayTable struct {
 	byName    btree.Map[string, []*gatewayTracker]
 	isChanged bool
+	// countsBySite holds the number of processes at each named site, as of the last periodic barrier.
+	countsBySite map[string]int
 }
 
 // gatewayTracker describes one process.

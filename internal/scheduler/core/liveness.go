@@ -36,8 +36,9 @@ type workerTable struct {
 	massFailureAt time.Duration
 	// hasGatewayPartition means that gateways report many workers that a scheduler reaches.
 	hasGatewayPartition bool
-	// areProbeRequestsConfirmed is that of planner.Step.
+	// areProbeRequestsConfirmed and partitionedSites are those of planner.Step.
 	areProbeRequestsConfirmed bool
+	partitionedSites          map[string]bool
 }
 
 type workerTracker struct {

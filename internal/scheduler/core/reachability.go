@@ -219,6 +219,53 @@ func (l *leader) detectGatewayPartition(now time.Duration) {
 	l.workers.hasGatewayPartition = disputedCount > maxCount
 	// No extra replica helps gateways that reach no worker at all.
 	l.workers.areProbeRequestsConfirmed = requestedCount > maxCount && l.isAnyGatewayServed(now)
+	l.detectPartitionedSites(maxCount, now)
+}
+
+// detectPartitionedSites finds the sites that some worker serves, and most of whose gateways
+// cannot reach over maxCount workers that a scheduler reaches.
+func (l *leader) detectPartitionedSites(maxCount int, now time.Duration) {
+	l.gateways.countsBySite, l.workers.partitionedSites = map[string]int{}, map[string]bool{}
+	isServed, workerCounts := map[string]bool{}, map[string]int{}
+	for _, process := range l.gateways.listProcesses() {
+		if process.site == "" {
+			continue
+		}
+		l.gateways.countsBySite[process.site]++
+		if latest := l.faults.servingReports.byGateway[process.name]; latest != nil && l.wasRecentlyServed(latest, now) {
+			isServed[process.site] = true
+		}
+	}
+	if len(isServed) == 0 {
+		return
+	}
+	for _, tracker := range l.workers.byName {
+		for _, site := range l.listReportingSites(tracker, now) {
+			if workerCounts[site]++; workerCounts[site] > maxCount && isServed[site] {
+				l.workers.partitionedSites[site] = true
+			}
+		}
+	}
+}
+
+// listReportingSites returns the sorted sites where most gateway processes request probes of a worker that a scheduler reaches.
+func (l *leader) listReportingSites(tracker *workerTracker, now time.Duration) (sites []string) {
+	r := &tracker.reachability
+	if now >= r.confirmedUntil || !tracker.worker.Reachable {
+		return nil
+	}
+	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
+	reporterCounts := map[string]int{}
+	for process := range r.probeRequests {
+		reporterCounts[process.site]++
+	}
+	for site, reporterCount := range reporterCounts {
+		if processCount := l.gateways.countsBySite[site]; processCount > 0 && 2*reporterCount > processCount {
+			sites = append(sites, site)
+		}
+	}
+	slices.Sort(sites)
+	return sites
 }
 
 func (l *leader) haveMostGatewaysRequestedProbes(tracker *workerTracker, now time.Duration) bool {
@@ -226,17 +273,20 @@ func (l *leader) haveMostGatewaysRequestedProbes(tracker *workerTracker, now tim
 }
 
 // explainReachability returns "" unless gateways report a worker that a scheduler reaches.
-// Requests for probes count only from most gateways.
+// Requests for probes count only from most gateways, of the fleet or of a site.
 func (l *leader) explainReachability(worker *state.Worker, now time.Duration) string {
 	tracker := l.workers.byName[worker.Name]
 	if now >= tracker.reachability.confirmedUntil || !worker.Reachable {
 		return ""
 	}
 	reporterCount, gatewayCount := l.countReportingGateways(tracker.reachability.probeRequests, now), l.gateways.byName.Len()
-	if !l.haveMostGatewaysRequestedProbes(tracker, now) && !l.isReportedByGateways(tracker, now) {
-		return ""
+	if l.haveMostGatewaysRequestedProbes(tracker, now) || l.isReportedByGateways(tracker, now) {
+		return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", reporterCount, gatewayCount)
 	}
-	return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", reporterCount, gatewayCount)
+	if sites := l.listReportingSites(tracker, now); len(sites) > 0 {
+		return fmt.Sprintf("most gateways of the sites %q cannot reach it, although a scheduler can", sites)
+	}
+	return ""
 }
 
 // isUnreachable reports whether the last probe failed, or whether gateways report the worker.

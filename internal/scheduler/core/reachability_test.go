@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -242,9 +241,43 @@ func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t
 }
 
 func TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica(t *testing.T) {
-	testenv.ExpectFailure(t, "the site's gateways reach no replica")
 	h := newServingHarness(t)
 	h.addWorkers(2, false)
 	h.reportProbeRequests(1, "remote", true)
 	assert.EqualValues(t, 1, h.machine.State().Version(1).ExtraReplicas, "the site's gateways reach no replica")
+}
+
+func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T) {
+	for name, test := range map[string]struct {
+		reporterCount                            int
+		isServed                                 bool
+		expectedExtraCount, expectedWarningCount int
+	}{
+		"both gateways":               {2, true, 1, 3},
+		"one of two gateways":         {1, true, 0, 0},
+		"only other sites are served": {2, false, 0, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newServingHarness(t)
+			h.addWorkers(2, false)
+			for range 20 {
+				batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+				for index, site := range []string{"remote", "remote", "local", "local", "local"} {
+					report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Site: site, Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
+					if index < test.reporterCount {
+						report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID, h.getRecord(1).ID, h.getRecord(2).ID}, []uint64{1}
+					}
+					if test.isServed || site == "local" {
+						report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID}
+					}
+					batch.Gateways = append(batch.Gateways, report)
+				}
+				h.core.ReceiveBatch(batch, h.now)
+				h.runFor(time.Second)
+			}
+			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas)
+			assert.Len(t, h.getStatus().GetFaultyWorkers(), test.expectedWarningCount)
+			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
+		})
+	}
 }

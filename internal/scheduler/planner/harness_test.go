@@ -30,7 +30,8 @@ type harness struct {
 	numberAt            []uint64
 	massFailure         bool
 	hasGatewayPartition bool
-	// areProbeRequestsConfirmed is that of each step.
+	// areProbeRequestsConfirmed and partitionedSites are those of each step.
+	partitionedSites          map[string]bool
 	areProbeRequestsConfirmed bool
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[*state.Worker]bool
@@ -187,7 +188,7 @@ func (h *harness) planCycle() *planner.Step {
 		h.ExpiredNumber = h.numberAt[index]
 	}
 	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasGatewayPartition: h.hasGatewayPartition, HasInventories: true}
-	step.AreProbeRequestsConfirmed = h.areProbeRequestsConfirmed
+	step.AreProbeRequestsConfirmed, step.PartitionedSites = h.areProbeRequestsConfirmed, h.partitionedSites
 	for worker := range h.Workers() {
 		if worker.Liveness == state.Alive && !h.overdue[worker] {
 			h.runWorker(worker, step)

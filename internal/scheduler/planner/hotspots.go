@@ -41,10 +41,12 @@ type hotspots struct {
 	unservedAt map[uint64]time.Duration
 	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of evaluatedAt.
 	readReplacedIDs map[uint64]bool
-	// hasGatewayPartition and areProbeRequestsConfirmed are those of the step at evaluatedAt.
+	// hasGatewayPartition, areProbeRequestsConfirmed and partitionedSites are those of the step at evaluatedAt.
 	hasGatewayPartition, areProbeRequestsConfirmed bool
-	// unlabelledPartition is shared by the gateways that have no site with workers.
-	unlabelledPartition sitePartition
+	partitionedSites                               map[string]bool
+	// workerlessPartitions belong to the gateways that have no site with workers. Each of partitionedSites
+	// has its own, because it may reach none of the workers that the others do. Those share the key "".
+	workerlessPartitions btree.Map[string, *sitePartition]
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
 	spaceAboveFloors, unusedBytes int64
 	claim                         spaceClaim

@@ -24,22 +24,26 @@ func (s *site) isCutOffFrom(version *state.Version) bool {
 
 func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) {
 	current := p.fleet.sites.byName[report.GetSite()]
-	if !p.hotspots.hasGatewayPartition && !p.hotspots.areProbeRequestsConfirmed {
+	countsProbeRequests := p.hotspots.areProbeRequestsConfirmed || p.hotspots.partitionedSites[report.GetSite()]
+	if !p.hotspots.hasGatewayPartition && !countsProbeRequests {
 		return
 	}
-	partition := &p.hotspots.unlabelledPartition
-	isCutOff := partition.reachesNoHolder
+	var partition *sitePartition
+	var isCutOff func(*state.Version) bool
 	if slices.Contains(p.fleet.sites.labelled, current) {
 		partition = &current.reads.partition
 		isCutOff = func(version *state.Version) bool {
 			return current.reachesNoRemoteHolder(version) || partition.reachesNoHolder(version)
 		}
+	} else {
+		partition = p.hotspots.getWorkerlessPartition(report.GetSite())
+		isCutOff = partition.reachesNoHolder
 	}
 	if partition.unserved == nil {
 		*partition = sitePartition{map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
 	}
 	unreachableIDs := report.GetUnreachableWorkers()
-	if p.hotspots.areProbeRequestsConfirmed {
+	if countsProbeRequests {
 		unreachableIDs = slices.Concat(unreachableIDs, report.GetProbeRequests())
 	}
 	for _, id := range unreachableIDs {
@@ -56,6 +60,18 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 			}
 		}
 	}
+}
+
+func (h *hotspots) getWorkerlessPartition(siteName string) *sitePartition {
+	if h.areProbeRequestsConfirmed || !h.partitionedSites[siteName] {
+		siteName = ""
+	}
+	partition, found := h.workerlessPartitions.Get(siteName)
+	if !found {
+		partition = &sitePartition{}
+		h.workerlessPartitions.Set(siteName, partition)
+	}
+	return partition
 }
 
 func (s *site) reachesNoRemoteHolder(version *state.Version) bool {
@@ -78,7 +94,9 @@ func (p *Planner) restrictToPartition(r *request, workers []*state.Worker) {
 			candidates = append(candidates, candidate)
 		}
 	}
-	addIfUnserved(&p.hotspots.unlabelledPartition, r.spread.lacking)
+	for _, partition := range p.hotspots.workerlessPartitions.Scan {
+		addIfUnserved(partition, r.spread.lacking)
+	}
 	for _, current := range p.fleet.sites.labelled {
 		addIfUnserved(&current.reads.partition, []*site{current})
 	}
@@ -106,11 +124,18 @@ func (p *Planner) selectFeasibleRequest(candidates []request) request {
 // updatePartitions returns the IDs of the versions that some site is still cut off from, in any order.
 func (p *Planner) updatePartitions() (versionIDs []uint64) {
 	p.hotspots.hasGatewayPartition, p.hotspots.areProbeRequestsConfirmed = p.step.HasGatewayPartition, p.step.AreProbeRequestsConfirmed
+	p.hotspots.partitionedSites = p.step.PartitionedSites
 	for _, current := range p.fleet.sites.labelled {
 		versionIDs = append(versionIDs, p.updatePartition(&current.reads.partition, current.needsExtraReplica)...)
 	}
-	unlabelled := &p.hotspots.unlabelledPartition
-	return append(versionIDs, p.updatePartition(unlabelled, func(version *state.Version) bool { return unlabelled.countNeededExtras(version) > 0 })...)
+	siteNames, partitions := p.hotspots.workerlessPartitions.KeyValues()
+	for index, partition := range partitions {
+		versionIDs = append(versionIDs, p.updatePartition(partition, func(version *state.Version) bool { return partition.countNeededExtras(version) > 0 })...)
+		if len(partition.unreachableAt) == 0 {
+			p.hotspots.workerlessPartitions.Delete(siteNames[index])
+		}
+	}
+	return versionIDs
 }
 
 func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(*state.Version) bool) (versionIDs []uint64) {

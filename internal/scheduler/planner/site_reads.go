@@ -186,7 +186,10 @@ func (p *Planner) updateHotQuota(current *site, version *state.Version, needed f
 
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
 func (p *Planner) sumHotQuotas(version *state.Version) int {
-	f, sum, cutOffCount, isHot := &p.fleet, 0, p.hotspots.unlabelledPartition.countNeededExtras(version), false
+	f, sum, cutOffCount, isHot := &p.fleet, 0, 0, false
+	for _, partition := range p.hotspots.workerlessPartitions.Scan {
+		cutOffCount = max(cutOffCount, partition.countNeededExtras(version))
+	}
 	// A site counts the extras of other sites among its unreachable holders, so these counts are not summed.
 	maxSiteExtraCount := 0
 	for _, current := range f.sites.labelled {

@@ -20,6 +20,8 @@ type Step struct {
 	HasGatewayPartition bool
 	// AreProbeRequestsConfirmed means that most gateways request probes of many such workers, and others serve them.
 	AreProbeRequestsConfirmed bool
+	// PartitionedSites holds the named sites of whose own gateways the same is true.
+	PartitionedSites map[string]bool
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
 	// HasInventories lets a restore download the chunks that the workers lack.
