@@ -16,6 +16,8 @@ type request struct {
 	excludedOperators []string
 	// partition, if not nil, excludes the workers that its gateways cannot reach.
 	partition *sitePartition
+	// needsServingWorker makes partition exclude instead the workers that serve none of its gateways.
+	needsServingWorker bool
 	// needsOtherOperator means that a replica at one of excludedOperators would be useless.
 	needsOtherOperator bool
 	// Preferences, which hold while some worker meets them: the replica goes to
@@ -92,7 +94,7 @@ func (r *request) allows(candidate *node) bool {
 // allowsWorker checks all of them but the disk space.
 func (r *request) allowsWorker(candidate *node) bool {
 	worker := candidate.worker
-	if r.partition != nil && !r.partition.isReachable(worker) {
+	if r.partition != nil && !r.isWithinPartition(worker) {
 		return false
 	}
 	// A flapping worker's copy counts only until its change is visible.

@@ -76,13 +76,14 @@ func (p *Planner) inheritExtras(current *changeTask) {
 	change, extras := current.change, map[*state.Version]int{}
 	var extraBytes int64
 	for _, removed := range change.Removes {
-		if removed.ExtraReplicas == 0 {
+		extraCount := p.countInheritedExtras(removed)
+		if extraCount == 0 {
 			continue
 		}
 		successors := state.FindOverlapping(change.Adds, removed.Start, removed.End)
 		for _, added := range successors {
 			p.hotspots.trackSuccessor(added, removed)
-			count := (int(removed.ExtraReplicas) + len(successors) - 1) / len(successors)
+			count := (extraCount + len(successors) - 1) / len(successors)
 			extras[added] += count
 			extraBytes += int64(count) * added.Size
 		}

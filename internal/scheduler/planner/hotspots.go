@@ -138,6 +138,17 @@ func (p *Planner) getReplicaLoad() float64 {
 	return max(replicaLoadShare*total/float64(max(f.members.Len(), 1)), math.SmallestNonzeroFloat32)
 }
 
+// countInheritedExtras returns the extra replicas that a correction of removed gets. It omits those for failed
+// links, which would go to any worker and count toward the limit of countNeededExtras.
+func (p *Planner) countInheritedExtras(removed *state.Version) int {
+	extraCount := int(removed.ExtraReplicas)
+	if extraCount == 0 || p.countPartitionExtras(removed) == 0 {
+		return extraCount
+	}
+	loadTarget := min(math.Ceil(p.hotspots.rates[removed.ID]/p.getReplicaLoad()*growthMargin), float64(getTarget(removed)))
+	return max(int(loadTarget)-removed.Floor(), 0)
+}
+
 func (p *Planner) isHot(task *task) bool {
 	return task.version.ExtraReplicas > 0 || (task.change != nil && task.change.inheritedExtras[task.version] > 0)
 }

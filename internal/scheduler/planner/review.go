@@ -241,6 +241,8 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 			continue
 		case reason != unavailable && p.prefersDownload(version, c, worker):
 			continue
+		case reason == hot && !p.canRelistAsExtra(version, slices.Concat(c.holders, counted), worker):
+			continue
 		case version.Phase == state.Visible:
 			p.emit(task, state.OpList, worker, noReason)
 			if isDraining && task.unreliableHolder == nil && len(c.holders) > 0 {

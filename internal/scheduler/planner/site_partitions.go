@@ -15,7 +15,9 @@ import (
 type sitePartition struct {
 	// unreachableAt holds when each worker was last reported, by ID.
 	unreachableAt map[uint32]time.Duration
-	unserved      map[chunkKey]*state.Version
+	// servingAt holds when each worker was last reported to serve one of the gateways.
+	servingAt map[uint32]time.Duration
+	unserved  map[chunkKey]*state.Version
 }
 
 func (s *site) isCutOffFrom(version *state.Version) bool {
@@ -40,7 +42,7 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 		isCutOff = partition.reachesNoHolder
 	}
 	if partition.unserved == nil {
-		*partition = sitePartition{map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
+		*partition = sitePartition{map[uint32]time.Duration{}, map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
 	}
 	unreachableIDs := report.GetUnreachableWorkers()
 	if countsProbeRequests {
@@ -49,6 +51,11 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 	for _, id := range unreachableIDs {
 		if p.state.Worker(id) != nil {
 			partition.unreachableAt[id] = now
+		}
+	}
+	for _, id := range report.GetServingWorkers().GetWorkers() {
+		if p.state.Worker(id) != nil {
+			partition.servingAt[id] = now
 		}
 	}
 	versionIDs := report.GetUnservedVersions()
@@ -86,7 +93,27 @@ func (s *site) needsExtraReplica(version *state.Version) bool {
 
 // restrictToPartition gives an extra replica to gateways that reach none of workers, preferably at their site.
 func (p *Planner) restrictToPartition(r *request, workers []*state.Worker) {
-	var candidates []request
+	if candidates := p.listPartitionRequests(r, workers); len(candidates) > 0 {
+		*r = p.selectFeasibleRequest(candidates, workers)
+	}
+}
+
+// canRelistAsExtra is false if the extra replica that follows workers is for gateways that do not reach holder.
+func (p *Planner) canRelistAsExtra(version *state.Version, workers []*state.Worker, holder *state.Worker) bool {
+	candidates := p.listPartitionRequests(&request{version: version}, workers)
+	for _, candidate := range candidates {
+		for _, needsServingWorker := range []bool{false, true} {
+			candidate.needsServingWorker = needsServingWorker
+			if candidate.isWithinPartition(holder) && !slices.ContainsFunc(workers, candidate.isWithinPartition) {
+				return true
+			}
+		}
+	}
+	return len(candidates) == 0
+}
+
+// listPartitionRequests returns a copy of r for each partition that may get the extra replica that follows workers.
+func (p *Planner) listPartitionRequests(r *request, workers []*state.Worker) (candidates []request) {
 	addIfUnserved := func(partition *sitePartition, lacking []*site) {
 		if partition.countNeededExtras(r.version) > 0 && !slices.ContainsFunc(workers, partition.isReachable) {
 			candidate := *r
@@ -101,19 +128,34 @@ func (p *Planner) restrictToPartition(r *request, workers []*state.Worker) {
 		addIfUnserved(&current.reads.partition, []*site{current})
 	}
 	// The other extras may be needed for the read load, so only the last len(candidates) are restricted.
-	if len(candidates) > 0 && len(workers)+len(candidates) >= getTarget(r.version) {
-		*r = p.selectFeasibleRequest(candidates)
+	if len(workers)+len(candidates) < getTarget(r.version) {
+		return nil
 	}
+	return candidates
 }
 
-// selectFeasibleRequest returns the last of candidates that some worker can hold, preferably one without
-// failures, or else the first. So a partition without a destination blocks no other.
-func (p *Planner) selectFeasibleRequest(candidates []request) request {
-	for _, acceptsFailing := range []bool{false, true} {
+// selectFeasibleRequest returns the last of candidates that some worker can hold, preferably one without failures
+// and with a download slot, or else the first. So a partition without a destination blocks no other.
+func (p *Planner) selectFeasibleRequest(candidates []request, holders []*state.Worker) request {
+	hasDownloadSlot := func(r request) bool {
+		cheapest := p.findCheapestOffer(&r)
+		return !p.isBlocked(&r, &cheapest)
+	}
+	for _, pass := range []struct{ needsSlot, acceptsFailing, needsServingWorker bool }{
+		{needsSlot: true},
+		{},
+		{acceptsFailing: true},
+		// One gateway may reach none of the workers that the others of its site do.
+		{acceptsFailing: true, needsServingWorker: true},
+	} {
 		for _, candidate := range slices.Backward(candidates) {
+			candidate.needsServingWorker = pass.needsServingWorker
+			if pass.needsSlot && len(candidates) == 1 || slices.ContainsFunc(holders, candidate.isWithinPartition) {
+				continue
+			}
 			relaxed := candidate
-			relaxed.isHot, relaxed.acceptsFailing = false, acceptsFailing
-			if len(candidates) == 1 || p.isFeasible(&relaxed) {
+			relaxed.isHot, relaxed.acceptsFailing = false, pass.acceptsFailing
+			if p.isFeasible(&relaxed) && (!pass.needsSlot || hasDownloadSlot(relaxed)) {
 				return candidate
 			}
 		}
@@ -142,6 +184,9 @@ func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(*state
 	maps.DeleteFunc(partition.unreachableAt, func(_ uint32, reportedAt time.Duration) bool {
 		return p.now-reportedAt > 2*p.settings.SilenceTimeout()
 	})
+	maps.DeleteFunc(partition.servingAt, func(_ uint32, reportedAt time.Duration) bool {
+		return p.now-reportedAt > 2*nodeprotocol.ServingReportHeartbeats*p.settings.HeartbeatInterval
+	})
 	for key, version := range partition.unserved {
 		if isCutOff(version) {
 			versionIDs = append(versionIDs, version.ID)
@@ -155,6 +200,14 @@ func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(*state
 func (s *sitePartition) isReachable(worker *state.Worker) bool {
 	_, isUnreachable := s.unreachableAt[worker.ID]
 	return !isUnreachable
+}
+
+func (r *request) isWithinPartition(worker *state.Worker) bool {
+	if r.needsServingWorker {
+		_, isServing := r.partition.servingAt[worker.ID]
+		return isServing
+	}
+	return r.partition.isReachable(worker)
 }
 
 func (s *sitePartition) reachesNoHolder(version *state.Version) bool {

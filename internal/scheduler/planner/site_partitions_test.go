@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -42,4 +43,79 @@ func TestSitesWithoutWorkersGetTheirOwnExtraReplicas(t *testing.T) {
 	h.partitionedSites = nil
 	h.runCycles(200)
 	assert.Len(t, version.Replicas, 3)
+}
+
+func TestPartitionedGatewayGetsAReplicaAfterEachCorrection(t *testing.T) {
+	h := newHarness(t)
+	h.areProbeRequestsConfirmed = true
+	workers, reachable := h.addCurrentWorkers(9, "", 40*chunkSize, 500), h.addCurrentWorkers(1, "", 40*chunkSize, 100)[0]
+	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+	for correctionCount := range 6 {
+		for range 40 {
+			h.reportReachableWorkers("", version, reachable)
+			h.runCycles(1)
+		}
+		require.True(t, slices.Contains(listWorkers(version, state.Listed), reachable), "after %d corrections", correctionCount)
+		change := h.Put(h.NewChunk(0, 10, chunkSize))
+		version = change.Adds[0]
+		h.runUntilVisible(40, change)
+	}
+}
+
+func TestIsolatedGatewayBlocksNoExtraReplicaOfItsSite(t *testing.T) {
+	h := newHarness(t)
+	h.areProbeRequestsConfirmed = true
+	workers := h.addSites(3, 3, 3, 3)
+	h.SetSetting("pause_rebalance", "true")
+	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
+	for range 200 {
+		h.reportReachableWorkers("d", version)
+		h.reportReachableWorkers("d", version, workers[9:]...)
+		h.runCycles(1)
+	}
+	assert.Equal(t, []string{"a", "b", "c", "d"}, listSites(version))
+}
+
+func TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother(t *testing.T) {
+	for _, sites := range [][]string{{"d", "e"}, {"e", "d"}} {
+		fastSite, slowSite := sites[0], sites[1]
+		t.Run(slowSite+" is slow", func(t *testing.T) {
+			h := newHarness(t)
+			h.areProbeRequestsConfirmed = true
+			h.SetSetting("pause_rebalance", "true")
+			versions := h.addChunks(20, h.addSites(1, 1, 1))
+			budgets, localWorkers := map[string]float64{fastSite: 500, slowSite: 2}, map[string][]*state.Worker{}
+			for _, site := range []string{"d", "e"} {
+				localWorkers[site] = h.addCurrentWorkers(1, site, 60*chunkSize, budgets[site])
+			}
+			for range 200 {
+				for _, version := range versions {
+					h.reportReachableWorkers("d", version, localWorkers["d"]...)
+					h.reportReachableWorkers("e", version, localWorkers["e"]...)
+				}
+				h.runCycles(1)
+			}
+			assert.EqualValues(t, len(versions)*chunkSize, localWorkers[fastSite][0].Usage.Bytes[state.Listed])
+		})
+	}
+}
+
+func TestOnlyAReachableRetiredCopyBecomesTheExtraReplicaOfAPartition(t *testing.T) {
+	for reachableIndex, expectedDownloadCount := range map[int]int{5: 0, 8: 1} {
+		h := newHarness(t)
+		h.areProbeRequestsConfirmed = true
+		h.SetSetting("pause_rebalance", "true")
+		workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
+		version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
+		for _, worker := range workers[3:6] {
+			h.RunCycle(h.NewOperation(state.OpRecordUnknown, version, worker))
+		}
+		for range 100 {
+			h.reportReachableWorkers("", version, workers[reachableIndex])
+			h.runCycles(1)
+		}
+		assert.True(t, slices.Contains(listWorkers(version, state.Listed), workers[reachableIndex]))
+		assert.Equal(t, 4, version.CountEligible(state.Listed))
+		assert.Equal(t, expectedDownloadCount, h.assignedCount[pb.Reason_REASON_HOT])
+	}
 }

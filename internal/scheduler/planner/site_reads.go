@@ -186,22 +186,30 @@ func (p *Planner) updateHotQuota(current *site, version *state.Version, needed f
 
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
 func (p *Planner) sumHotQuotas(version *state.Version) int {
-	f, sum, cutOffCount, isHot := &p.fleet, 0, 0, false
+	f, sum, isHot := &p.fleet, 0, false
+	for _, current := range f.sites.labelled {
+		sum += f.getQuota(current, version)
+		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
+	}
+	if !isHot || !f.hasSites() {
+		sum = 0
+	}
+	return max(sum, version.Floor()+p.countPartitionExtras(version))
+}
+
+// countPartitionExtras returns the extra replicas that the gateways beyond failed links need.
+func (p *Planner) countPartitionExtras(version *state.Version) int {
+	cutOffCount := 0
 	for _, partition := range p.hotspots.workerlessPartitions.Scan {
 		cutOffCount = max(cutOffCount, partition.countNeededExtras(version))
 	}
 	// A site counts the extras of other sites among its unreachable holders, so these counts are not summed.
 	maxSiteExtraCount := 0
-	for _, current := range f.sites.labelled {
-		sum += f.getQuota(current, version)
+	for _, current := range p.fleet.sites.labelled {
 		maxSiteExtraCount = max(maxSiteExtraCount, current.reads.partition.countNeededExtras(version))
-		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
 		if current.isCutOffFrom(version) {
 			cutOffCount++
 		}
 	}
-	if !isHot || !f.hasSites() {
-		sum = 0
-	}
-	return max(sum, version.Floor()+max(cutOffCount, maxSiteExtraCount))
+	return max(cutOffCount, maxSiteExtraCount)
 }
