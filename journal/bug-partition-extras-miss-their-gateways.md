@@ -1,4 +1,4 @@
-# Four ways in which a partitioned site got no usable extra replica
+# Five ways in which a partitioned site got no usable extra replica
 
 **Found by** an independent tester (a model) of the reads during partitions.
 
@@ -10,5 +10,6 @@
 | Retired copies on unreachable workers were listed as the extras, up to the same limit. | Only a copy within reach is listed. | `TestOnlyAReachableRetiredCopyBecomesTheExtraReplicaOfAPartition` |
 | One gateway that reached no worker excluded every worker for its whole site. | Without another destination, the replica goes to a worker that serves a gateway of the site. | `TestIsolatedGatewayBlocksNoExtraReplicaOfItsSite` |
 | A chunk that two sites lacked waited for a download slot at one of them first. | A site with a free slot goes first. | `TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother` |
+| A drain retired an extra replica before it was replaced, so those reads failed for one download. | It waits for the replacement, if a worker within reach can hold one. | `TestDrainKeepsAPartitionsReplicaUntilItsReplacementIsListed` |
 
-**Cost.** After a correction, reads beyond the link fail for one download, unless a replica of the floor is within reach. An inherited extra sometimes avoided that. Restricting inherited extras to reachable workers was rejected: they would wait for those few workers in the queue of corrections.
+**Cost.** Such a drain takes longer. After a correction, reads beyond the link fail for one download, unless a replica of the floor is within reach. An inherited extra sometimes avoided that. Restricting inherited extras to reachable workers was rejected: they would wait for those few workers in the queue of corrections.

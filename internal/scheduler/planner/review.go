@@ -181,6 +181,9 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Wor
 		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
+		if p.awaitsReachableReplacement(task, c, worker) {
+			continue
+		}
 		score := p.getSurplusScore(task, c, worker)
 		if selected == nil || slices.Compare(score, selectedScore) > 0 {
 			selected, selectedScore = worker, score

@@ -112,6 +112,19 @@ func (p *Planner) canRelistAsExtra(version *state.Version, workers []*state.Work
 	return len(candidates) == 0
 }
 
+// awaitsReachableReplacement reports whether holder is draining, is the only one that some gateways
+// reach, and can be replaced within their reach. So no drain waits for a link.
+func (p *Planner) awaitsReachableReplacement(task *task, c *replicaSummary, holder *state.Worker) bool {
+	if !holder.Draining || !holder.IsEligible() || len(c.holders) >= getTarget(task.version) {
+		return false
+	}
+	candidates := p.listPartitionRequests(&request{version: task.version, failedOn: task.failedOn}, c.holders)
+	return slices.ContainsFunc(candidates, func(r request) bool {
+		hasMissingReplica := len(c.holders)+len(c.incoming) < getTarget(task.version)
+		return r.isWithinPartition(holder) && (slices.ContainsFunc(c.incoming, r.isWithinPartition) || hasMissingReplica && p.isFeasible(&r))
+	})
+}
+
 // listPartitionRequests returns a copy of r for each partition that may get the extra replica that follows workers.
 func (p *Planner) listPartitionRequests(r *request, workers []*state.Worker) (candidates []request) {
 	addIfUnserved := func(partition *sitePartition, lacking []*site) {

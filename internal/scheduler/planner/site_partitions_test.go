@@ -119,3 +119,23 @@ func TestOnlyAReachableRetiredCopyBecomesTheExtraReplicaOfAPartition(t *testing.
 		assert.Equal(t, expectedDownloadCount, h.assignedCount[pb.Reason_REASON_HOT])
 	}
 }
+
+func TestDrainKeepsAPartitionsReplicaUntilItsReplacementIsListed(t *testing.T) {
+	for _, reachableCount := range []int{1, 2} {
+		h := newHarness(t)
+		h.areProbeRequestsConfirmed = true
+		workers := h.addCurrentWorkers(6, "", 40*chunkSize, 100)
+		version, reachable := h.AddVisible(0, 10, chunkSize, workers[:3]...), workers[3:3+reachableCount]
+		findHolderIndex := func() int {
+			h.reportReachableWorkers("", version, reachable...)
+			return slices.IndexFunc(reachable, func(worker *state.Worker) bool { return slices.Contains(listWorkers(version, state.Listed), worker) })
+		}
+		h.runUntil(40, func() bool { return findHolderIndex() >= 0 })
+		holder := reachable[findHolderIndex()]
+		h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+		h.runUntil(100, func() bool {
+			require.True(t, findHolderIndex() >= 0 || reachableCount == 1, "the gateway reaches no replica")
+			return len(holder.Versions) == 0
+		})
+	}
+}
