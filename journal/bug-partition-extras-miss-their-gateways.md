@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | A correction inherited the extra replicas, and placed them anywhere. After three corrections, unreachable extras had reached their limit. | It inherits only those that its read load needs. | `TestPartitionedGatewayGetsAReplicaAfterEachCorrection` |
 | Retired copies on unreachable workers were listed as the extras, up to the same limit. | Only a copy within reach is listed. | `TestOnlyAReachableRetiredCopyBecomesTheExtraReplicaOfAPartition` |
-| One gateway that reached no worker excluded every worker for its whole site. | Without another destination, the replica goes to a worker that serves a gateway of the site. | `TestIsolatedGatewayBlocksNoExtraReplicaOfItsSite` |
+| One gateway that reached no worker excluded every worker for its whole site, a regression of 69552d8. | Without another destination, the replica goes to a worker that serves a gateway of the site, or else to one at the site. | `TestIsolatedGatewayBlocksNoExtraReplicaOfItsSite`, `TestIsolatedGatewayBlocksNoExtraReplicaOfASiteWithoutServedReads` |
 | A chunk that two sites lacked waited for a download slot at one of them first. | A site with a free slot goes first. | `TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother` |
 | A drain retired an extra replica before it was replaced, so those reads failed for one download. | It waits for the replacement, if a worker within reach can hold one. | `TestDrainKeepsAPartitionsReplicaUntilItsReplacementIsListed` |
 

@@ -15,9 +15,8 @@ type request struct {
 	excludedWorkers   []*state.Worker
 	excludedOperators []string
 	// partition, if not nil, excludes the workers that its gateways cannot reach.
-	partition *sitePartition
-	// needsServingWorker makes partition exclude instead the workers that serve none of its gateways.
-	needsServingWorker bool
+	partition       *sitePartition
+	partitionFilter partitionFilter
 	// needsOtherOperator means that a replica at one of excludedOperators would be useless.
 	needsOtherOperator bool
 	// Preferences, which hold while some worker meets them: the replica goes to

@@ -140,6 +140,9 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	if len(r.excludedOperators) > 0 {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(r.excludedOperators)))
 	}
+	if r.partition != nil {
+		reason += ", within reach of the gateways that fail to read it"
+	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
 	// A change does not wait for the replacement of a draining holder.
 	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining {

@@ -13,12 +13,24 @@ import (
 // sitePartition holds what a site's gateways cannot reach. Beyond a failed link the workers
 // stay alive, so nothing repairs their chunks. Each that the site fails to read gets an extra replica there.
 type sitePartition struct {
+	// siteName is empty unless the site has workers.
+	siteName string
 	// unreachableAt holds when each worker was last reported, by ID.
 	unreachableAt map[uint32]time.Duration
 	// servingAt holds when each worker was last reported to serve one of the gateways.
 	servingAt map[uint32]time.Duration
 	unserved  map[chunkKey]*state.Version
 }
+
+// partitionFilter selects the workers that may get a partition's extra replica. The later filters are
+// fallbacks, because one gateway may reach none of the workers that the others of its site do.
+type partitionFilter int
+
+const (
+	unreportedWorkers partitionFilter = iota
+	servingWorkers
+	localWorkers
+)
 
 func (s *site) isCutOffFrom(version *state.Version) bool {
 	return s.reads.partition.unserved[getChunkKey(version)] != nil
@@ -34,6 +46,7 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 	var isCutOff func(*state.Version) bool
 	if slices.Contains(p.fleet.sites.labelled, current) {
 		partition = &current.reads.partition
+		partition.siteName = current.name
 		isCutOff = func(version *state.Version) bool {
 			return current.reachesNoRemoteHolder(version) || partition.reachesNoHolder(version)
 		}
@@ -42,7 +55,7 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 		isCutOff = partition.reachesNoHolder
 	}
 	if partition.unserved == nil {
-		*partition = sitePartition{map[uint32]time.Duration{}, map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
+		*partition = sitePartition{partition.siteName, map[uint32]time.Duration{}, map[uint32]time.Duration{}, map[chunkKey]*state.Version{}}
 	}
 	unreachableIDs := report.GetUnreachableWorkers()
 	if countsProbeRequests {
@@ -102,8 +115,8 @@ func (p *Planner) restrictToPartition(r *request, workers []*state.Worker) {
 func (p *Planner) canRelistAsExtra(version *state.Version, workers []*state.Worker, holder *state.Worker) bool {
 	candidates := p.listPartitionRequests(&request{version: version}, workers)
 	for _, candidate := range candidates {
-		for _, needsServingWorker := range []bool{false, true} {
-			candidate.needsServingWorker = needsServingWorker
+		for _, filter := range []partitionFilter{unreportedWorkers, servingWorkers, localWorkers} {
+			candidate.partitionFilter = filter
 			if candidate.isWithinPartition(holder) && !slices.ContainsFunc(workers, candidate.isWithinPartition) {
 				return true
 			}
@@ -154,15 +167,18 @@ func (p *Planner) selectFeasibleRequest(candidates []request, holders []*state.W
 		cheapest := p.findCheapestOffer(&r)
 		return !p.isBlocked(&r, &cheapest)
 	}
-	for _, pass := range []struct{ needsSlot, acceptsFailing, needsServingWorker bool }{
+	for _, pass := range []struct {
+		needsSlot, acceptsFailing bool
+		filter                    partitionFilter
+	}{
 		{needsSlot: true},
 		{},
 		{acceptsFailing: true},
-		// One gateway may reach none of the workers that the others of its site do.
-		{acceptsFailing: true, needsServingWorker: true},
+		{acceptsFailing: true, filter: servingWorkers},
+		{acceptsFailing: true, filter: localWorkers},
 	} {
 		for _, candidate := range slices.Backward(candidates) {
-			candidate.needsServingWorker = pass.needsServingWorker
+			candidate.partitionFilter = pass.filter
 			if pass.needsSlot && len(candidates) == 1 || slices.ContainsFunc(holders, candidate.isWithinPartition) {
 				continue
 			}
@@ -216,11 +232,15 @@ func (s *sitePartition) isReachable(worker *state.Worker) bool {
 }
 
 func (r *request) isWithinPartition(worker *state.Worker) bool {
-	if r.needsServingWorker {
+	switch r.partitionFilter {
+	case servingWorkers:
 		_, isServing := r.partition.servingAt[worker.ID]
 		return isServing
+	case localWorkers:
+		return r.partition.siteName != "" && worker.Spec.GetSite() == r.partition.siteName
+	default:
+		return r.partition.isReachable(worker)
 	}
-	return r.partition.isReachable(worker)
 }
 
 func (s *sitePartition) reachesNoHolder(version *state.Version) bool {

@@ -76,6 +76,20 @@ func TestIsolatedGatewayBlocksNoExtraReplicaOfItsSite(t *testing.T) {
 	assert.Equal(t, []string{"a", "b", "c", "d"}, listSites(version))
 }
 
+func TestIsolatedGatewayBlocksNoExtraReplicaOfASiteWithoutServedReads(t *testing.T) {
+	h := newHarness(t)
+	h.areProbeRequestsConfirmed = true
+	workers := h.addSites(3, 3, 3, 3)
+	h.SetSetting("pause_rebalance", "true")
+	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
+	for range 200 {
+		h.reportReachableWorkers("d", version)
+		h.runWithPartitionedSites(1, version, workers, "d")
+	}
+	assert.Equal(t, []string{"a", "b", "c", "d"}, listSites(version))
+	assert.Contains(t, h.planner.ExplainVersion(version), "within reach of the gateways")
+}
+
 func TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother(t *testing.T) {
 	for _, sites := range [][]string{{"d", "e"}, {"e", "d"}} {
 		fastSite, slowSite := sites[0], sites[1]
