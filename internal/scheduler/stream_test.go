@@ -56,13 +56,16 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	}()
 
 	routing := snapshot.Empty()
-	for routing.Lookup("blocks", 0) == nil {
+	applyUpdate := func() {
 		update, err := stream.Receive()
 		require.NoError(t, err)
 		if delta := update.GetDelta(); delta != nil {
 			routing, err = routing.Apply(delta)
 			require.NoError(t, err)
 		}
+	}
+	for routing.Lookup("blocks", 0) == nil {
+		applyUpdate()
 	}
 	visible, err := follower.admin.GetChange(ctx, &pb.GetChangeRequest{Id: change.Id, WaitMilliseconds: 50})
 	require.NoError(t, err)
@@ -85,13 +88,6 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	found, err := node.FindVersions(ctx, &pb.FindVersionsRequest{Sha256: []string{request.Add[0].Sha256}})
 	require.NoError(t, err)
 	assert.Len(t, found.Versions, 1)
-	c.waitUntil("a missed change is proven", func() bool {
-		missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange() - 1})
-		return err == nil && len(missed.Signature) > 0
-	})
-	missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange()})
-	require.NoError(t, err)
-	assert.Empty(t, missed.Signature, "the snapshot has every change")
 
 	scrapeMetrics := func(m *member) string {
 		_, body := c.sendHTTP(pkitest.NewHTTPClient(t, c.pki.Issue(pki.RoleAdmin, "admin"), pki.RoleScheduler, m.name), m, "/metrics", "")
@@ -103,6 +99,18 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	assert.Contains(t, metrics, "\nchunksched_certificate_expiry_timestamp_seconds")
 	assert.Regexp(t, `\nchunksched_cycle_seconds_count [1-9]`, metrics)
 	assert.NotContains(t, scrapeMetrics(follower), "chunksched_visible_chunks")
+
+	c.submitChange(follower, &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{Start: request.Add[0].Start, End: request.Add[0].End}}})
+	for routing.Lookup("blocks", 0) != nil {
+		applyUpdate()
+	}
+	c.waitUntil("a missed change is proven", func() bool {
+		missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange() - 1})
+		return err == nil && len(missed.Signature) > 0
+	})
+	missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange()})
+	require.NoError(t, err)
+	assert.Empty(t, missed.Signature, "the snapshot has every change")
 }
 
 func TestWorkerSpeaksOnlyForItself(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -87,9 +88,15 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	c.queueGatewayReport(report, confirmsChange, now)
 }
 
-// HasPublishedChangeAfter reports whether gateways are sent a change that the snapshot with number lacks.
+// HasPublishedChangeAfter reports whether gateways are sent a change that can have removed a version of the
+// snapshot with number. An addition can have done so only if a restore or lost commits discarded that version.
 func (c *Core) HasPublishedChangeAfter(number uint64) bool {
-	return !c.withholdsSnapshots() && c.machine.routing.LastChange() > number
+	routing := c.machine.routing
+	changedAt := routing.LastRemoval()
+	if routing.IsSkippedNumber(number) || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(routing.Number()) {
+		changedAt = routing.LastChange()
+	}
+	return !c.withholdsSnapshots() && changedAt > number
 }
 
 // withholdsSnapshots reports whether gateways keep routing by snapshots of another history.

@@ -2043,7 +2043,7 @@ func (x *ProveMissedChangeRequest) GetNonce() uint64 {
 type ProveMissedChangeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The CA's signature of nodeprotocol.EncodeMissedChange. It is empty unless the
-	// scheduler has a recent commit, and a change became visible after the snapshot.
+	// scheduler has a recent commit, and a change can have removed a version of the snapshot.
 	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
