@@ -6,4 +6,4 @@
 - **Fix:** A gateway's first read in 30 s gets the next exemption up to 10 s early, unless a refused gateway was served less recently. A flooding gateway never qualifies.
 - **Cost:** A burst of one more read above the query capacity. The next exemption is delayed by as much, so the average is unchanged.
 - **Test:** `TestRareReadsAreServedDuringAFloodOfOtherGateways`, `TestRareReadsOfManyGatewaysStarveNoOtherGateway`.
-- **Open:** A running exempt read prevents the next for up to 30 s, which bounds their memory. Slow responses to the partitioned gateway therefore still starve rare reads (`TestLongExemptReadsStarveNoRareRead`, expected to fail). By reading, an upload limit has the same effect on a response that would miss its deadline.
+- **Remainder:** [Long responses still starved rare reads](bug-long-exempt-reads-starve-rare-reads.md).

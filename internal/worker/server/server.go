@@ -138,11 +138,11 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	}
 	response.isEngineQuery = suffix == workerapi.QuerySuffix
 	if response.isGateway() && !response.isEngineQuery && !s.isLimitTooLow() {
-		startedAt := s.getUptime()
-		response.isExempt = s.starvation.startRead(response.caller.Name, startedAt)
+		name, startedAt := response.getGuardedName(), s.getUptime()
+		response.isExempt = s.starvation.startRead(name, startedAt)
 		defer func() {
 			refusal, hasStatus := errors.AsType[*statusError](err)
-			s.starvation.finishRead(response, hasStatus && refusal.status == workerapi.StatusOverloaded, startedAt)
+			s.starvation.finishRead(response, name, hasStatus && refusal.status == workerapi.StatusOverloaded, startedAt)
 		}()
 	}
 	if s.queryLimiter != nil && response.isGateway() {

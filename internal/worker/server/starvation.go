@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,8 @@ const (
 // reporting gateway, and engine queries or a partitioned gateway could otherwise take all its capacity.
 //
 // A gateway that has sent no read for exemptionLifetime would miss an exemption that follows its refusal. So it
-// gets the next one up to exemptionDelay early, unless a refused gateway was served less recently.
+// gets the next one up to exemptionDelay early, unless a refused gateway was served less recently. It may also
+// run beside an exempt read that would otherwise prevent it.
 type starvationGuard struct {
 	mutex sync.Mutex
 	// servedAt holds the start of each gateway's last read that was exempt or finished without a refusal, by name.
@@ -35,8 +37,27 @@ type starvationGuard struct {
 	chargedUntil time.Duration
 	// The next exemption is available from availableAt until expiresAt, to a gateway with a servedAt of at most maxServedAt.
 	availableAt, expiresAt, maxServedAt time.Duration
-	// The running exempt read prevents the next until blockedUntil. It can last for max_query_duration.
-	blockedUntil time.Duration
+	// exemptStartTimes has those of the running exempt reads, in order.
+	exemptStartTimes []time.Duration
+}
+
+// getBlockedUntil charges exemptionLifetime for each running exempt read, which can last for max_query_duration.
+// That bounds their memory and their share of the upload limit. It requires the mutex.
+func (g *starvationGuard) getBlockedUntil() (blockedUntil time.Duration) {
+	for _, startedAt := range g.exemptStartTimes {
+		blockedUntil = max(blockedUntil, startedAt) + exemptionLifetime
+	}
+	return blockedUntil
+}
+
+// getGuardedName gives one name to all gateways that are cut off from running schedulers. They report
+// no read, so a turn for each would keep the reporting gateways waiting until the worker is quarantined.
+func (r *response) getGuardedName() string {
+	getContactAge := r.server.config.GetContactAge
+	if r.request.Header.Get(workerapi.RefuseReplacedHeader) != "" && getContactAge != nil && getContactAge() < exemptionLifetime {
+		return ""
+	}
+	return r.caller.Name
 }
 
 // startRead reports whether the read is exempt. finishRead must follow.
@@ -51,23 +72,33 @@ func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool 
 	} else {
 		isDue = isDue || now >= max(g.lastServedAt+exemptionDelay, g.chargedUntil)
 	}
-	if !isDue || now < g.blockedUntil {
+	if !isDue {
 		return false
 	}
-	g.blockedUntil, g.expiresAt = now+exemptionLifetime, 0
+	switch blockedUntil := g.getBlockedUntil(); {
+	case isRare && now < blockedUntil-exemptionLifetime:
+		return false
+	case !isRare && now < blockedUntil:
+		if now < g.expiresAt {
+			// The exemption must not expire before this gateway's next read.
+			g.expiresAt = max(g.expiresAt, now+exemptionLifetime)
+		}
+		return false
+	}
+	g.exemptStartTimes, g.expiresAt = append(g.exemptStartTimes, now), 0
 	g.chargedUntil = max(g.chargedUntil, now) + exemptionDelay
 	g.recordServed(gatewayName, now)
 	return true
 }
 
-// finishRead takes the now of startRead as startedAt.
-func (g *starvationGuard) finishRead(r *response, isRefused bool, startedAt time.Duration) {
+// finishRead takes the gatewayName of startRead as name, and its now as startedAt.
+func (g *starvationGuard) finishRead(r *response, name string, isRefused bool, startedAt time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if r.isExempt && g.blockedUntil == startedAt+exemptionLifetime {
-		g.blockedUntil = 0
+	if r.isExempt {
+		index := slices.Index(g.exemptStartTimes, startedAt)
+		g.exemptStartTimes = slices.Delete(g.exemptStartTimes, index, index+1)
 	}
-	name := r.caller.Name
 	switch {
 	case !isRefused:
 		g.recordServed(name, startedAt)

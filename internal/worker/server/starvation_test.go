@@ -155,7 +155,6 @@ func TestLongExemptReadStarvesNoOtherGateway(t *testing.T) {
 }
 
 func TestLongExemptReadsStarveNoRareRead(t *testing.T) {
-	testenv.ExpectFailure(t, "most rare reads are refused")
 	const roundCount, intervalSeconds = 12, 41
 	servedCount := 0
 	synctest.Test(t, func(t *testing.T) {
@@ -177,6 +176,46 @@ func TestLongExemptReadsStarveNoRareRead(t *testing.T) {
 		synctest.Wait()
 	})
 	assert.GreaterOrEqual(t, servedCount, roundCount/2, "most rare reads are refused")
+}
+
+// measureLongFlood saturates a worker with stalled responses to floodCount gateways, which send staleQuery. Another
+// gateway reads every intervalSeconds. The result is the longest time between two of its served reads.
+func measureLongFlood(t *testing.T, floodCount, intervalSeconds int, staleQuery string) (maxGapSeconds int) {
+	synctest.Test(t, func(t *testing.T) {
+		const secondCount = 600
+		f := newFixture(t, queryserver.Config{QueryCapacity: 1, GetCaller: getCaller, GetContactAge: func() time.Duration { return 0 }}, "data")
+		released, servedSecond := make(chan struct{}), 0
+		for second := 1; second <= secondCount; second++ {
+			time.Sleep(time.Second)
+			for index := range floodCount + 1 {
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerapi.GetVersionPath(1), nil)
+				request.Header.Set("Name", fmt.Sprint("partitioned-", index%floodCount))
+				request.Header.Set(workerapi.RefuseReplacedHeader, staleQuery)
+				go f.ServeHTTP(stalledWriter{httptest.NewRecorder(), released}, request)
+				synctest.Wait()
+			}
+			maxGapSeconds = max(maxGapSeconds, second-servedSecond)
+			if second%intervalSeconds == 0 && f.sendRequest(http.MethodGet, "1", "", "Name", "reporting").Code == http.StatusOK {
+				servedSecond = second
+			}
+		}
+		close(released)
+		synctest.Wait()
+		statistics := f.GetStatistics()
+		assert.LessOrEqual(t, statistics.Requests-statistics.Overloads, uint64(secondCount+3))
+	})
+	return maxGapSeconds
+}
+
+func TestLongReadsOfManyStaleGatewaysStarveNoReportingGateway(t *testing.T) {
+	for _, intervalSeconds := range []int{1, 15, 20, 29, 41} {
+		assert.Less(t, measureLongFlood(t, 8, intervalSeconds, workerapi.StaleQuery{Snapshot: 1}.String()), 120, "reads every %d s", intervalSeconds)
+	}
+}
+
+func TestLongReadsOfManyGatewaysStarveNoReportingGateway(t *testing.T) {
+	testenv.ExpectFailure(t, "no read is served for a repair delay")
+	assert.Less(t, measureLongFlood(t, 8, 1, ""), 120, "no read is served for a repair delay")
 }
 
 func TestPendingEngineQueriesLeaveMemoryForOtherReads(t *testing.T) {
