@@ -85,7 +85,11 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 	ctx, cancel := response.newContext()
 	defer cancel()
 	output := newVerifiedWriter(response, func() error { return pin.Verify(ctx) })
-	return output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), keyField, version, from, to), body, response, output))
+	answerID := s.responses.startAnswer(response)
+	response.writer.Header().Set(workerapi.AnswerIDHeader, strconv.FormatUint(answerID, 10))
+	err = output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), keyField, version, from, to), body, response, output))
+	s.responses.finishAnswer(answerID, err == nil, s.getUptime())
+	return err
 }
 
 // sendQuery repeats a request once if it fails on a reused connection, which the
