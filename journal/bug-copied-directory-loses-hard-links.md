@@ -6,4 +6,4 @@
 - **Fix:** A starting worker links copies of equal bytes again, to a file that it has verified on disk. A second charge would be no fix, because it can exceed the capacity.
 - **Cost:** That start reads each such file once before the worker serves, [for at most 15 s](bug-relinking-delays-a-start.md).
 - **Test:** `TestDirectoryCopiedWithoutHardLinksStaysWithinItsCharge`.
-- **Open:** `TestDirectoryThatCannotBeRelinkedStaysWithinItsCharge` is expected to fail. On a file system without hard links, the worker logs a warning and enforces its capacity itself. A fix needs a report of the separate copies, and a planner rule for a charge that does not fit; it was not attempted.
+- **Open:** `TestDirectoryThatCannotBeRelinkedStaysWithinItsCharge` is expected to fail. On a file system without hard links, the worker logs a warning and enforces its capacity itself. A fix needs a report of the separate copies, and a planner rule for a charge that does not fit; it was not attempted. Symbolic links are no substitute, because the older copy is deleted first, and most such file systems lack them too.

@@ -5,4 +5,4 @@
 - **Cause:** `RelinkCopies` verifies one file of each group, and had no deadline.
 - **Fix:** It ends after 15 s, and the next start continues. Linking without the verification could replace an intact copy by a damaged one. Linking in the background would race with deletions and with the worker's accounting.
 - **Test:** `TestWorkerServesAfterTheRelinkTimeoutAndRelinksAtItsNextStart`.
-- **Open:** `TestDirectoryWhoseRelinkTimesOutStaysWithinItsCharge` is expected to fail. The remaining copies are undercharged as [before](bug-copied-directory-loses-hard-links.md), and the worker enforces its capacity itself. A file that takes over 15 s to read is never relinked, and can use up the time of each start.
+- **Remainder:** [The other copies stayed separate](bug-relink-timeout-leaves-separate-files.md).

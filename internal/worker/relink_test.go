@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -85,4 +86,38 @@ func TestDirectoryWhoseRelinkTimesOutStaysWithinItsCharge(t *testing.T) {
 	w.config.relinkTimeout = time.Nanosecond
 	status := w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
 	assert.EqualValues(t, len(data), status.UsedBytes, "the separate copy is uncharged")
+}
+
+func TestRunningWorkerFinishesARelinkThatTimedOut(t *testing.T) {
+	w, data := stopWithSeparateCopies(t)
+	w.config.relinkTimeout, w.config.relinkDelay = time.Nanosecond, time.Millisecond
+	w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact && status.UsedBytes == int64(len(data)) })
+	first, err := os.Stat(w.getPath("chunks", 1))
+	require.NoError(t, err)
+	second, err := os.Stat(w.getPath("chunks", 2))
+	require.NoError(t, err)
+	assert.True(t, os.SameFile(first, second))
+	w.requireServes(1, data)
+	w.requireServes(2, data)
+}
+
+func TestRelinkKeepsTheFileOfAPinnedCopy(t *testing.T) {
+	w, _ := stopWithSeparateCopies(t)
+	store, err := chunkstore.Open(w.config.DataDirectory)
+	require.NoError(t, err)
+	defer store.Close()
+	pin, err := store.Pin(2)
+	require.NoError(t, err)
+	basePin, err := store.Pin(1)
+	require.NoError(t, err)
+	relinkCount := 0
+	countRelink := func(_, _ uint64) { relinkCount++ }
+	require.ErrorIs(t, store.RelinkCopies(t.Context(), countRelink), chunkstore.ErrPinned)
+	assert.Zero(t, store.GetSharedInode(1))
+	assert.Zero(t, store.GetSharedInode(2))
+	pin.Release()
+	basePin.Release()
+	require.NoError(t, store.RelinkCopies(t.Context(), countRelink))
+	assert.NotZero(t, store.GetSharedInode(2))
+	assert.Equal(t, 1, relinkCount)
 }

@@ -72,6 +72,8 @@ type Config struct {
 
 	// relinkTimeout, if not zero, replaces defaultRelinkTimeout.
 	relinkTimeout time.Duration
+	// relinkDelay, if not zero, replaces defaultRelinkDelay.
+	relinkDelay time.Duration
 }
 
 func (c Config) getLimits() Limits {
@@ -145,9 +147,10 @@ func openAndRun(ctx context.Context, config Config) error {
 	}
 	relinkCtx, cancel := context.WithTimeout(ctx, cmp.Or(config.relinkTimeout, defaultRelinkTimeout))
 	defer cancel()
-	if err := store.RelinkCopies(relinkCtx); err != nil {
+	if err := store.RelinkCopies(relinkCtx, func(_, _ uint64) {}); err != nil {
 		config.Logger.Warn("copies of equal bytes remain separate files", "error", err)
 	}
+	hasRelinkTimedOut := relinkCtx.Err() != nil
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err
@@ -161,7 +164,7 @@ func openAndRun(ctx context.Context, config Config) error {
 		Directory: filepath.Join(config.DataDirectory, credentialsDirectory),
 	})
 	if err == nil {
-		err = runWorker(ctx, config, store, credentials, listener)
+		err = runWorker(ctx, config, store, credentials, listener, hasRelinkTimedOut)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -169,7 +172,7 @@ func openAndRun(ctx context.Context, config Config) error {
 	return err
 }
 
-func runWorker(ctx context.Context, config Config, store *chunkstore.Store, credentials *pki.Credentials, listener net.Listener) error {
+func runWorker(ctx context.Context, config Config, store *chunkstore.Store, credentials *pki.Credentials, listener net.Listener, hasRelinkTimedOut bool) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	group, ctx := errgroup.WithContext(ctx)
@@ -209,6 +212,9 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	w.startTask(w.inspectCopies)
 	w.startTask(w.saveStateChanges)
 	w.startTask(w.buildMissingTrees)
+	if hasRelinkTimedOut {
+		w.startTask(w.resumeRelinking)
+	}
 	if w.adopter != nil {
 		w.startTask(w.offerLocalFiles)
 	}

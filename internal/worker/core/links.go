@@ -1,5 +1,7 @@
 package core
 
+import "time"
+
 // Copies that are hard links to one file form a link group, which is charged once.
 
 // joinLinkGroup adds held, which is charged in full, to the group of baseVersion.
@@ -49,4 +51,16 @@ func (c *Core) loadLinkGroups(copies []Copy) {
 			bases[key] = loaded.Version
 		}
 	}
+}
+
+// CopyRelinked says that the file of version has become a hard link to that of baseVersion.
+func (c *Core) CopyRelinked(version, baseVersion uint64, now time.Duration) {
+	held := c.replicas[version]
+	if held.file != fileComplete || c.replicas[baseVersion].file != fileComplete {
+		return
+	}
+	c.leaveLinkGroup(&held)
+	c.joinLinkGroup(&held, baseVersion)
+	c.reconcile(version, held)
+	c.finishEvent(now)
 }
