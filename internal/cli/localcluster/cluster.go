@@ -32,7 +32,7 @@ import (
 
 const (
 	schedulerCount    = 3
-	formerNodeTimeout = 30 * time.Second
+	formerNodeTimeout = 5 * time.Second
 	lockPollInterval  = 10 * time.Millisecond
 )
 
@@ -115,29 +115,22 @@ func (c *Cluster) lockDirectory() error {
 	return removeDescription(c.config.Directory)
 }
 
-// waitForFormerNodes waits until no data directory is locked. The nodes of a killed
-// run exit after their parent, so they hold their locks for longer than it does.
-func (c *Cluster) waitForFormerNodes(timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+// waitForFormerNodes waits until no data directory is locked. The nodes of a killed run exit after
+// their parent. A node that was started manually does not, so the timeout is no error.
+func (c *Cluster) waitForFormerNodes() {
+	ctx, cancel := context.WithTimeout(context.Background(), formerNodeTimeout)
 	defer cancel()
-	paths, err := fs.Glob(os.DirFS(c.config.Directory), "data/*/*lock")
-	if err != nil {
-		return err
-	}
+	paths, _ := fs.Glob(os.DirFS(c.config.Directory), "data/*/*lock")
 	for _, path := range paths {
 		lock := flock.New(c.getPath(path))
-		_, err := lock.TryLockContext(ctx, lockPollInterval)
-		if err = errors.Join(err, lock.Unlock()); err != nil {
-			return fmt.Errorf("wait for a node of an earlier run to release %s: %w", lock.Path(), err)
-		}
+		// The node itself reports a lock that it cannot take.
+		_, _ = lock.TryLockContext(ctx, lockPollInterval)
+		_ = lock.Close()
 	}
-	return nil
 }
 
 func (c *Cluster) startSavedNodes() error {
-	if err := c.waitForFormerNodes(formerNodeTimeout); err != nil {
-		return err
-	}
+	c.waitForFormerNodes()
 	nodes, err := c.loadNodes()
 	if err != nil {
 		return err

@@ -138,11 +138,23 @@ func TestReopenWaitsForTheNodesOfAKilledRun(t *testing.T) {
 	require.NoError(t, os.MkdirAll(dataDirectory, 0o700))
 	lock := flock.New(filepath.Join(dataDirectory, "consensus.lock"))
 	require.NoError(t, lock.Lock())
-	require.ErrorContains(t, first.waitForFormerNodes(time.Millisecond), "consensus.lock")
 
 	time.AfterFunc(500*time.Millisecond, func() { _ = lock.Unlock() })
 	openCluster(t, config)
 	assert.False(t, lock.Locked(), "Open started a node whose data directory was locked")
+}
+
+func TestReopenToleratesAWorkerThatWasStartedManually(t *testing.T) {
+	config := Config{Directory: t.TempDir()}
+	first := openCluster(t, config)
+	dataDirectory := addWorker(t, first).DataDirectory
+	require.NoError(t, first.Close())
+	require.NoError(t, os.MkdirAll(dataDirectory, 0o700))
+	lock := flock.New(filepath.Join(dataDirectory, "store.lock"))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+
+	waitUntilListening(t, openCluster(t, config).GetNode("scheduler-1"))
 }
 
 func TestHooksShapeTheCommands(t *testing.T) {
