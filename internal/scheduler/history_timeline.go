@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"hash/crc32"
 	"math"
 	"sort"
@@ -60,11 +61,19 @@ type timelineSample struct {
 	position state.HistoryPosition
 	// sequenceSince is the time of the first sample with the same position.Sequence.
 	time, sequenceSince time.Time
+	// isProvisional marks a raised epoch, which advances the IDs without a change or a time. It is
+	// dated by its application, which may be a replay, so a later command with an earlier time replaces it.
+	isProvisional bool
 }
 
 // resetSamples follows the replacement of the state.
 func (t *historyTimeline) resetSamples(current *state.State, now time.Time) {
-	t.samples, t.wallClockUntil = []timelineSample{{current.GetHistoryPosition(), now, now}}, now
+	t.samples, t.wallClockUntil = []timelineSample{{current.GetHistoryPosition(), now, now, false}}, now
+}
+
+// getCommandUnixMilliseconds returns the leader's time of command, or zero.
+func getCommandUnixMilliseconds(command *pb.Command) int64 {
+	return cmp.Or(command.GetUnixMilliseconds(), command.GetBarrier().GetSkipUnixMilliseconds())
 }
 
 // recordCommand follows the application of a command that a leader stamped with unixMilliseconds.
@@ -74,8 +83,10 @@ func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds i
 	if unixMilliseconds == 0 && position.Change == last.position.Change || position == last.position {
 		return
 	}
+	isProvisional := false
 	if unixMilliseconds == 0 {
-		unixMilliseconds = now.UnixMilli() + 1
+		_, err := current.GetChange(position.Change)
+		unixMilliseconds, isProvisional = now.UnixMilli()+1, err != nil
 	}
 	// A replayed command is older than now. One from a clock that is ahead is not newer.
 	// The slowest clock gives the age, because too high an age would date a correction before a rerun's beginning.
@@ -83,7 +94,11 @@ func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds i
 	if age > minReplayAge && !t.clock.HasClockSample() {
 		t.wallClockUntil = now
 	}
-	sample := timelineSample{position, now.Add(-min(age, now.Sub(last.time))), last.sequenceSince}
+	for len(t.samples) > 1 && last.isProvisional && age > now.Sub(last.time) {
+		t.samples = t.samples[:len(t.samples)-1]
+		last = t.samples[len(t.samples)-1]
+	}
+	sample := timelineSample{position, now.Add(-min(age, now.Sub(last.time))), last.sequenceSince, isProvisional}
 	if position.Sequence != last.position.Sequence {
 		sample.sequenceSince = sample.time
 	}

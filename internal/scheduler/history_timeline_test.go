@@ -1,10 +1,13 @@
 package scheduler
 
 import (
+	"bytes"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
@@ -204,4 +207,53 @@ func submitCorrection(f *statetest.Fixture, submittedAt time.Time) {
 	command := state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
 	command.UnixMilliseconds = submittedAt.UnixMilli()
 	f.MustRun(command)
+}
+
+func TestReplayedJumpOfIDsDoesNotBackdateABeginning(t *testing.T) {
+	restartedAt := time.Now()
+	for name, command := range map[string]*pb.Command{
+		"skipped numbers": newSkipCommand(restartedAt.Add(-time.Hour)),
+		"raised epoch":    {Command: &pb.Command_Cycle{Cycle: &pb.Cycle{}}},
+	} {
+		f := statetest.New(t, nil)
+		if command.GetCycle() != nil {
+			var backup bytes.Buffer
+			checkpoint := f.BeginCheckpoint()
+			require.NoError(t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
+			checkpoint.Release()
+			restored, err := state.DecodeBackup(&backup, f.State)
+			require.NoError(t, err)
+			f.State = restored
+		}
+		timeline, replayedAt, initial := historyTimeline{clock: offsetClock(0)}, restartedAt.Add(time.Second), f.GetHistoryPosition()
+		timeline.resetSamples(f.State, restartedAt)
+		if command.GetCycle() != nil {
+			f.RunCycle(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: state.GetLastNumber(5)})
+			f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+		} else {
+			f.MustRun(command)
+		}
+		require.Greater(t, f.GetHistoryPosition().Change, initial.Change, name)
+		timeline.recordCommand(f.State, getCommandUnixMilliseconds(command), replayedAt)
+		correctedAt := restartedAt.Add(-30 * time.Minute)
+		submitCorrection(f, correctedAt)
+		timeline.recordCommand(f.State, correctedAt.UnixMilli(), replayedAt)
+		correctionID := f.GetHistoryPosition().Change
+		assert.Equal(t, correctionID, timeline.findPosition(f.State, correctedAt.Add(time.Minute)).Change, name)
+		assert.Less(t, timeline.findPosition(f.State, correctedAt.Add(-time.Minute)).Change, correctionID, name)
+	}
+}
+
+func TestSkipOfNumbersIsDatedByItsOwnTime(t *testing.T) {
+	f, skippedAt := statetest.New(t, nil), time.Now()
+	timeline, command := historyTimeline{clock: offsetClock(0)}, newSkipCommand(skippedAt)
+	timeline.resetSamples(f.State, skippedAt.Add(-time.Hour))
+	f.MustRun(command)
+	timeline.recordCommand(f.State, getCommandUnixMilliseconds(command), skippedAt.Add(time.Hour))
+	assert.Zero(t, timeline.findPosition(f.State, skippedAt.Add(-time.Minute)).Change)
+	assert.Equal(t, f.GetHistoryPosition().Change, timeline.findPosition(f.State, skippedAt.Add(time.Minute)).Change)
+}
+
+func newSkipCommand(skippedAt time.Time) *pb.Command {
+	return &pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{SkipUnixMilliseconds: skippedAt.UnixMilli()}}}
 }

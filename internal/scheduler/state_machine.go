@@ -50,7 +50,7 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 		}
 		commit = m.machine.Apply(term, command)
 		m.lastCommandAt = committedAt
-		m.timeline.recordCommand(current, command.GetUnixMilliseconds(), m.getLatestCommandTime(data, committedAt))
+		m.timeline.recordCommand(current, getCommandUnixMilliseconds(command), m.getLatestCommandTime(data, committedAt))
 		if commit.Delta != nil {
 			m.appliedAt = committedAt
 		}
