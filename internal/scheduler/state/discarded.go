@@ -32,6 +32,9 @@ func getDeliberateContentsKey(version *Version) contentKey {
 	return hashContents("deliberate contents", version.Dataset, version.appendContents(nil))
 }
 
+// earlierReleaseKey has a discarded entry if a restore has discarded changes from below command version 3.
+var earlierReleaseKey = contentKey([]byte("disc old release"))
+
 // inheritDiscardedHistory takes the state of the same cluster that a restore replaces.
 func (s *State) inheritDiscardedHistory(replaced *State) {
 	addEntry := func(entry tombstone) {
@@ -40,6 +43,9 @@ func (s *State) inheritDiscardedHistory(replaced *State) {
 		}
 	}
 	s.recordDiscardedHistoryEnd(replaced)
+	if !s.isChangeOfBackup(replaced.lastUndatedChange) {
+		s.setDiscardedEntry(earlierReleaseKey, tombstone{})
+	}
 	backupTombstones := s.history.tombstones.Copy()
 	for entry := range replaced.history.tombstones.Scan {
 		// A beginning without a sequence may have been moved before the repeated changes.
@@ -237,6 +243,33 @@ func (s *State) recordOccurrence(kind string, dataset *Dataset, contents []byte,
 	}
 }
 
+// mayFollowUnrecordedOccurrence reports whether a deliberate change of the range of version may repeat one of
+// an earlier release, which stored no occurrences. It counts as new, and keeps that date after a further restore.
+func (s *State) mayFollowUnrecordedOccurrence(version *Version) bool {
+	if _, found := s.findDiscardedEntry(earlierReleaseKey); !found {
+		return false
+	}
+	dataset := version.Dataset
+	for current := range dataset.iterateHead(version.Start, version.End) {
+		if s.hasTombstone(getDeliberateVersionKey(dataset, current.ID)) || s.hasTombstone(getDeliberateContentsKey(current)) {
+			return true
+		}
+	}
+	for _, keys := range dataset.findEmptyRanges([]*pb.KeyRange{{Start: version.Start, End: version.End}}) {
+		for _, changeID := range dataset.deletedRanges.findChanges(keys, dataset.deletedBy) {
+			if s.hasTombstone(getDeliberateRangesKey(dataset, changeID)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *State) hasTombstone(key contentKey) bool {
+	_, found := s.history.tombstones.Get(tombstone{key: key})
+	return found
+}
+
 // findLaterVersion returns one of versions whose first run followed lastID, or nil.
 func (s *State) findLaterVersion(versions []*Version, lastID uint64) *Version {
 	for _, version := range versions {
@@ -311,11 +344,7 @@ func (s *State) isOutdatedObjectRepetition(version, current *Version, request *p
 // isDeliberateReturn reports whether a deliberate change added version, whose bytes, URL and format had been submitted
 // before. If the backup has that tombstone, a discarded history has none of its own.
 func (s *State) isDeliberateReturn(version *Version) bool {
-	hasTombstone := func(key contentKey) bool {
-		_, found := s.history.tombstones.Get(tombstone{key: key})
-		return found
-	}
-	return hasTombstone(getDeliberateVersionKey(version.Dataset, version.ID)) && slices.ContainsFunc(s.listObjectKeys(version), hasTombstone)
+	return s.hasTombstone(getDeliberateVersionKey(version.Dataset, version.ID)) && slices.ContainsFunc(s.listObjectKeys(version), s.hasTombstone)
 }
 
 func (s *State) hasChangeSinceImport(version *Version, request *pb.ChangeRequest) bool {

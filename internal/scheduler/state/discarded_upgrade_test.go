@@ -172,3 +172,43 @@ func TestReturnToAFormerURLFromBeforeTheUpgradeCanBeRepeated(t *testing.T) {
 	_, err := f.Submit(newAddition(chunk))
 	require.NoError(t, err, "the return is refused in its order")
 }
+
+func (f rerunFixture) submitCancelledAddition(chunk *pb.ChunkSpec) {
+	f.MustRun(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: f.Put(chunk).ID}}})
+}
+
+func TestRerunOfAnImportCancelledBeforeTheUpgradeKeepsALaterURL(t *testing.T) {
+	// A cancelled correction overwrites the tombstone of the cancelled import.
+	for _, hasCancelledCorrection := range []bool{false, true} {
+		f := newVersion2Fixture(t)
+		chunk := f.NewChunk(0, 10, 1)
+		f.submitCancelledAddition(chunk)
+		moved := cloneWithURL(chunk, "http://origin.test/moved")
+		f.requireAddition(moved)
+		expectation := newAddition(chunk)
+		expectation.ExpectedVersions = []uint64{f.LastVersion()}
+		if hasCancelledCorrection {
+			f.submitCancelledAddition(f.NewChunk(0, 10, 1))
+		}
+		raiseCommandVersion(f.Fixture)
+		f.reloadCheckpoint()
+		f.requireRefusal(newAddition(chunk), "may be outdated")
+		f.requireRefusal(newImport(chunk), "may be outdated")
+		assert.Zero(t, f.publishRequest(newImport(moved)).GetAddedCount())
+		assert.EqualValues(t, 1, f.publishRequest(expectation).GetAddedCount())
+	}
+}
+
+func TestMoveAfterACancellationFromBeforeTheUpgradeCanBeRepeated(t *testing.T) {
+	f := newVersion2Fixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	f.submitCancelledAddition(chunk)
+	f.requireAddition(cloneWithURL(chunk, "http://origin.test/first"))
+	backup, moved := encodeBackup(t, f.State), cloneWithURL(chunk, "http://origin.test/moved")
+	f.requireAddition(moved)
+	raiseCommandVersion(f.Fixture)
+	f.completeRestore(backup)
+	f.requireRefusal(newImport(chunk), "may be outdated")
+	f.requireAddition(moved)
+	f.requireRefusal(newImport(chunk), "may be outdated")
+}

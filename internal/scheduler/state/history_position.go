@@ -128,7 +128,6 @@ func (s *State) mayFollowRepeatedChange(version *Version, importHash uint64) boo
 
 func (s *State) mayBeginningFollowRepeatedChange(version *Version, beginningKey contentKey) bool {
 	beginning, found := s.history.tombstones.Get(tombstone{key: beginningKey})
-	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
 	precedesRepetition := s.restoreStart != nil && beginning.change >= s.restoreStart.GetChange()
 	if end := s.restoreEnd; precedesRepetition && end != nil {
 		// A change after the admission of publishers is no repetition.
@@ -136,7 +135,14 @@ func (s *State) mayBeginningFollowRepeatedChange(version *Version, beginningKey 
 		admission.change, admission.version = end.GetChange(), end.GetVersion()
 		precedesRepetition = beginning.change < admission.change && s.explainChangeAfter(version, "import", admission) == ""
 	}
-	return found && !wasSubmitted && (precedesRepetition || beginning.change < s.lastUndatedChange)
+	return found && (precedesRepetition || beginning.change < s.lastUndatedChange) && !s.hasEarlierSubmission(version)
+}
+
+// hasEarlierSubmission reports whether the bytes of version have a tombstone, and its URL and format too if only those would change.
+func (s *State) hasEarlierSubmission(version *Version) bool {
+	current, _ := version.Dataset.head.Get(version.Start)
+	keys := s.listEarlierKeys(version, current) // A repair has none.
+	return s.hasTombstone(s.getChunkKey(version, nil)) && (len(keys) == 0 || slices.ContainsFunc(keys, s.hasTombstone))
 }
 
 // CheckUnrecordedBeginning refuses a request that would undo a change after beginning. The leader

@@ -289,6 +289,10 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 	for _, version := range adds {
 		switch reason := s.explainOutdated(version, request.GetImportHash()); {
 		case request.GetSkipOutdated() && s.isOutdatedRepetition(version, request):
+			if s.mayFollowUnrecordedOccurrence(version) {
+				return nil, Errorf(Conflict, "chunk %d:%d may be outdated: a restore discarded it, and a revert or deliberate change of its range may "+
+					"repeat one from before the upgrade. Nothing was changed; leave that chunk out, or to publish it, set force (--force)", version.Start, version.End)
+			}
 			skipVersion(version, describeOutdatedRepetition(version))
 		case reason == "" && s.precedesEmptyDeletion(version, request.GetImportHash()) && !s.replacesExpectedContents(version, expected):
 			// That deletion reported a failure, so an import does not skip the chunk.
@@ -296,7 +300,7 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 				"Nothing was changed; to publish it deliberately, set force (--force)", version.Start, version.End)
 		case reason == "" && s.mayRepeatUnrecordedObject(version) && !s.replacesExpectedContents(version, expected):
 			// It may also be a new move, so an import does not skip the chunk.
-			return nil, Errorf(Conflict, "chunk %d:%d may be outdated: its bytes were removed before the upgrade, with an unrecorded URL and format. "+
+			return nil, Errorf(Conflict, "chunk %d:%d may be outdated: a change before the upgrade removed its bytes or was aborted, and recorded no URL or format. "+
 				"Nothing was changed; leave that chunk out, or to change its URL or format, set force (--force)", version.Start, version.End)
 		case reason == "" || s.replacesExpectedContents(version, expected) && !s.precedesConfirmedExpectation(version, request.GetImportHash()):
 			permitted = append(permitted, version)
@@ -313,14 +317,19 @@ func (s *State) filterOutdated(change *Change, adds []*Version, request *pb.Chan
 }
 
 // mayRepeatUnrecordedObject reports whether version changes only the URL or format of bytes that have
-// returned since an earlier release removed them. That removal stored only the key of the bytes.
+// returned since an earlier release removed them or aborted their addition. It stored only the key of the bytes.
 func (s *State) mayRepeatUnrecordedObject(version *Version) bool {
 	current, _ := version.Dataset.head.Get(version.Start)
 	if !s.HasVersion3() || !version.hasSameBytes(current) || current.isIdentical(version) || s.storesChunkAgain(version, current) {
 		return false
 	}
 	entry, _ := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
-	return entry.isFromEarlierRelease() && s.isInEffect(version.Dataset, entry.change)
+	if !entry.isFromEarlierRelease() || entry.change <= version.Dataset.deletedBy {
+		return false
+	}
+	// An aborted removal counts too, because it overwrote the tombstone of any aborted addition.
+	// isOutdatedRepetition orders a URL and format that a discarded history has recorded.
+	return s.isInEffect(version.Dataset, entry.change) || s.findDiscardedObjectID(version) == 0
 }
 
 // replacesExpectedContents reports whether the sorted IDs expected show that the caller has seen
