@@ -70,3 +70,49 @@ func TestReplacementWithAChangedManifestKeepsALaterChunkThatItDoesNotCover(t *te
 		}
 	}
 }
+
+func TestCorrectedManifestOfAFailedReplacementKeepsALaterChunk(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	shared := f.NewChunk(0, 10, 1)
+	f.failChange(f.PendingChange(f.submitRerun(newReplacement(0, 30, shared, f.NewChunk(20, 30, 1)), 1).Change.GetId()))
+	f.requireAddition(f.NewChunk(10, 20, 1))
+	rerun := newReplacement(0, 30, shared, f.NewChunk(20, 30, 1))
+	assert.ErrorContains(t, f.submitAtPosition(rerun, 100, f.GetHistoryPosition().ToProto()).Err, "would remove chunk 10:20")
+}
+
+func TestChunkOfAFailedChangePermitsOtherReplacements(t *testing.T) {
+	for _, variant := range []string{"covered", "forced", "expected", "earlier chunk", "no shared chunk"} {
+		f := newRerunFixture(t)
+		f.requireAddition(f.NewChunk(10, 20, 1))
+		shared := f.NewChunk(0, 10, 1)
+		f.failChange(f.PendingChange(f.submitRerun(newReplacement(0, 30, shared, f.NewChunk(20, 30, 1)), 1).Change.GetId()))
+		if variant != "earlier chunk" {
+			f.requireAddition(f.NewChunk(10, 20, 1))
+		}
+		request := newReplacement(0, 30, shared, f.NewChunk(20, 30, 1))
+		switch variant {
+		case "covered":
+			request.Add = append(request.Add, f.NewChunk(10, 20, 1))
+		case "forced":
+			request.Force = true
+		case "expected":
+			request.ExpectedVersions = []uint64{f.LastVersion()}
+		case "no shared chunk":
+			request.Add = request.Add[1:]
+		}
+		assert.NoError(t, f.submitAtPosition(request, 100, f.GetHistoryPosition().ToProto()).Err, variant)
+	}
+}
+
+func TestReplacementThatRepeatedAPendingChunkCanBeRetried(t *testing.T) {
+	f := newRerunFixture(t)
+	shared := f.NewChunk(0, 10, 1)
+	addition := f.Put(shared)
+	f.requireAddition(f.NewChunk(10, 20, 1))
+	status, err := f.Submit(newReplacement(0, 20, shared))
+	require.NoError(t, err)
+	f.failChange(f.PendingChange(status.GetId()))
+	f.failChange(addition)
+	f.publishRequest(newReplacement(0, 20, shared))
+}

@@ -345,28 +345,43 @@ func (s *State) refuseRemovalOfConfirmedVersion(change *Change) error {
 	return nil
 }
 
-// refuseChangedReplacement refuses a replacement that adds a chunk of a failed import,
-// and would empty keys of a version that followed that import's beginning.
+// wasAborted reports whether a change since the last deletion of dataset has failed or was cancelled.
+func (s *State) wasAborted(dataset *Dataset, changeID uint64) bool {
+	return changeID > dataset.deletedBy && !s.isInEffect(dataset, changeID)
+}
+
+// refuseChangedReplacement refuses a replacement that adds a chunk of a failed import or an aborted
+// change, and would empty keys of a version that followed that import's beginning or that change.
 func (s *State) refuseChangedReplacement(change *Change) error {
-	if change.replacementKey == nil {
+	if change.replacementKey == nil || !s.HasVersion3() {
 		return nil
 	}
-	var beginning tombstone
-	hasBeginning := false
+	// A request that has made a change passed this check then, and refuseRepeatedReplacement covers the time since.
+	earlierRun, _ := s.findEarlierReplacement(change)
+	var beginning, firstFailure tombstone
+	hasBeginning, hasFailure := false, false
 	for _, version := range change.Adds {
-		earlier, found := s.history.tombstones.Get(tombstone{key: version.getEarlierImportKey()})
-		if !found || hasBeginning && !earlier.mayPrecede(beginning) {
+		if current, _ := change.Dataset.head.Get(version.Start); version.hasSameBytes(current) {
 			continue
 		}
-		current, _ := change.Dataset.head.Get(version.Start)
-		if _, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)}); !wasSubmitted && !version.hasSameBytes(current) {
+		if submission, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)}); wasSubmitted {
+			if earlierRun.change != 0 || !s.wasAborted(change.Dataset, submission.change) {
+				continue
+			}
+			if !hasFailure || submission.version < firstFailure.version {
+				firstFailure, hasFailure = submission, true
+			}
+		}
+		earlier, found := s.history.tombstones.Get(tombstone{key: version.getEarlierImportKey()})
+		if found && (!hasBeginning || earlier.mayPrecede(beginning)) {
 			beginning, hasBeginning = earlier, true
 		}
 	}
 	for _, removed := range change.Removes {
-		if hasBeginning && (s.isLaterVersion(removed, beginning) || s.wasConfirmedAfter(removed, beginning)) &&
-			!coversRanges(change.Adds, []*Version{removed}) {
-			return Errorf(Conflict, "the request has a chunk of an import that failed, and would remove chunk %d:%d (version %d), which was submitted after that began. "+
+		isLater := hasBeginning && (s.isLaterVersion(removed, beginning) || s.wasConfirmedAfter(removed, beginning)) ||
+			hasFailure && s.wasRequestedAfter(removed, firstFailure)
+		if isLater && !coversRanges(change.Adds, []*Version{removed}) {
+			return Errorf(Conflict, "the request has a chunk of a put or import that failed, and would remove chunk %d:%d (version %d), which was submitted after that began. "+
 				"Nothing was changed; to remove it deliberately, set force (--force)", removed.Start, removed.End, removed.ID)
 		}
 	}
