@@ -49,8 +49,8 @@ func (s *State) recordEmptyDeletion(change *Change) {
 	})
 }
 
-// precedesEmptyDeletion reports whether version was never submitted, and its put or import began
-// before a deletion of its keys that found no chunk.
+// precedesEmptyDeletion reports whether version was submitted only by aborted changes, if at all, and its put or
+// import began before a deletion of its keys that found no chunk.
 func (s *State) precedesEmptyDeletion(version *Version, importHash uint64) bool {
 	dataset := version.Dataset
 	ids := dataset.emptyDeletionRanges.findChanges(version.getKeys(), 0)
@@ -62,9 +62,15 @@ func (s *State) precedesEmptyDeletion(version *Version, importHash uint64) bool 
 		key = version.getUploadKey()
 	}
 	current, _ := dataset.head.Get(version.Start)
+	if submission, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)}); wasSubmitted {
+		// A rebuild repeats a former chunk in spite of the former deletions.
+		if submission.sequence <= dataset.deletedBy || !s.wasAborted(dataset, submission.change) {
+			return false
+		}
+		key = version.getUploadKey() // The aborted change may have had another manifest.
+	}
 	beginning, found := s.findChunkBeginning(version, key)
-	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
-	return found && !wasSubmitted && !version.hasSameBytes(current) && slices.ContainsFunc(ids, func(id uint64) bool {
+	return found && !version.hasSameBytes(current) && slices.ContainsFunc(ids, func(id uint64) bool {
 		entry, _ := s.history.deletions.Get(id)
 		position := entry.beginning
 		return beginning.mayPrecede(tombstone{change: position.GetChange(), sequence: position.GetSequence(), unixMicroseconds: position.GetUnixMicroseconds()})

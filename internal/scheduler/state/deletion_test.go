@@ -253,3 +253,41 @@ func TestImportThatBeginsAfterTwoForcedDeletionsSkipsAnEarlierChunk(t *testing.T
 	require.NoError(t, submission.Err)
 	assert.EqualValues(t, 1, submission.Change.GetSkippedCount())
 }
+
+func TestDeletionOfAnEmptyRangeOutdatesAnEarlierFailedChange(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	chunk := f.NewChunk(10, 20, 1)
+	f.failChange(f.PendingChange(f.submitRerun(newAddition(chunk), 1).Change.GetId()))
+	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 2).Err, "has no chunk")
+	assert.Error(t, f.submitRerun(newAddition(chunk), 1).Err, "the earlier addition was accepted")
+	assert.ErrorContains(t, f.submitRerun(newImport(chunk), 3).Err, "a deletion of its keys began after", "in another manifest")
+	assert.NoError(t, f.submitRerun(newForcedRequest(newAddition(chunk)), 1).Err)
+}
+
+func TestJobThatDeletesAnEmptyRangeCanRetryItsFailedAddition(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	chunk := f.NewChunk(10, 20, 1)
+	for minute := 1; minute < 7; minute += 2 {
+		require.ErrorContains(t, f.submitWithBeginning(newReplacement(10, 20), 1, minute).Err, "has no chunk")
+		addition := f.submitWithBeginning(newAddition(chunk), 2, minute+1)
+		require.NoError(t, addition.Err)
+		f.failChange(f.PendingChange(addition.Change.GetId()))
+	}
+}
+
+func TestFormerDeletionOfAnEmptyRangePermitsARetryInARebuild(t *testing.T) {
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	chunk := f.NewChunk(10, 20, 1)
+	require.NoError(t, f.submitRerun(newAddition(chunk), 1).Err)
+	require.NoError(t, f.submitRerun(newReplacement(10, 30), 2).Err)
+	require.ErrorContains(t, f.submitRerun(newReplacement(10, 20), 3).Err, "has no chunk")
+	f.recreateDataset(0)
+	for range 2 {
+		addition := f.submitRerun(newAddition(chunk), 1)
+		require.NoError(t, addition.Err)
+		f.failChange(f.PendingChange(addition.Change.GetId()))
+	}
+}
