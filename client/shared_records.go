@@ -122,7 +122,8 @@ func (m earlierMarker) removeSharedRecords() {
 // orderSubmission precedes the first submission of a command. It sends the schedulers the beginnings of the
 // records in earlier markers. Below command version 3, it refuses a command that may undo a change since then.
 func (c *Client) orderSubmission(ctx context.Context, check orderCheck, earlierMarkers []earlierMarker) error {
-	if len(earlierMarkers) == 0 || check.options.isExemptFromOrder() {
+	// An expectation exempts no record, because it shows neither a later deletion nor a confirmation.
+	if len(earlierMarkers) == 0 || check.options.Force {
 		return c.refuseUnorderedCommand(ctx, check)
 	}
 	page, _, err := c.fetchNewestChange(ctx, check.dataset)
