@@ -68,6 +68,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 		skippedCount += int(change.GetSkippedCount())
 	}
 	if err == nil && skippedCount == len(chunks) {
+		options.marker.hasPassedChecks = false
 		return nil, &RefusalError{Code: connect.CodeFailedPrecondition, Message: fmt.Sprintf(
 			"nothing was imported, because every chunk was skipped: %s. To undo the later changes, use `change revert`, or set Force (--force)", changes[0].SkipReason)}
 	}
