@@ -41,11 +41,15 @@ type ChangeOptions struct {
 
 	// hasRecordedBeginning is set by Put, unless the schedulers are below command version 3.
 	hasRecordedBeginning bool
+	// validatesBeginning adds the marker's beginning to a dry run, whose refusal does not record it.
+	validatesBeginning bool
 	// sample is set by BeginChange.
 	sample *historySample
 	// These are the fields of pb.ChangeRequest.
 	skipOutdated, newObjects, detectedFormats bool
 }
+
+func (o ChangeOptions) sendsBeginning() bool { return !o.DryRun || o.validatesBeginning }
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
 	if o.IdempotencyKey == "" {
@@ -71,6 +75,7 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (change *pb.Change, err error) {
 	options = c.BeginChange(ctx, dataset, options)
 	marker := c.openSubmissionMarker(dataset, hashChunks(additions, options.Replace), options, additions...)
+	options.validatesBeginning = options.DryRun && marker.isRerun
 	if err = c.orderSubmission(ctx, c.newSubmissionCheck(ctx, dataset, additions, options, marker), marker.earlierMarkers); err == nil {
 		change, err = c.submitChange(ctx, dataset, additions, options, marker)
 	}
@@ -80,7 +85,7 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 
 func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker) (*pb.Change, error) {
 	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, AllowShrink: options.AllowShrink}
-	if !options.DryRun && !options.hasRecordedBeginning {
+	if options.sendsBeginning() && !options.hasRecordedBeginning {
 		var err error
 		if request.Beginning, err = c.fetchBeginning(ctx, marker.startedAt); err != nil {
 			return nil, err

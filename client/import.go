@@ -49,6 +49,7 @@ type ImportOptions struct {
 func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) (changes []*pb.Change, err error) {
 	options.ChangeOptions = c.BeginChange(ctx, dataset, options.ChangeOptions)
 	options.marker = c.openSubmissionMarker(dataset, hashChunks(chunks, options.Replace), options.ChangeOptions, chunks...)
+	options.validatesBeginning = options.DryRun && options.marker.isRerun
 	defer func() { options.marker.recordOutcome(ctx, err) }()
 	if !options.AllowShrink {
 		if err := c.refuseIncompleteImport(ctx, dataset, chunks, options); err != nil {
@@ -93,8 +94,13 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 	if err != nil {
 		return nil, err
 	}
+	submitsRerun := !options.DryRun && !options.Force && options.marker.isRerun
+	options.validatesBeginning = options.validatesBeginning || submitsRerun
 	changes, err := c.validateBatches(ctx, batches, options)
 	if err != nil {
+		if submitsRerun && !isTransientFailure(ctx, err) {
+			c.recordRefusedRerun(ctx, dataset, chunks, options.marker.startedAt)
+		}
 		return nil, err
 	}
 	if options.DryRun {
@@ -168,7 +174,7 @@ func (c *Client) validateBatches(ctx context.Context, batches []*pb.SubmitChange
 func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
 	var changes []*pb.Change
 	var beginning *pb.HistoryPosition
-	if !options.DryRun {
+	if options.sendsBeginning() {
 		var err error
 		if beginning, err = c.fetchBeginning(ctx, options.marker.startedAt); err != nil {
 			return nil, err
@@ -189,7 +195,7 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 		checkOrder := func() error { return c.refuseUnorderedCommand(ctx, check) }
 		request.DryRun, request.AllowShrink = options.DryRun, options.AllowShrink
 		response, err := callSchedulerWithCheck(ctx, c, 1, checkOrder, func(service schedulerService, ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-			if !options.DryRun && (len(changes) == 0 || options.marker.isRerun) {
+			if options.sendsBeginning() && (len(changes) == 0 || options.marker.isRerun) {
 				request.Beginning, request.ElapsedMicroseconds = beginning, getElapsedMicroseconds(options.marker.startedAt)
 			}
 			return service.SubmitChanges(ctx, request)

@@ -135,16 +135,31 @@ func (c *Client) orderSubmission(ctx context.Context, check orderCheck, earlierM
 		return c.refuseUnorderedCommand(ctx, check)
 	}
 	for _, marker := range earlierMarkers {
-		beginning, err := c.fetchBeginning(ctx, marker.startedAt)
-		if err != nil {
+		if err := c.recordChunkBeginnings(ctx, check.dataset, marker.sharedChunks, marker.startedAt); err != nil {
 			return err
-		}
-		for _, chunks := range splitRecords(marker.sharedChunks) {
-			request := &pb.CreateUploadRequest{Dataset: check.dataset, RecordOnly: true, ImportedChunks: chunks, Beginning: beginning}
-			if _, err := c.createUpload(ctx, request, marker.startedAt); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+// recordChunkBeginnings requires command version 3.
+func (c *Client) recordChunkBeginnings(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, startedAt time.Time) error {
+	beginning, err := c.fetchBeginning(ctx, startedAt)
+	if err != nil {
+		return err
+	}
+	for _, batch := range splitRecords(chunks) {
+		request := &pb.CreateUploadRequest{Dataset: dataset, RecordOnly: true, ImportedChunks: batch, Beginning: beginning}
+		if _, err := c.createUpload(ctx, request, startedAt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordRefusedRerun dates chunks for a rerun on another machine. It ignores errors, because the marker remains.
+func (c *Client) recordRefusedRerun(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, startedAt time.Time) {
+	if page, _, err := c.fetchNewestChange(ctx, dataset); err == nil && page.RecordsBeginnings {
+		_ = c.recordChunkBeginnings(ctx, dataset, chunks, startedAt)
+	}
 }

@@ -87,13 +87,23 @@ func computeDecompressedDigest(ctx context.Context, file File) (string, error) {
 func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options ChangeOptions, chunks ...*pb.ChunkSpec) *startMarker {
 	marker := &startMarker{startedAt: cmp.Or(options.StartedAt, time.Now()), stopHashing: func() {}}
 	// Put sets newObjects, and has its own marker.
-	if c.config.credentialsDirectory != "" && !options.DryRun && !options.newObjects {
-		for _, chunk := range chunks {
-			marker.records = append(marker.records, hashRecord(chunk)+hashRecordObject(chunk)...)
-		}
-		marker.openFile(filepath.Join(c.config.credentialsDirectory, fmt.Sprintf("change-%s_%016x", url.PathEscape(dataset), importHash)))
-		marker.earlierMarkers = marker.findEarlierMarkers(chunks)
+	if c.config.credentialsDirectory == "" || options.newObjects {
+		return marker
 	}
+	path := filepath.Join(c.config.credentialsDirectory, fmt.Sprintf("change-%s_%016x", url.PathEscape(dataset), importHash))
+	if options.DryRun {
+		// Without an element in paths, recordOutcome does not remove the file.
+		timeLine, _ := readMarkerFile(path)
+		if firstStart, err := parseMarkerTime(timeLine); err == nil && firstStart.Before(correctClockStep(marker.startedAt)) {
+			marker.startedAt, marker.isRerun = firstStart, true
+		}
+		return marker
+	}
+	for _, chunk := range chunks {
+		marker.records = append(marker.records, hashRecord(chunk)+hashRecordObject(chunk)...)
+	}
+	marker.openFile(path)
+	marker.earlierMarkers = marker.findEarlierMarkers(chunks)
 	return marker
 }
 

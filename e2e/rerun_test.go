@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestRerunWithDefaultFlagsKeepsLaterChanges(t *testing.T) {
@@ -63,4 +65,46 @@ func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
 	w.runCommand("change cancel 2")
 	assert.Regexp(t, "change 2 was cancelled.*new --idempotency-key", w.runFailingCommand(importBoth))
 	assert.Contains(t, w.runCommand("change status 2"), "cancelled")
+}
+
+func TestChangedManifestWithAnExpectationKeepsALaterDeletion(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	manifest := manifestHeader + w.storeObject(dev, "first", 0, 100, buildRows(0, 100, 1)) + w.storeObject(dev, "second", 100, 200, buildRows(100, 200, 1))
+	w.writeFile("job.csv", manifest)
+	const command = "chunk import events job.csv --expect 1 --wait"
+	w.restartSchedulers(dev, func() { require.Contains(t, w.runFailingCommand("%s --timeout 1s", command), "timed out") })
+	w.putChunk(100, 200, 2)
+	w.runCommand("chunk delete events --range 100:200 --wait")
+	w.writeFile("job.csv", manifest+w.storeObject(dev, "third", 200, 300, buildRows(200, 300, 1)))
+	assert.Contains(t, w.runFailingCommand("%s", command), "is outdated")
+}
+
+func TestRefusedRerunOfAnImportCommitsNothing(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	w.writeFile("job.csv", manifestHeader+w.storeObject(dev, "first", 100, 200, buildRows(100, 200, 1))+w.storeObject(dev, "second", 200, 300, buildRows(200, 300, 1)))
+	const command = "chunk import events job.csv"
+	w.restartSchedulers(dev, func() { require.Contains(t, w.runFailingCommand("%s --timeout 1s", command), "timed out") })
+	w.writeFile("forced.jsonl", buildRows(200, 300, 2))
+	w.runCommand("chunk put events forced.jsonl --range 200:300 --force --wait")
+	for _, flags := range []string{"--dry-run", "--dry-run --atomic", "--wait"} {
+		assert.Contains(t, w.runFailingCommand("%s %s", command, flags), "is outdated", flags)
+	}
+	markerPaths := w.listMarkers("change-*")
+	require.Len(t, markerPaths, 1)
+	require.NoError(t, os.Remove(markerPaths[0]))
+	assert.Contains(t, w.runFailingCommand("%s", command), "is outdated", "the refusal did not record the beginning")
+	w.writeFile("first.jsonl", buildRows(100, 200, 3))
+	w.runCommand("chunk put events first.jsonl --range 100:200 --expect 0")
+}
+
+func TestWhollySkippedImportLeavesNoMarker(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	w.writeFile("job.csv", manifestHeader+w.storeObject(dev, "first", 100, 200, buildRows(100, 200, 1)))
+	w.runCommand("chunk import events job.csv --wait")
+	w.putChunk(100, 200, 2)
+	require.Contains(t, w.runFailingCommand("chunk import events job.csv"), "every chunk was skipped")
+	assert.Empty(t, w.listMarkers("change-*"))
 }

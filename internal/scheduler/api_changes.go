@@ -162,7 +162,7 @@ func (s apiService) validateChanges(ctx context.Context, submission submissionRe
 			return nil, err
 		}
 		s.mutex.Lock()
-		answers := s.machine.State().ValidateChanges(requests[:count])
+		answers := s.machine.State().ValidateChangesAt(requests[:count], submission.GetBeginning())
 		s.mutex.Unlock()
 		endBatch()
 		submissions, requests = append(submissions, answers...), requests[len(answers):]

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -115,4 +116,24 @@ func TestReplacementThatRepeatedAPendingChunkCanBeRetried(t *testing.T) {
 	f.failChange(f.PendingChange(status.GetId()))
 	f.failChange(addition)
 	f.publishRequest(newReplacement(0, 20, shared))
+}
+
+func TestDryRunWithABeginningPredictsTheSubmissionAndRecordsNothing(t *testing.T) {
+	for _, kind := range []string{"import", "atomic import", "deletion"} {
+		for minute, isLater := range map[int]bool{1: false, 3: true} {
+			f := newRerunFixture(t)
+			f.requireAddition(f.NewChunk(0, 10, 1))
+			require.NoError(t, f.submitRerun(newAddition(f.NewChunk(0, 10, 1)), 2).Err)
+			chunk := f.NewChunk(0, 10, 1)
+			request := map[string]*pb.ChangeRequest{"import": newImport(chunk), "atomic import": newAddition(chunk), "deletion": newReplacement(0, 10)}[kind]
+			request.Dataset, request.ImportHash = statetest.DatasetName, uint64(minute)
+			position := f.GetHistoryPosition()
+			preview := f.ValidateChangesAt([]*pb.ChangeRequest{request}, &pb.HistoryPosition{Change: 1, Version: 1, UnixMicroseconds: getTestTime(minute).UnixMicro()})[0]
+			assert.Equal(t, position, f.GetHistoryPosition(), "the dry run added a tombstone")
+			submission := f.submitRerun(request, minute)
+			assert.Equal(t, submission.Err, preview.Err)
+			assert.Equal(t, submission.Change.GetSkippedCount(), preview.Change.GetSkippedCount())
+			assert.Equal(t, isLater, preview.Change.GetRemovedCount() == 1, "%s at minute %d", kind, minute)
+		}
+	}
 }

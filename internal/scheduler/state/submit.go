@@ -133,6 +133,22 @@ func (s *State) ValidateChanges(requests []*pb.ChangeRequest) []Submission {
 	return submissions
 }
 
+// ValidateChangesAt is ValidateChanges for requests whose job began at beginning, which may be nil.
+func (s *State) ValidateChangesAt(requests []*pb.ChangeRequest, beginning *pb.HistoryPosition) []Submission {
+	if beginning == nil || !s.HasVersion3() {
+		return s.ValidateChanges(requests)
+	}
+	// The beginnings enter only a copy, because nothing but Apply may alter the state.
+	stored := s.history.tombstones
+	defer func() { s.history.tombstones = stored }()
+	s.history.tombstones = stored.Copy()
+	count, _ := s.MeasureBatch(requests)
+	for _, request := range requests[:count] {
+		s.recordEarlierBeginning(request, beginning)
+	}
+	return s.ValidateChanges(requests[:count])
+}
+
 // acceptFunc completes a valid, new request. receipts are those of its keys that are not yet stored.
 type acceptFunc func(change *Change, receipts []receipt) (*pb.Change, error)
 
