@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -139,7 +140,23 @@ func (c *Client) orderSubmission(ctx context.Context, check orderCheck, earlierM
 			return err
 		}
 	}
-	return nil
+	return c.refuseChangedReplacement(ctx, check, earlierMarkers[0].startedAt)
+}
+
+// refuseChangedReplacement validates a replacement that would empty keys as if it had begun at startedAt. The schedulers do not
+// date it by a shared record that is already current, because that date would also apply to every later replacement with the record.
+func (c *Client) refuseChangedReplacement(ctx context.Context, check orderCheck, startedAt time.Time) error {
+	options := check.options
+	if len(options.Replace) == 0 || options.isExemptFromOrder() {
+		return nil
+	}
+	shrinkages, err := c.findShrinkages(ctx, check.dataset, check.additions, options.Replace)
+	if err != nil || !slices.ContainsFunc(shrinkages, func(found replacement.Shrinkage) bool { return found.IsUncovered }) {
+		return err
+	}
+	options.DryRun, options.validatesBeginning = true, true
+	_, err = c.submitChange(ctx, check.dataset, check.additions, options, &startMarker{startedAt: startedAt})
+	return err
 }
 
 // recordChunkBeginnings requires command version 3.

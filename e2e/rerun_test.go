@@ -108,3 +108,22 @@ func TestWhollySkippedImportLeavesNoMarker(t *testing.T) {
 	require.Contains(t, w.runFailingCommand("chunk import events job.csv"), "every chunk was skipped")
 	assert.Empty(t, w.listMarkers("change-*"))
 }
+
+func TestChangedReplacementThatSharesOnlyCurrentChunksKeepsALaterPut(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	manifest := manifestHeader + w.storeObject(dev, "current", 100, 200, buildRows(100, 200, 1))
+	w.writeFile("job.csv", manifest)
+	w.runCommand("chunk import events job.csv --wait")
+	w.putChunk(400, 500, 1)
+	const command = "chunk import events job.csv --allow-shrink --wait --replace"
+	w.restartSchedulers(dev, func() { require.Contains(t, w.runFailingCommand("%s 100:400 --timeout 1s", command), "timed out") })
+	w.putChunk(200, 300, 2)
+	manifest += w.storeObject(dev, "new", 300, 400, buildRows(300, 400, 1))
+	w.writeFile("job.csv", manifest)
+	for range 2 {
+		assert.Contains(t, w.runFailingCommand("%s 100:400", command), "would remove chunk 200:300")
+	}
+	// Chunk 400:500 precedes the first run.
+	w.runCommand("%s 300:500", command)
+}
