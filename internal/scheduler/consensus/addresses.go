@@ -7,7 +7,7 @@ import (
 
 // addressRecord is the durable part of an addressBook.
 type addressRecord struct {
-	// Configured is the address in Config.Peers. Changing it discards the record.
+	// Configured is the address in Config.Peers. After a change, it is dialed first.
 	Configured string `json:"configured"`
 	// Baseline is what the process behind Configured advertises. The two differ
 	// when a proxy or NAT is in between, so that difference does not mean a move.
@@ -30,7 +30,13 @@ type addressBook struct {
 
 func newAddressBook(configured string, stored addressRecord, save func(addressRecord) error) *addressBook {
 	if stored.Configured != configured {
-		stored = addressRecord{Configured: configured}
+		// If configured follows a known move, or is the advertised address, the last announcement
+		// is the baseline. Without one, a further move before the first contact would be ignored.
+		baseline := stored.Moved
+		if baseline == "" && stored.Baseline == configured {
+			baseline = configured
+		}
+		stored = addressRecord{Configured: configured, Baseline: baseline}
 	}
 	return &addressBook{save: save, record: stored, active: cmp.Or(stored.Moved, configured)}
 }

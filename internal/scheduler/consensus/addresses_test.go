@@ -85,3 +85,27 @@ func TestAddressBook(t *testing.T) {
 	book.recordFailure()
 	require.Equal(t, "proxy:1", book.getActive())
 }
+
+func TestAddressBookFollowsAMoveAfterThePeersWereUpdated(t *testing.T) {
+	moved := addressRecord{Configured: "first:1", Baseline: "first:1", Moved: "second:1"}
+	proxied := addressRecord{Configured: "proxy:1", Baseline: "first:1"}
+	for name, test := range map[string]struct {
+		stored                          addressRecord
+		configured, announced, expected string
+	}{
+		"second move":                  {moved, "second:1", "third:1", "third:1"},
+		"return to the first address":  {moved, "second:1", "first:1", "first:1"},
+		"second move with a new proxy": {moved, "proxy:2", "third:1", "third:1"},
+		"new proxy without a move":     {moved, "proxy:2", "second:1", "proxy:2"},
+		"move after a proxy's removal": {proxied, "first:1", "second:1", "second:1"},
+		"new proxy for a new address":  {proxied, "proxy:2", "second:1", "proxy:2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			book := newAddressBook(test.configured, test.stored, func(addressRecord) error { return nil })
+			require.NoError(t, book.recordAnnouncement(test.announced))
+			require.Equal(t, test.configured, book.getActive(), "the configured address has not failed")
+			book.recordFailure()
+			require.Equal(t, test.expected, book.getActive())
+		})
+	}
+}
