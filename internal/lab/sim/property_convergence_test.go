@@ -31,7 +31,8 @@ func (c *testCluster) waitForConvergence() error {
 	deadline, hasAddedWorkers, leastPendingCount := c.now+maxStallTime, false, math.MaxInt
 	quietSince, number := c.now, c.getState().Number()
 	for {
-		if current := c.settings; current.PauseDeletions || current.PauseDownloads || current.PauseRebalance {
+		// A restore needs `resume deletions` after its end, even if deletions were resumed during it.
+		if current := c.settings; current.PauseDeletions || current.PauseDownloads || current.PauseRebalance || c.getState().ArePublishersPaused() {
 			c.updateSettings(map[string]string{"pause_deletions": "false", "pause_downloads": "false", "pause_rebalance": "false"})
 		}
 		if err := c.runFor(4 * c.settings.HeartbeatInterval); err != nil {
