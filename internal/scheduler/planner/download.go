@@ -47,6 +47,9 @@ type download struct {
 	// lastError is the transient error that the worker is retrying.
 	lastError string
 	hasFailed bool
+	// stalledSince is zero unless it gets nothing from the origin. previousWritten is written at the previous report.
+	stalledSince    time.Duration
+	previousWritten int64
 }
 
 func (d *download) getRemainingShare() float64 {
@@ -232,6 +235,9 @@ func (p *Planner) recordCompletion(entry *download) {
 	current.health.recordSuccess(entry, p.now)
 	if entry.isFromOrigin() && (!entry.readsPeer || entry.lastError != "") {
 		p.recordOriginSuccess()
+	}
+	if entry.isFromOrigin() && !entry.readsPeer {
+		delete(p.originStalls.hostDeadlines, getOriginHost(entry.version))
 	}
 	for _, reason := range servingOrder {
 		if nodeprotocol.Precedes(reason, entry.reason) {

@@ -86,7 +86,8 @@ type node struct {
 type load struct {
 	// aheadSeconds is the backlog of higher priorities, and ownSeconds that of the same.
 	aheadSeconds, ownSeconds float64
-	ownCount                 int
+	// stalledCount of the ownCount downloads are stalled.
+	ownCount, stalledCount int
 	// delayWeight is the highest among the downloads that it would preempt.
 	delayWeight float64
 }
@@ -124,6 +125,9 @@ func (n *node) updateLoads(model *costModel) {
 		current, seconds := &n.loads[entry.reason], entry.getRemainingSeconds(model)
 		current.ownSeconds += seconds
 		current.ownCount++
+		if entry.isStalled() {
+			current.stalledCount++
+		}
 		if entry.isExpedited() {
 			n.expeditedSeconds += seconds
 		}
@@ -136,7 +140,7 @@ func (n *node) updateLoads(model *costModel) {
 	lowerCount := 0
 	for _, reason := range slices.Backward(servingOrder) {
 		n.loads[reason].delayWeight = delayWeight
-		if lowerCount == 0 || n.preemptedSeconds[reason] > 0 && n.loads[reason].ownCount == 0 && n.areLowerPrioritiesFailing(reason) {
+		if lowerCount == 0 || n.preemptedSeconds[reason] > 0 && n.loads[reason].ownCount == n.loads[reason].stalledCount && n.areLowerPrioritiesFailing(reason) {
 			n.preemptedSeconds[reason] = 0
 		}
 		lowerCount += n.loads[reason].ownCount
@@ -174,7 +178,10 @@ func (n *node) getExpeditedWait() float64 {
 
 // isQueueFull reports whether a download of this reason must wait in the scheduler.
 func (f *fleet) isQueueFull(current *node, reason pb.Reason) bool {
-	queued := &current.loads[reason]
+	return f.exceedsQueueLimit(&current.loads[reason], reason)
+}
+
+func (f *fleet) exceedsQueueLimit(queued *load, reason pb.Reason) bool {
 	return queued.ownCount >= maxDownloads || !f.isAboutToIdle(queued.ownSeconds-policies[reason].maxQueue*f.model.transferSeconds)
 }
 

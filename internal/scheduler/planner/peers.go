@@ -45,7 +45,7 @@ func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds f
 func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
 	destination, model := accepted.node, &p.fleet.model
 	needsPeer := p.isObjectSuspect(version)
-	if p.settings.PreferOrigin && !needsPeer || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
+	if p.settings.PreferOrigin && !needsPeer && !p.isHostStalled(version) || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
 		return nil, false
 	}
 	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout

@@ -44,17 +44,19 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		p.backOff(task, task.describeFailure())
 		return demandEnded
 	case p.isBlocked(r, &selected):
-		task.waitingReason = p.describeBusyWorkers()
-		return demandBlocked
+		return p.blockDemand(task)
 	}
 	source, mustWait := p.findSource(task, r.reason, &selected)
 	if mustWait {
 		p.postponeTask(task, "waiting for the budget of a worker that holds it", convertSeconds(p.fleet.getTolerance()/2))
 		return demandEnded
 	}
+	if task.change != nil && source == nil && selected.transferSize > 0 && p.hasPreferredDemand(task) {
+		p.postponeTask(task, "waiting for origin_budget after stalled downloads from its origin: "+cmp.Or(task.failureMessage, "no bytes arrived"), p.settings.SilenceTimeout())
+		return demandEnded
+	}
 	if !p.canUseSource(&selected, source) {
-		task.waitingReason = p.describeBusyWorkers()
-		return demandBlocked
+		return p.blockDemand(task)
 	}
 	p.assign(task, r.reason, &selected, source)
 	c.incoming = append(c.incoming, selected.node.worker)
@@ -63,7 +65,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 
 // isBlocked reports whether the request has to wait for a download slot.
 func (p *Planner) isBlocked(r *request, cheapest *offer) bool {
-	return cheapest.node == nil || p.fleet.isQueueFull(cheapest.node, r.reason)
+	return cheapest.node == nil || p.isQueueFullFor(r, cheapest.node)
 }
 
 // isStalledRepair reports whether a repair has waited so long for the cheapest workers

@@ -76,6 +76,7 @@ type Planner struct {
 	// originSuccessAt is when a download from the origin was last completed.
 	originSuccessAt time.Duration
 	originFailures  originFailures
+	originStalls    originStalls
 	// onTimeSuccessAt is when a download was last completed without overrun.
 	onTimeSuccessAt time.Duration
 	// commonOverruns caches getCommonOverrun for the current step.
@@ -135,6 +136,8 @@ type task struct {
 	hasOnTimeCopy bool
 	// shareReleaseCount counts toward maxShareReleases.
 	shareReleaseCount int
+	// stalledUntil is the end of its versionStall.
+	stalledUntil time.Duration
 	// moveSource is the worker that a balance move relieves.
 	moveSource *node
 
@@ -155,7 +158,7 @@ func New(current *state.State, now time.Duration) *Planner {
 		state: current, settings: current.Settings(), now: now,
 		fleet: newFleet(), admission: newAdmission(), hotspots: newHotspots(), balancer: balancer{startedAt: now, inflowAt: now},
 		tasks: map[*state.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
-		commonOverruns: map[time.Duration]float64{},
+		commonOverruns: map[time.Duration]float64{}, originStalls: originStalls{hostDeadlines: map[string]time.Duration{}},
 	}
 	for worker := range current.Workers() {
 		p.fleet.markStale(p.fleet.getNode(worker))

@@ -62,7 +62,8 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 // isAbandoned reports whether the download is cancelled without waiting for a replacement.
 func (p *Planner) isAbandoned(entry *download) bool {
 	worker := entry.destination.worker
-	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !isUrgent(entry.reason) && !p.dependsOnLinks(entry.version))
+	canDelayDrain := isUrgent(entry.reason) && !p.hasStallTimedOut(entry)
+	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !canDelayDrain && !p.dependsOnLinks(entry.version))
 }
 
 func (p *Planner) isStraggling(entry *download) bool {

@@ -39,6 +39,7 @@ func (p *Planner) review(task *task) {
 	}
 	p.markStragglers(task, &c)
 	p.releaseOriginShares(task, &c)
+	p.releaseStalledShares(task, &c)
 	for _, isDraining := range []bool{false, true} {
 		p.reuseRetiredCopies(task, &c, isDraining)
 	}

@@ -31,6 +31,7 @@ func (p *Planner) updateFinishTimes(current *node) {
 	for _, entry := range current.downloads {
 		finishAt += entry.getRemainingSeconds(&p.fleet.model)
 		entry.finishAt = finishAt
+		p.updateStall(entry)
 		if p.needsComparison(entry) {
 			p.markDirty(p.getTask(entry.version))
 		}

@@ -1,0 +1,167 @@
+package planner_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// runWithUnreachableObjects completes each download at once, except those of unreachable, which get no byte.
+func (h *harness) runWithUnreachableObjects(cycleCount int, unreachable *state.Change) {
+	for worker := range h.Workers() {
+		h.stalled[worker] = true
+	}
+	for range cycleCount {
+		h.runCycles(1)
+		var completions []*pb.Operation
+		for version := range h.Versions() {
+			for _, worker := range listWorkers(version, state.Assigned) {
+				if version.Change != unreachable {
+					completions = append(completions, h.NewOperation(state.OpRecordComplete, version, worker))
+				}
+			}
+		}
+		if len(completions) > 0 {
+			h.RunCycle(completions...)
+		}
+	}
+}
+
+func TestUnreachableObjectsBlockNoCorrection(t *testing.T) {
+	for name, test := range map[string]struct {
+		originBudget string
+		chunkCount   int64
+	}{"queue": {"0", 3}, "origin_budget": {"2kB/s", 3}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("origin_budget", test.originBudget)
+			h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
+			unreachable := h.Put(h.newChunks(100, test.chunkCount)...)
+			h.runWithUnreachableObjects(25, unreachable)
+			correction := h.Put(h.newChunks(0, 1)...)
+			h.runWithUnreachableObjects(200, unreachable)
+			require.False(t, correction.IsPending())
+		})
+	}
+}
+
+func TestDrainCancelsAStalledUrgentDownload(t *testing.T) {
+	h := newHarness(t)
+	h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
+	unreachable := h.Put(h.newChunks(100, 8)...)
+	h.runWithUnreachableObjects(25, unreachable)
+	worker := listWorkers(unreachable.Adds[0], state.Assigned)[0]
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, worker))
+	h.runWithUnreachableObjects(400, unreachable)
+	require.Zero(t, len(worker.Versions))
+}
+
+// putUnreachableChunks submits chunks of a second origin, whose downloads report errors.
+func (h *harness) putUnreachableChunks(firstIndex, count int64) *state.Change {
+	chunks := h.newChunks(firstIndex, count)
+	for _, chunk := range chunks {
+		chunk.Url = strings.Replace(chunk.GetUrl(), "origin.test", "archive.test", 1)
+	}
+	change := h.Put(chunks...)
+	h.retrying = append(h.retrying, change.Adds...)
+	return change
+}
+
+func (h *harness) countDownloadingWorkers() (count int) {
+	for worker := range h.Workers() {
+		if worker.Usage.Bytes[state.Assigned] > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOutageOfOneOriginBlocksNoChangeFromAnother(t *testing.T) {
+	for _, testCase := range []struct{ workerCount, appendCount, shareCount int }{
+		{6, 1, 1}, {6, 1, 2}, {6, 30, 2}, {6, 30, 0}, {40, 1, 2}, {40, 30, 4},
+	} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("origin_budget", fmt.Sprintf("%dB/s", 100*testCase.shareCount))
+			h.addChunks(60, h.AddWorkers(testCase.workerCount, 1000*chunkSize))
+			var appends []*state.Change
+			for index := range int64(testCase.appendCount) {
+				appends = append(appends, h.putUnreachableChunks(100+index, 1))
+				h.runCycles(5)
+			}
+			waitUntilVisible := func(cycleLimit int, changes ...*state.Change) {
+				h.runUntil(cycleLimit, func() bool {
+					if testCase.shareCount > 0 {
+						require.LessOrEqual(t, h.countDownloadingWorkers(), testCase.shareCount)
+					}
+					return !slices.ContainsFunc(changes, func(change *state.Change) bool { return change.State != pb.ChangeState_CHANGE_STATE_VISIBLE })
+				})
+			}
+			waitUntilVisible(100, h.Put(h.newChunks(0, 1)...))
+			status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(500, 10), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+			require.NoError(t, err)
+			waitUntilVisible(1000, h.PendingChange(status.GetId()))
+			h.retrying = nil
+			waitUntilVisible(600, appends...)
+		})
+	}
+}
+
+func TestOriginOutageBlocksNoRepairUnderPreferOrigin(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("origin_budget", "200B/s")
+	h.SetSetting("prefer_origin", "true")
+	workers := h.addCurrentWorkers(6, "", 1000*chunkSize, 100)
+	versions := h.addChunks(20, workers)
+	h.retrying = h.Put(h.newChunks(100, 8)...).Adds
+	h.runCycles(25)
+	h.SetLiveness(workers[0], state.Dead)
+	h.runUntil(200, func() bool {
+		return !slices.ContainsFunc(versions, func(version *state.Version) bool { return version.CountEligible(state.Listed) < 3 })
+	})
+}
+
+func TestFailingObjectsBlockNoCorrectionFromTheSameHost(t *testing.T) {
+	for _, originBudget := range []string{"0", "200B/s"} {
+		h := newHarness(t)
+		h.SetSetting("origin_budget", originBudget)
+		h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
+		for index := range int64(30) {
+			h.retrying = append(h.retrying, h.Put(h.newChunks(100+index, 1)...).Adds...)
+			h.runCycles(20)
+		}
+		h.runUntilVisible(300, h.Put(h.newChunks(0, 1)...))
+	}
+}
+
+func TestCorrectionPrecedesABackfillAfterAnOriginOutage(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("origin_budget", "300B/s")
+	h.SetSetting("repair_delay", "10m")
+	h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
+	correction := h.Put(h.newChunks(0, 1)...)
+	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(500, 100), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+	require.NoError(t, err)
+	h.retrying = slices.Concat(correction.Adds, h.PendingChange(status.GetId()).Adds)
+	h.runCycles(60)
+	h.retrying = nil
+	h.runUntilVisible(30, correction)
+}
+
+func TestFailingObjectsBlockNoImportFromTheSameHost(t *testing.T) {
+	testenv.ExpectFailure(t, "the import is pending")
+	h := newHarness(t)
+	h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
+	h.retrying = h.Put(h.newChunks(100, 30)...).Adds
+	h.runCycles(25)
+	change := h.Put(h.newChunks(200, 30)...)
+	h.runCycles(600)
+	require.False(t, change.IsPending(), "the import is pending")
+}
