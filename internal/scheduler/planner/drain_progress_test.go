@@ -223,3 +223,21 @@ func TestDrainEndsAfterAMigration(t *testing.T) {
 	h.SetSetting("migrating", "false")
 	h.runUntil(150, func() bool { return len(holder.Versions) == 0 && h.PendingChangeCount() == 0 })
 }
+
+func TestImportReadoptsADrainedCopyWhoseReplacementIsLost(t *testing.T) {
+	h := newHarness(t)
+	h.setFloor(1)
+	h.SetSetting("migrating", "true")
+	workers := h.AddWorkers(2, 10*chunkSize)
+	change := h.putChunks(0, 2, chunkSize)
+	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[0], workers[0]))
+	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(state.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.runUntil(60, func() bool { return workers[0].Usage.ActiveBytes() == 0 })
+	h.SetLiveness(workers[1], state.Dead)
+	h.runCycles(5)
+	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[1], h.AddWorkers(1, 10*chunkSize)[0]))
+	h.runUntilVisible(60, change)
+	h.SetSetting("migrating", "false")
+	h.runUntil(100, func() bool { return len(workers[0].Versions) == 0 })
+}

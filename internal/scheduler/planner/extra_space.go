@@ -69,6 +69,38 @@ func (p *Planner) limitExtraSpace() bool {
 	return true
 }
 
+// reassignUnplaceableExtras gives hot chunks the part of the limit that is held by partitions'
+// extra replicas without a destination. The current step must not have resized any extras.
+func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
+	h, replicaLoad := &p.hotspots, p.getReplicaLoad()
+	var unplaceable []*state.Version
+	var unplaceableBytes int64
+	for _, tracked := range h.tracked.Values() {
+		version, task := tracked.version, p.tasks[tracked.version]
+		if task == nil || !task.lacksReachableDestination || version.Phase != state.Visible {
+			continue
+		}
+		if target := getTarget(version); version.CountEligible(state.Listed) < target && h.rates[version.ID]/replicaLoad <= float64(target-1) {
+			unplaceable, unplaceableBytes = append(unplaceable, version), unplaceableBytes+version.Size
+		}
+	}
+	for _, id := range busyIDs {
+		version, needed := p.state.Version(id), h.rates[id]/replicaLoad
+		if version == nil || version.Phase != state.Visible || h.unusedBytes+unplaceableBytes < version.Size {
+			continue
+		}
+		if min(needed, float64(p.fleet.members.Len())) <= float64(getTarget(version)) || version.ExtraReplicas >= maxExtraReplicas {
+			continue
+		}
+		for ; h.unusedBytes < version.Size; unplaceable = unplaceable[1:] {
+			reduced := unplaceable[0]
+			h.unusedBytes, unplaceableBytes = h.unusedBytes+reduced.Size, unplaceableBytes-reduced.Size
+			p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: reduced.ID, Amount: int64(reduced.ExtraReplicas) - 1})
+		}
+		p.resizeExtras(version, needed)
+	}
+}
+
 // inheritExtras lets a correction to a hot chunk place its extra replicas along with its floor, whose
 // space must be reserved already. Pending extras never shrink, so it gets none if they need over half of
 // the spare space, or if an earlier start had some, which may have caused its suspension.

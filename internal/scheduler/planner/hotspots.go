@@ -187,6 +187,7 @@ func (p *Planner) adjustExtraReplicas() {
 		current.hotLoad = 0
 	}
 	h.loaded = h.loaded[:0]
+	operationCount := len(p.step.Operations)
 	for _, id := range busyIDs {
 		version := p.state.Version(id)
 		if version == nil || version.Phase != state.Visible {
@@ -211,6 +212,9 @@ func (p *Planner) adjustExtraReplicas() {
 			tracked.shrunkAt = p.now
 			p.resizeExtras(version, needed)
 		}
+	}
+	if len(p.step.Operations) == operationCount {
+		p.reassignUnplaceableExtras(busyIDs)
 	}
 }
 

@@ -20,6 +20,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		return p.placeLink(task, c, r)
 	}
 	isFeasible := p.relaxUntilFeasible(r)
+	task.lacksReachableDestination = !isFeasible && r.partition != nil && len(c.stragglers) == 0
 	var selected offer
 	if isFeasible && task.drawsAtRandom {
 		selected = p.drawOffer(r)

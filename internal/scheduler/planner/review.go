@@ -183,6 +183,11 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Wor
 			continue
 		}
 		if p.awaitsReachableReplacement(task, c, worker) {
+			if p.now >= task.drainReviewAt {
+				// No event marks a queued version when its only destination starts to fail.
+				task.drainReviewAt = p.now + p.settings.SilenceTimeout()
+				p.timers.push(task.drainReviewAt, task)
+			}
 			continue
 		}
 		score := p.getSurplusScore(task, c, worker)
@@ -238,7 +243,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 		switch {
 		case reason == noReason:
 			return
-		case worker.Draining && reason != unavailable:
+		case worker.Draining && reason != unavailable && !p.awaitsAdoption(task, reason):
 			// A listing would restart its retention. It is not dropped while the version is below its floor.
 			continue
 		case !isEmergency(reason) && (!addsOperator || version.Phase == state.Visible && p.isUnreliable(task, worker)):

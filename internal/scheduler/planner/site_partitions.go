@@ -126,15 +126,21 @@ func (p *Planner) canRelistAsExtra(version *state.Version, workers []*state.Work
 }
 
 // awaitsReachableReplacement reports whether holder is draining, is the only one that some gateways
-// reach, and can be replaced within their reach. So no drain waits for a link.
+// reach, and can be replaced within their reach. So no drain waits for a link, or for a worker whose downloads fail.
 func (p *Planner) awaitsReachableReplacement(task *task, c *replicaSummary, holder *state.Worker) bool {
 	if !holder.Draining || !holder.IsEligible() || len(c.holders) >= getTarget(task.version) {
+		return false
+	}
+	if p.getDrainAge(&request{version: task.version}) >= stalledRepairDelays*p.settings.RepairDelay.Seconds() {
 		return false
 	}
 	candidates := p.listPartitionRequests(&request{version: task.version, failedOn: task.failedOn}, c.holders)
 	return slices.ContainsFunc(candidates, func(r request) bool {
 		hasMissingReplica := len(c.holders)+len(c.incoming) < getTarget(task.version)
-		return r.isWithinPartition(holder) && (slices.ContainsFunc(c.incoming, r.isWithinPartition) || hasMissingReplica && p.isFeasible(&r))
+		hasDownload := slices.ContainsFunc(c.incoming, func(worker *state.Worker) bool {
+			return r.isWithinPartition(worker) && p.fleet.getNode(worker).health.penalty == 0
+		})
+		return r.isWithinPartition(holder) && (hasDownload || hasMissingReplica && p.isFeasible(&r))
 	})
 }
 

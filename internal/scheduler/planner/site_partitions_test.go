@@ -3,9 +3,11 @@ package planner_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -152,4 +154,41 @@ func TestDrainKeepsAPartitionsReplicaUntilItsReplacementIsListed(t *testing.T) {
 			return len(holder.Versions) == 0
 		})
 	}
+}
+
+func TestDrainAwaitsNoStalledReplacementWithinAPartition(t *testing.T) {
+	h := newHarness(t)
+	h.areProbeRequestsConfirmed = true
+	h.SetSetting("pause_rebalance", "true")
+	workers := h.addCurrentWorkers(4, "", 100*chunkSize, 100)
+	versions, holder, reachable := h.addChunks(10, workers[:3]), workers[3], workers[3:]
+	sendReports := func() {
+		for _, version := range versions {
+			h.reportReachableWorkers("", version, reachable...)
+		}
+	}
+	h.runUntil(200, func() bool { sendReports(); return holder.Usage.Bytes[state.Listed] == 10*chunkSize })
+	reachable = append(reachable, h.addCurrentWorkers(1, "", 100*chunkSize, 100)...)
+	h.stalled[reachable[1]] = true
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+	h.runUntil(100, func() bool { sendReports(); return len(holder.Versions) == 0 })
+}
+
+func TestUnplaceableExtrasOfAPartitionYieldToAHotChunk(t *testing.T) {
+	h := newHarness(t)
+	h.areProbeRequestsConfirmed = true
+	h.SetSetting("worker_query_capacity", "20/s")
+	workers := h.addCurrentWorkers(12, "", 14*chunkSize, 500)
+	versions := h.addChunks(40, workers)
+	hotVersion := versions[39]
+	for cycle := range 150 {
+		for _, version := range versions {
+			h.reportReachableWorkers("", version, workers[11])
+		}
+		if cycle >= 50 {
+			h.planner.ObserveReads(&pb.GatewayReport{Name: "healthy", HotWindow: durationpb.New(time.Second), HotVersions: []*pb.VersionReads{{Version: hotVersion.ID, ReadCount: 54}}}, h.now)
+		}
+		h.runCycles(1)
+	}
+	assert.GreaterOrEqual(t, hotVersion.CountEligible(state.Listed), 9)
 }
