@@ -10,4 +10,6 @@
 
 **Cost.** A deliberate replacement that publishes such a chunk and empties keys of a later one needs `--force` or `--expect`.
 
+**Open.** A corrected manifest that keeps none of the failed chunks is a new command: `TestCorrectedReplacementWithOnlyACurrentSharedChunkKeepsALaterChunk` is expected to fail. Dating it by a current chunk or by its range was not tried, because that would also refuse every new replacement.
+
 **Test.** `TestCorrectedManifestOfAFailedReplacementKeepsALaterChunk`, `TestChunkOfAFailedChangePermitsOtherReplacements`, `TestReplacementThatRepeatedAPendingChunkCanBeRetried`.

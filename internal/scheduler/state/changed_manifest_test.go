@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -136,4 +137,15 @@ func TestDryRunWithABeginningPredictsTheSubmissionAndRecordsNothing(t *testing.T
 			assert.Equal(t, isLater, preview.Change.GetRemovedCount() == 1, "%s at minute %d", kind, minute)
 		}
 	}
+}
+
+func TestCorrectedReplacementWithOnlyACurrentSharedChunkKeepsALaterChunk(t *testing.T) {
+	testenv.ExpectFailure(t, "the corrected manifest removes the later chunk")
+	f := newRerunFixture(t)
+	shared := f.NewChunk(0, 10, 1)
+	f.requireAddition(shared)
+	f.failChange(f.PendingChange(f.submitRerun(newReplacement(0, 30, shared, f.NewChunk(20, 30, 1)), 1).Change.GetId()))
+	f.requireAddition(f.NewChunk(10, 20, 1))
+	rerun := newReplacement(0, 30, shared, f.NewChunk(20, 30, 1))
+	assert.Error(t, f.submitAtPosition(rerun, 100, f.GetHistoryPosition().ToProto()).Err, "the corrected manifest removes the later chunk")
 }

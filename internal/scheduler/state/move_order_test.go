@@ -78,3 +78,58 @@ func TestMoveThatFailedOnceCanBeRepeatedInItsOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestRerunOfAMoveCountsAsOfItsBeginning(t *testing.T) {
+	for _, kind := range []string{"move", "changed manifest", "correction", "deletion"} {
+		for _, isForced := range []bool{false, true} {
+			// The first move began at minute 2.
+			for minute := 1; minute <= 3; minute++ {
+				f := newRerunFixture(t)
+				chunk := f.NewChunk(0, 10, 1)
+				f.requireAddition(chunk)
+				first, second := newImport(copyWithURL(chunk, "http://origin.test/first")), newImport(copyWithURL(chunk, "http://origin.test/second"))
+				first.Force = isForced
+				require.EqualValues(t, 1, f.submitWithBeginning(first, 100, 2).Change.GetAddedCount())
+				f.reloadCheckpoint()
+				manifestMinute := minute
+				switch kind {
+				case "changed manifest":
+					f.beginImport(second.Add[0], minute)
+					manifestMinute = 4
+				case "correction":
+					second = newImport(f.NewChunk(0, 10, 1))
+				case "deletion":
+					second = newReplacement(0, 10)
+				}
+				isApplied := f.submitRerun(second, manifestMinute).Change.GetRemovedCount() == 1
+				assert.Equal(t, minute == 3 && !isForced, isApplied, "%s at minute %d, isForced %t", kind, minute, isForced)
+				assert.Zero(t, f.submitWithBeginning(first, 100, 2).Change.GetAddedCount(), "%s at minute %d, isForced %t", kind, minute, isForced)
+			}
+		}
+	}
+}
+
+func TestForcedAdditionOfAMovedChunkOutdatesAnEarlierMove(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	current := copyWithURL(chunk, "http://origin.test/current")
+	f.requireAddition(chunk)
+	f.requireAddition(current)
+	beginning := f.GetHistoryPosition().ToProto()
+	f.publishRequest(newForcedRequest(newAddition(current)))
+	f.reloadCheckpoint()
+	require.ErrorContains(t, f.submitAtPosition(newImport(copyWithURL(chunk, "http://origin.test/earlier")), 1, beginning).Err, "is outdated")
+	assert.EqualValues(t, 1, f.publishRequest(newImportPart(2, copyWithURL(chunk, "http://origin.test/later"))).GetAddedCount())
+}
+
+func TestMoveThatACancelledChangeOutdatedIsNotSkippedForAnEarlierMove(t *testing.T) {
+	f := newRerunFixture(t)
+	chunk := f.NewChunk(0, 10, 1)
+	f.requireAddition(chunk)
+	cancelled := f.submitPending(newAddition(copyWithURL(chunk, "http://origin.test/cancelled")))
+	second := newImport(copyWithURL(chunk, "http://origin.test/second"))
+	require.EqualValues(t, 1, f.submitRerun(second, 2).Change.GetSkippedCount())
+	f.failChange(cancelled)
+	require.EqualValues(t, 1, f.submitRerun(newImport(copyWithURL(chunk, "http://origin.test/first")), 1).Change.GetAddedCount())
+	assert.Zero(t, f.submitRerun(second, 2).Change.GetSkippedCount())
+}

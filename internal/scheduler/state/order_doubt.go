@@ -1,11 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
 
-// This file decides whether an import may skip a chunk that only its beginning outdates. A skip is no
+// This file decides whether an import may skip an outdated chunk. A skip is no
 // failure, so it needs a change that certainly began later. Otherwise the import is refused.
 
 // getDeliberateVersionKey has an entry for each version that a deliberate change or a revert added.
@@ -31,13 +32,50 @@ func (s *State) markDeliberateChange(change *Change) {
 // isOrderInDoubt requires an outdated version. It reports whether every change that outdates it may have begun before it.
 func (s *State) isOrderInDoubt(version *Version, importHash uint64) bool {
 	current, _ := version.Dataset.head.Get(version.Start)
-	if !s.HasVersion3() || s.explainEarlierSubmission(version, current) != "" {
+	if !s.HasVersion3() {
 		return false
+	}
+	if s.explainEarlierSubmission(version, current) != "" {
+		return !slices.ContainsFunc(s.listEarlierKeys(version, current), func(key contentKey) bool {
+			submission, found := s.history.tombstones.Get(tombstone{key: key})
+			isUnpublished := submission.change == 0 || s.wasAborted(version.Dataset, submission.change)
+			return found && s.explainLaterChange(version, submission) != "" && (!isUnpublished || s.hasCommandAfterSubmission(version, submission, importHash))
+		})
 	}
 	_, chunkKey := s.selectBeginningKey(version, current)
 	return !slices.ContainsFunc([]contentKey{getImportKey(version.Dataset, importHash), chunkKey}, func(key contentKey) bool {
 		beginning, found := s.history.tombstones.Get(tombstone{key: key})
 		return found && !s.mayHaveUnknownTime(beginning) && s.hasCertainlyLaterChange(version, beginning)
+	})
+}
+
+// hasCommandAfterSubmission is explainLaterChange for an aborted or skipped submission, without the changes
+// whose commands may have begun before that of version, as the rerun of an earlier failure has.
+func (s *State) hasCommandAfterSubmission(version *Version, submission tombstone, importHash uint64) bool {
+	dataset := version.Dataset
+	beginning, hasBeginning := s.findChunkBeginning(version, getImportKey(dataset, importHash))
+	beganLater := func(beginningKeys ...contentKey) bool {
+		for _, key := range beginningKeys {
+			if other, found := s.history.tombstones.Get(tombstone{key: key}); found {
+				return other.version >= submission.version || hasBeginning && !s.mayHaveUnknownTime(beginning) && beginning.beganBefore(other)
+			}
+		}
+		return true
+	}
+	wasAbortedEarlier := func(key contentKey) bool {
+		other, found := s.history.tombstones.Get(tombstone{key: key})
+		return found && other.version < submission.version && s.wasAborted(dataset, other.change)
+	}
+	for newer := range dataset.iterateHead(version.Start, version.End) {
+		if s.wasRequestedAfter(newer, submission) && beganLater(getVersionBeginningKey(dataset, newer.ID), newer.getUploadKey()) &&
+			!wasAbortedEarlier(s.getChunkKey(newer, nil)) && !slices.ContainsFunc(s.listObjectKeys(newer), wasAbortedEarlier) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
+		entry, _ := s.history.deletions.Get(changeID)
+		return entry.submitVersion >= submission.version && s.isInEffect(dataset, changeID) &&
+			!s.repeatsEarlierDeletion(entry, cmp.Or(submission.sequence, submission.change)) && beganLater(getDeletionBeginningKey(dataset, changeID))
 	})
 }
 

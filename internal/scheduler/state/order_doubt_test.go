@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -110,4 +111,92 @@ func TestImportThatPrecedesEveryChangeSkipsNoChunk(t *testing.T) {
 	assert.ErrorContains(t, f.submitAtPosition(request, 1, beginning.ToProto()).Err, "order is in doubt")
 	f.reloadCheckpoint()
 	assert.ErrorContains(t, f.submitAtPosition(request, 1, f.GetHistoryPosition().ToProto()).Err, "order is in doubt")
+}
+
+func TestRerunOfAnEarlierCommandSkipsNoFailedCorrection(t *testing.T) {
+	for _, kind := range []string{"import", "put", "move", "changed manifest", "replacement", "deletion"} {
+		for _, wasSubmitted := range []bool{true, false} {
+			f := newRerunFixture(t)
+			original := f.NewChunk(0, 10, 1)
+			f.requireAddition(original)
+			older, correction := newImport(f.NewChunk(0, 10, 1)), newImport(f.NewChunk(0, 10, 1))
+			importHash := uint64(1)
+			submitOlder := func() *pb.Change { return f.submitWithBeginning(older, importHash, 1).Change }
+			switch kind {
+			case "put":
+				older = newAddition(f.uploadGeneration(older.Add[0], 1))
+				submitOlder = func() *pb.Change { return f.submitAtPosition(older, 0, nil).Change }
+			case "move":
+				older, correction = newImport(copyWithURL(original, "http://origin.test/older")), newImport(copyWithURL(original, "http://origin.test/later"))
+			case "replacement":
+				older = newReplacement(0, 20, f.NewChunk(10, 20, 1))
+			case "deletion":
+				older = newReplacement(0, 10)
+			}
+			if wasSubmitted {
+				f.MustRun(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: submitOlder().GetId()}}})
+			}
+			f.failChange(f.PendingChange(f.submitAtPosition(correction, 2, f.GetHistoryPosition().ToProto()).Change.GetId()))
+			if kind == "changed manifest" {
+				importHash = 3
+			}
+			require.EqualValues(t, 1, submitOlder().GetRemovedCount(), "%s, wasSubmitted %t", kind, wasSubmitted)
+			f.reloadCheckpoint()
+			assert.Zero(t, f.submitRerun(correction, 2).Change.GetSkippedCount(), "%s, wasSubmitted %t", kind, wasSubmitted)
+		}
+	}
+}
+
+func TestFailedChunkIsSkippedForTheRerunOfALaterCommand(t *testing.T) {
+	for _, isReplacement := range []bool{false, true} {
+		f := newRerunFixture(t)
+		f.requireAddition(f.NewChunk(0, 10, 1))
+		older, later := newImportPart(1, f.NewChunk(0, 10, 1)), newImportPart(2, f.NewChunk(0, 10, 1))
+		if isReplacement {
+			later = newReplacement(0, 20, f.NewChunk(10, 20, 1))
+		}
+		f.failChange(f.submitPending(older))
+		f.failChange(f.submitPending(later))
+		f.publishRequest(later)
+		assert.EqualValues(t, 1, f.publishRequest(older).GetSkippedCount(), "isReplacement %t", isReplacement)
+	}
+}
+
+func TestFailedCorrectionFollowsTheRerunOfAnEarlierImport(t *testing.T) {
+	testenv.ExpectFailure(t, "order is in doubt")
+	f := newRerunFixture(t)
+	older, correction := newImportPart(1, f.NewChunk(0, 10, 1)), newImportPart(2, f.NewChunk(0, 10, 1))
+	f.failChange(f.submitPending(older))
+	f.failChange(f.submitPending(correction))
+	f.publishRequest(older)
+	assert.EqualValues(t, 1, f.publishRequest(correction).GetAddedCount())
+}
+
+func TestForcedAdditionOfTheCurrentChunkOutdatesAnEarlierFailedChange(t *testing.T) {
+	for _, kind := range []string{"import", "put", "move"} {
+		for _, isForcedFirst := range []bool{false, true} {
+			f := newRerunFixture(t)
+			current := f.NewChunk(0, 10, 1)
+			f.requireAddition(current)
+			if isForcedFirst {
+				f.publishRequest(newForcedRequest(newAddition(current)))
+			}
+			request := newImportPart(1, f.NewChunk(0, 10, 1))
+			switch kind {
+			case "put":
+				request = newAddition(f.uploadGeneration(f.NewChunk(0, 10, 1), 1))
+			case "move":
+				request = newImportPart(1, copyWithURL(current, "http://origin.test/moved"))
+			}
+			f.failChange(f.submitPending(request))
+			if isForcedFirst {
+				assert.EqualValues(t, 1, f.publishRequest(request).GetAddedCount(), kind)
+				continue
+			}
+			f.publishRequest(newForcedRequest(newAddition(current)))
+			f.reloadCheckpoint()
+			_, err := f.Submit(request)
+			assert.ErrorContains(t, err, "is outdated", kind)
+		}
+	}
 }

@@ -147,6 +147,28 @@ func getVersionBeginningKey(dataset *Dataset, versionID uint64) contentKey {
 	return hashContents("version beginning", dataset, binary.BigEndian.AppendUint64(nil, versionID))
 }
 
+// getMoveBeginningKey has an entry if an import that was not deliberate added the version, and isNewMove held.
+func getMoveBeginningKey(dataset *Dataset, versionID uint64) contentKey {
+	return hashContents("move beginning", dataset, binary.BigEndian.AppendUint64(nil, versionID))
+}
+
+// isMove reports whether version alters only the URL or format of the current chunk.
+func (s *State) isMove(version *Version) bool {
+	current, _ := version.Dataset.head.Get(version.Start)
+	return version.hasSameBytes(current) && !s.storesChunkAgain(version, current)
+}
+
+// isNewMove reports whether version is a move to an imported URL and a format that were never submitted.
+func (s *State) isNewMove(version *Version) bool {
+	return s.HasVersion3() && s.isMove(version) && !s.isUpload(version.URL) && !slices.ContainsFunc(s.listObjectKeys(version), s.hasTombstone)
+}
+
+// isFromEarlierMove reports whether version is the first submission of a move that began before beginning.
+func (s *State) isFromEarlierMove(version *Version, beginning tombstone) bool {
+	move, found := s.history.tombstones.Get(tombstone{key: getMoveBeginningKey(version.Dataset, version.ID)})
+	return found && move.beganBefore(beginning)
+}
+
 // recordImportBeginning precedes the assignment of the change's IDs. An import without an import hash begins at its commit.
 func (s *State) recordImportBeginning(change *Change) {
 	importHash, beginning := change.request.GetImportHash(), s.getCommandPosition().toTombstone(contentKey{})
@@ -175,6 +197,11 @@ func (s *State) recordImportBeginning(change *Change) {
 		versionID := s.lastVersion + 1 + uint64(index)
 		if importHash != 0 {
 			s.addFirstTombstone(beginning)
+			if !wasDiscarded && !isDeliberate(change.request) && s.isNewMove(version) {
+				entry := beginning
+				entry.key = getMoveBeginningKey(change.Dataset, versionID)
+				s.history.tombstones.Set(entry)
+			}
 		} else if !s.HasVersion3() || s.isUpload(version.URL) {
 			continue
 		}
@@ -307,13 +334,17 @@ func (s *State) wasConfirmedAfter(current *Version, beginning tombstone) bool {
 	return found && beginning.mayPrecede(confirmation)
 }
 
-// precedesConfirmation reports whether version was never submitted, and a forced change named current after beginning.
+// precedesConfirmation reports whether version was never published, and a forced change named current after beginning.
 func (s *State) precedesConfirmation(version, current *Version, beginning tombstone) bool {
 	if !s.wasConfirmedAfter(current, beginning) {
 		return false
 	}
-	_, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
-	return !wasSubmitted
+	mayHaveBeenPublished := func(key contentKey) bool {
+		submission, found := s.history.tombstones.Get(tombstone{key: key})
+		return found && (submission.sequence <= version.Dataset.deletedBy || s.isInEffect(version.Dataset, submission.change))
+	}
+	// Every earlier move has left a tombstone of the bytes.
+	return !mayHaveBeenPublished(s.getChunkKey(version, nil)) || s.isMove(version) && !slices.ContainsFunc(s.listObjectKeys(version), mayHaveBeenPublished)
 }
 
 // precedesConfirmedExpectation reports whether version would replace one that preceded its beginning, and was confirmed
@@ -425,7 +456,7 @@ func (s *State) isLaterVersion(version *Version, beginning tombstone) bool {
 // mayBeLaterObject reports whether current has the bytes of version, was submitted after beginning, and may have
 // the date of a failed import of those bytes. That date does not apply to its URL and format.
 func (s *State) mayBeLaterObject(version, current *Version, beginning tombstone) bool {
-	if current.Start != version.Start || !version.hasSameBytes(current) {
+	if current.Start != version.Start || !version.hasSameBytes(current) || s.isFromEarlierMove(current, beginning) {
 		return false
 	}
 	_, hasFailedImport := s.history.tombstones.Get(tombstone{key: current.getEarlierImportKey()})
@@ -441,7 +472,7 @@ func (s *State) isLaterDeletion(dataset *Dataset, changeID uint64, beginning tom
 // before beginning. Contents that have returned, as by a revert or after an abort, are a later change.
 // The repetition of a discarded version counts as of its first run.
 func (s *State) isFromEarlierUpload(version *Version, beginning tombstone) bool {
-	if s.followsDiscardedHistory(beginning) && s.repeatsDiscardedVersion(version) {
+	if s.followsDiscardedHistory(beginning) && s.repeatsDiscardedVersion(version) || s.isFromEarlierMove(version, beginning) {
 		return true
 	}
 	if own, found := s.history.tombstones.Get(tombstone{key: getVersionBeginningKey(version.Dataset, version.ID)}); found && !own.beganBefore(beginning) {

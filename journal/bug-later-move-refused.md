@@ -1,0 +1,13 @@
+# The later of two failed moves was refused
+
+**Found by** an independent tester (a model) of recent fixes.
+
+**Symptom.** Two moves of one chunk failed in an outage, and were rerun in their order. The second was refused. So was a later correction or deletion.
+
+**Cause.** Only bytes without a tombstone counted as of their beginning, and every move leaves one.
+
+**Fix.** An import that is not deliberate stores its beginning for a move whose URL and format were never submitted. Every other move still counts as of its commit.
+
+**Cost.** One more tombstone for each move.
+
+**Test.** `TestRerunOfAMoveCountsAsOfItsBeginning`.
