@@ -10,4 +10,6 @@
 
 **Cost.** One more tombstone for each move.
 
+**Open.** If both imports have the same new bytes and a manifest changes, the first is no move, and its date may be that of another URL, so the second is still refused: `TestLaterURLOfNewBytesFollowsTheRerunOfAChangedManifest` is expected to fail. No fix was tried. It refuses 1 of 80 random histories, of which 12 were refused before.
+
 **Test.** `TestRerunOfAMoveCountsAsOfItsBeginning`.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestFailedMoveDatesNoOtherMove(t *testing.T) {
@@ -132,4 +134,14 @@ func TestMoveThatACancelledChangeOutdatedIsNotSkippedForAnEarlierMove(t *testing
 	f.failChange(cancelled)
 	require.EqualValues(t, 1, f.submitRerun(newImport(copyWithURL(chunk, "http://origin.test/first")), 1).Change.GetAddedCount())
 	assert.Zero(t, f.submitRerun(second, 2).Change.GetSkippedCount())
+}
+
+func TestLaterURLOfNewBytesFollowsTheRerunOfAChangedManifest(t *testing.T) {
+	testenv.ExpectFailure(t, "order is in doubt")
+	f := newRerunFixture(t)
+	f.requireAddition(f.NewChunk(0, 10, 1))
+	chunk := f.NewChunk(0, 10, 1)
+	f.beginImport(chunk, 1)
+	require.EqualValues(t, 1, f.submitRerun(newImport(chunk), 3).Change.GetAddedCount())
+	assert.NoError(t, f.submitRerun(newImport(copyWithURL(chunk, "http://origin.test/later")), 2).Err)
 }
