@@ -83,7 +83,7 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 }
 
 func (h *hotspots) getWorkerlessPartition(siteName string) *sitePartition {
-	if h.areProbeRequestsConfirmed || !h.partitionedSites[siteName] {
+	if !h.partitionedSites[siteName] {
 		siteName = ""
 	}
 	partition, found := h.workerlessPartitions.Get(siteName)

@@ -192,3 +192,17 @@ func TestUnplaceableExtrasOfAPartitionYieldToAHotChunk(t *testing.T) {
 	}
 	assert.GreaterOrEqual(t, hotVersion.CountEligible(state.Listed), 9)
 }
+
+func TestMajoritySiteWithoutWorkersHasItsOwnPartition(t *testing.T) {
+	h := newHarness(t)
+	h.areProbeRequestsConfirmed, h.partitionedSites = true, map[string]bool{"east": true, "west": true}
+	workers := h.addCurrentWorkers(12, "", 40*chunkSize, 100)
+	version := h.AddVisible(0, 10, chunkSize, workers[4:7]...)
+	for range 100 {
+		h.reportReachableWorkers("east", version, workers[:4]...)
+		h.reportReachableWorkers("west", version, workers[4:]...)
+		h.runCycles(1)
+	}
+	assert.True(t, slices.ContainsFunc(listWorkers(version, state.Listed), func(worker *state.Worker) bool { return slices.Contains(workers[:4], worker) }))
+	assert.Equal(t, 1, h.assignedCount[pb.Reason_REASON_HOT])
+}
