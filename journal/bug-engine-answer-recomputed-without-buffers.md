@@ -6,3 +6,4 @@
 - **Fix:** A worker gives each engine answer an ID. A gateway without free buffers asks whether that answer is intact, and the worker then restarts its stall time. Without a confirmation within 2 s, the answer is computed again as before. A temporary file was rejected: it needs a limit too, and can be memory.
 - **Cost:** One new path and header of the worker, and one round trip for each such answer. A worker remembers 4,096 answers, and a finished one for a minute. A nondeterministic answer that breaks after the confirmation ends in an explicit abort, as one that never waited does.
 - **Test:** `TestEngineAnswerIsComputedOnceWithoutFreeBuffers`, `TestAbortedEngineAnswerIsRequestedAgainWithoutFreeBuffers`, `TestOnlyAnIntactEngineAnswerIsConfirmed`.
+- **Regression:** [The answer of a failed engine was confirmed](bug-confirmed-answer-of-failed-engine.md).

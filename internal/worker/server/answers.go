@@ -53,6 +53,10 @@ func (t *responseTable) confirmAnswer(answerID uint64, now time.Duration) bool {
 	if answer.running == nil {
 		return found && now-answer.finishedAt < maxFinishedAnswerAge
 	}
+	if !answer.running.isAnswerVerified.Load() {
+		// A handler that is blocked in a write cannot detect a failure of the engine.
+		return false
+	}
 	if startedAt := answer.running.writeStartedAt.Load(); startedAt != 0 {
 		answer.running.writeStartedAt.CompareAndSwap(startedAt, int64(now))
 	}

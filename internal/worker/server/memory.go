@@ -47,6 +47,8 @@ type memoryUse struct {
 	// writeStartedAt is the server's uptime, or zero between writes.
 	writeStartedAt atomic.Int64
 	engineBytes    atomic.Int64
+	// isAnswerVerified is set once the engine's whole answer has been received and verified.
+	isAnswerVerified atomic.Bool
 	// isPreempted is guarded by responseTable.mutex.
 	isPreempted bool
 }
