@@ -143,7 +143,7 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	response.isEngineQuery = suffix == workerapi.QuerySuffix
 	if response.isGateway() && !response.isEngineQuery && !s.isLimitTooLow() {
 		name, startedAt := response.getGuardedName(), s.getUptime()
-		response.isExempt = s.starvation.startRead(name, startedAt)
+		response.isExempt = s.starvation.startRead(name, response.caller.Name, startedAt)
 		defer func() {
 			refusal, hasStatus := errors.AsType[*statusError](err)
 			s.starvation.finishRead(response, name, hasStatus && refusal.status == workerapi.StatusOverloaded, startedAt)

@@ -37,6 +37,8 @@ type starvationGuard struct {
 	chargedUntil time.Duration
 	// The next exemption is available from availableAt until expiresAt, to a gateway with a servedAt of at most maxServedAt.
 	availableAt, expiresAt, maxServedAt time.Duration
+	// reservedUntil is the latest expiry of an exemption that follows the refusal of a gateway that is not stale.
+	reservedUntil time.Duration
 	// exemptStartTimes has those of the running exempt reads, in order.
 	exemptStartTimes []time.Duration
 }
@@ -60,8 +62,8 @@ func (r *response) getGuardedName() string {
 	return r.caller.Name
 }
 
-// startRead reports whether the read is exempt. finishRead must follow.
-func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool {
+// startRead reports whether the read is exempt. gatewayName is the result of getGuardedName. finishRead must follow.
+func (g *starvationGuard) startRead(gatewayName, callerName string, now time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	isRare := now-g.requestedAt[gatewayName] >= exemptionLifetime
@@ -71,6 +73,11 @@ func (g *starvationGuard) startRead(gatewayName string, now time.Duration) bool 
 		isDue = (isDue || now >= g.availableAt) && g.servedAt[gatewayName] <= g.maxServedAt
 	} else {
 		isDue = isDue || now >= max(g.lastServedAt+exemptionDelay, g.chargedUntil)
+	}
+	if gatewayName != callerName {
+		// A stale gateway's rare read takes an unused exemption. It is never early, so a reporting gateway's still can be.
+		isDue = isDue || now >= max(g.requestedAt[callerName]+exemptionLifetime, g.chargedUntil, g.reservedUntil)
+		g.requestedAt = recordLatestTime(g.requestedAt, callerName, now)
 	}
 	if !isDue {
 		return false
@@ -98,6 +105,9 @@ func (g *starvationGuard) finishRead(r *response, name string, isRefused bool, s
 	if r.isExempt {
 		index := slices.Index(g.exemptStartTimes, startedAt)
 		g.exemptStartTimes = slices.Delete(g.exemptStartTimes, index, index+1)
+	}
+	if isRefused && name == r.caller.Name {
+		g.reservedUntil = max(g.reservedUntil, max(startedAt+exemptionDelay, g.chargedUntil)+exemptionLifetime)
 	}
 	switch {
 	case !isRefused:

@@ -218,6 +218,75 @@ func TestLongReadsOfManyGatewaysStarveNoReportingGateway(t *testing.T) {
 	assert.Less(t, measureLongFlood(t, 8, 1, ""), 120, "no read is served for a repair delay")
 }
 
+// countServedStaleReads returns how many of roundCount rare reads of a stale gateway are served while another
+// saturates the worker. A reporting gateway adds reportingReadCount reads in each second.
+func countServedStaleReads(t *testing.T, roundCount, reportingReadCount int) (servedCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		const intervalSeconds = 41
+		f := newFixture(t, queryserver.Config{QueryCapacity: 1, GetCaller: getCaller, GetContactAge: func() time.Duration { return 0 }}, "data")
+		sendStaleRead := func(name string) int {
+			return f.sendRequest(http.MethodGet, "1", "", "Name", name, workerapi.RefuseReplacedHeader, workerapi.StaleQuery{Snapshot: 1}.String()).Code
+		}
+		for range roundCount {
+			for range intervalSeconds {
+				time.Sleep(time.Second)
+				for range 3 {
+					sendStaleRead("flooding")
+				}
+				for range reportingReadCount {
+					f.sendRequest(http.MethodGet, "1", "", "Name", "reporting")
+				}
+			}
+			if sendStaleRead("rare") == http.StatusOK {
+				servedCount++
+			}
+		}
+		statistics := f.GetStatistics()
+		assert.LessOrEqual(t, statistics.Requests-statistics.Overloads, uint64(roundCount*intervalSeconds+3))
+	})
+	return servedCount
+}
+
+func TestStaleGatewayStarvesNoRareReadOfAnother(t *testing.T) {
+	assert.Equal(t, 12, countServedStaleReads(t, 12, 0))
+}
+
+func TestStaleAndReportingGatewaysStarveNoRareStaleRead(t *testing.T) {
+	testenv.ExpectFailure(t, "most rare reads are refused")
+	assert.GreaterOrEqual(t, countServedStaleReads(t, 12, 1), 6, "most rare reads are refused")
+}
+
+func TestRareReadsOfManyStaleGatewaysStarveNoReportingGateway(t *testing.T) {
+	for _, duration := range []time.Duration{0, 9 * time.Second, 29 * time.Second, 5 * time.Minute} {
+		for _, intervalSeconds := range []int{1, 15, 29, 41} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, queryserver.Config{QueryCapacity: 1, GetCaller: getCaller, GetContactAge: func() time.Duration { return 0 }}, "data")
+				servedSecond, maxGapSeconds := 0, 0
+				for second := 1; second <= 600; second++ {
+					time.Sleep(time.Second)
+					synctest.Wait()
+					for _, name := range []string{"flooding", "flooding", fmt.Sprint("rare-", second%50)} {
+						request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, workerapi.GetVersionPath(1), nil)
+						request.Header.Set("Name", name)
+						request.Header.Set(workerapi.RefuseReplacedHeader, workerapi.StaleQuery{Snapshot: 1}.String())
+						released := make(chan struct{})
+						time.AfterFunc(duration, func() { close(released) })
+						go f.ServeHTTP(stalledWriter{httptest.NewRecorder(), released}, request)
+						synctest.Wait()
+					}
+					maxGapSeconds = max(maxGapSeconds, second-servedSecond)
+					if second%intervalSeconds == 0 && f.sendRequest(http.MethodGet, "1", "", "Name", "reporting").Code == http.StatusOK {
+						servedSecond = second
+					}
+				}
+				time.Sleep(duration)
+				synctest.Wait()
+				assert.Less(t, maxGapSeconds, 120, "responses of %v, reads every %d s", duration, intervalSeconds)
+			})
+		}
+	}
+}
+
 func TestPendingEngineQueriesLeaveMemoryForOtherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// No body arrives, so the engine is never called.
