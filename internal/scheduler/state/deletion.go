@@ -63,6 +63,13 @@ func (s *State) precedesEmptyDeletion(version *Version, importHash uint64) bool 
 	}
 	current, _ := dataset.head.Get(version.Start)
 	if submission, wasSubmitted := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)}); wasSubmitted {
+		if submission.isFromEarlierRelease() {
+			// Its beginning may be unknown, but precedes its change.
+			return s.wasAborted(dataset, submission.change) && !version.hasSameBytes(current) && slices.ContainsFunc(ids, func(id uint64) bool {
+				entry, _ := s.history.deletions.Get(id)
+				return submission.change <= entry.beginning.GetChange()
+			})
+		}
 		// A rebuild repeats a former chunk in spite of the former deletions.
 		if submission.sequence <= dataset.deletedBy || !s.wasAborted(dataset, submission.change) {
 			return false

@@ -291,3 +291,28 @@ func TestFormerDeletionOfAnEmptyRangePermitsARetryInARebuild(t *testing.T) {
 		f.failChange(f.PendingChange(addition.Change.GetId()))
 	}
 }
+
+func TestDeletionOfAnEmptyRangeOutdatesAChangeThatFailedBeforeTheUpgrade(t *testing.T) {
+	for _, variant := range []string{"later deletion", "earlier deletion", "rebuild"} {
+		f := newVersion2Fixture(t)
+		f.requireAddition(f.NewChunk(0, 10, 1))
+		beginning := f.GetHistoryPosition().ToProto()
+		chunk := f.failChunk(10, 20)
+		raiseCommandVersion(f.Fixture)
+		if variant != "earlier deletion" {
+			beginning = f.GetHistoryPosition().ToProto()
+		}
+		require.ErrorContains(t, f.submitAtPosition(newReplacement(10, 20), 1, beginning).Err, "has no chunk")
+		f.reloadCheckpoint()
+		request := newAddition(chunk)
+		switch variant {
+		case "later deletion":
+			f.requireRefusal(newAddition(chunk), "a deletion of its keys began after")
+			request.Force = true
+		case "rebuild":
+			f.recreateDataset(0)
+		}
+		_, err := f.Submit(request)
+		assert.NoError(t, err, variant)
+	}
+}
