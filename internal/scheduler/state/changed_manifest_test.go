@@ -107,6 +107,30 @@ func TestChunkOfAFailedChangePermitsOtherReplacements(t *testing.T) {
 	}
 }
 
+func TestCorrectedManifestOfAFailedReplacementKeepsALaterConfirmation(t *testing.T) {
+	for _, variant := range []string{"later", "earlier", "same change"} {
+		f := newRerunFixture(t)
+		shared, confirmed := f.NewChunk(0, 10, 1), f.NewChunk(10, 20, 1)
+		f.requireAddition(confirmed)
+		failed := newReplacement(0, 30, shared, f.NewChunk(20, 30, 1))
+		switch variant {
+		case "earlier":
+			f.publishRequest(newForcedRequest(newAddition(confirmed)))
+		case "same change":
+			failed.Add, failed.Force = append(failed.Add, confirmed), true
+		}
+		f.failChange(f.submitPending(failed))
+		rerun := newReplacement(0, 30, shared, f.NewChunk(20, 30, 1))
+		if variant == "later" {
+			f.publishRequest(newForcedRequest(newAddition(confirmed)))
+			f.reloadCheckpoint()
+			f.requireRefusal(rerun, "would remove chunk 10:20")
+			rerun.Force = true
+		}
+		f.publishRequest(rerun)
+	}
+}
+
 func TestReplacementThatRepeatedAPendingChunkCanBeRetried(t *testing.T) {
 	f := newRerunFixture(t)
 	shared := f.NewChunk(0, 10, 1)

@@ -381,6 +381,13 @@ func (s *State) wasAborted(dataset *Dataset, changeID uint64) bool {
 	return changeID > dataset.deletedBy && !s.isInEffect(dataset, changeID)
 }
 
+// wasConfirmedAfterSubmission is wasConfirmedAfter for the tombstone of an aborted addition.
+func (s *State) wasConfirmedAfterSubmission(current *Version, submission tombstone) bool {
+	confirmation, found := s.history.tombstones.Get(tombstone{key: current.getConfirmationKey()})
+	// The sequence is the ID of the first such change, or zero before the upgrade, which every confirmation follows.
+	return found && confirmation.change > submission.sequence
+}
+
 // refuseChangedReplacement refuses a replacement that adds a chunk of a failed import or an aborted
 // change, and would empty keys of a version that followed that import's beginning or that change.
 func (s *State) refuseChangedReplacement(change *Change) error {
@@ -410,7 +417,7 @@ func (s *State) refuseChangedReplacement(change *Change) error {
 	}
 	for _, removed := range change.Removes {
 		isLater := hasBeginning && (s.isLaterVersion(removed, beginning) || s.wasConfirmedAfter(removed, beginning)) ||
-			hasFailure && s.wasRequestedAfter(removed, firstFailure)
+			hasFailure && (s.wasRequestedAfter(removed, firstFailure) || s.wasConfirmedAfterSubmission(removed, firstFailure))
 		if isLater && !coversRanges(change.Adds, []*Version{removed}) {
 			return Errorf(Conflict, "the request has a chunk of a put or import that failed, and would remove chunk %d:%d (version %d), which was submitted after that began. "+
 				"Nothing was changed; to remove it deliberately, set force (--force)", removed.Start, removed.End, removed.ID)
