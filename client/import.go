@@ -69,7 +69,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 		skippedCount += int(change.GetSkippedCount())
 	}
 	if err == nil && skippedCount == len(chunks) {
-		options.marker.hasPassedChecks = false
+		// The marker remains, because it is the only record of the beginning after the loss of all scheduler disks.
 		return nil, &RefusalError{Code: connect.CodeFailedPrecondition, Message: fmt.Sprintf(
 			"nothing was imported, because every chunk was skipped: %s. To undo the later changes, use `change revert`, or set Force (--force)", changes[0].SkipReason)}
 	}
@@ -99,7 +99,8 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 	changes, err := c.validateBatches(ctx, batches, options)
 	if err != nil {
 		if submitsRerun && !isTransientFailure(ctx, err) {
-			c.recordRefusedRerun(ctx, dataset, chunks, options.marker.startedAt)
+			committed, recordingError := c.recordRefusedRerun(ctx, dataset, chunks, options, err)
+			return committed, joinRecordingError(ctx, err, recordingError)
 		}
 		return nil, err
 	}
@@ -170,6 +171,13 @@ func (c *Client) validateBatches(ctx context.Context, batches []*pb.SubmitChange
 	return slices.Concat(results...), cmp.Or(cmp.Or(failures...), ctx.Err())
 }
 
+// refusedBatchError is the first refusal in a batch.
+type refusedBatchError struct {
+	error
+	// request has only the refused changes of the batch.
+	request *pb.SubmitChangesRequest
+}
+
 // submitBatches stops after the first batch that has a refused change.
 func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
 	var changes []*pb.Change
@@ -206,17 +214,21 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 		if len(response.Results) != len(batch) {
 			return changes, fmt.Errorf("the scheduler answered %d changes with %d results", len(batch), len(response.Results))
 		}
+		refused := &pb.SubmitChangesRequest{ImportHash: request.ImportHash, ImportKey: request.ImportKey}
 		for index, result := range response.Results {
 			additions := batch[index].Add
 			if result.Error == "" {
 				changes = append(changes, result.Change)
 				chunkCount += len(additions)
-			} else if err == nil {
+				continue
+			}
+			refused.Changes = append(refused.Changes, batch[index])
+			if err == nil {
 				err = fmt.Errorf("keys %d:%d: %s", additions[0].Start, additions[len(additions)-1].End, result.Error)
 			}
 		}
 		if err != nil {
-			return changes, err
+			return changes, refusedBatchError{err, refused}
 		}
 		if options.OnProgress != nil {
 			options.OnProgress(chunkCount)

@@ -26,7 +26,8 @@ type mockScheduler struct {
 	chunks  []*pb.ChunkInfo
 	changes []*pb.Change
 	// completionErrors holds the errors of CompleteUpload, by upload ID.
-	completionErrors map[string]error
+	completionErrors  map[string]error
+	recordsBeginnings bool
 
 	submitChange   func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error)
 	submitChanges  func(*pb.SubmitChangesRequest) []*pb.SubmitResult
@@ -78,7 +79,7 @@ func (m mockScheduler) ListChanges(_ context.Context, request *pb.ListChangesReq
 	if m.listChanges != nil {
 		return &pb.ListChangesResponse{Changes: m.listChanges()}, nil
 	}
-	return &pb.ListChangesResponse{Changes: m.changes}, nil
+	return &pb.ListChangesResponse{Changes: m.changes, RecordsBeginnings: m.recordsBeginnings}, nil
 }
 
 func (m mockScheduler) GetChunkURL(_ context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {

@@ -1,14 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -38,22 +42,35 @@ func hashRecordObject(chunk *pb.ChunkSpec) string {
 	return string(digest[:recordHashSize])
 }
 
+// replacementRecord follows the records in the marker of a submission with ranges to replace. Its size is recordHashSize.
+const replacementRecord = "replaces"
+
+// hashForReplacement converts a result of hashRecord or hashRecordObject to one that only a replacement matches.
+func hashForReplacement(record []byte) string {
+	digest := sha256.Sum256(record)
+	return string(digest[:recordHashSize])
+}
+
 // earlierMarker is the file of another submission that began before the current one.
 type earlierMarker struct {
 	path, timeLine string
 	startedAt      time.Time
 	sharedChunks   []*pb.ChunkSpec
-	// otherRecords has the hashes that match no chunk of the current submission.
+	// otherRecords has the hashes that remain after the current submission succeeds.
 	otherRecords []byte
 }
 
 // findEarlierMarkers returns, oldest first, the markers of the dataset of m that share a record with chunks.
-func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec) (markers []earlierMarker) {
+func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec, isReplacement bool) (markers []earlierMarker) {
 	directory, ownName := filepath.Split(m.paths[0])
 	entries, _ := os.ReadDir(directory)
 	prefix, hashIndexes := ownName[:strings.LastIndexByte(ownName, '_')+1], map[string]int{}
 	for index := range 2 * len(chunks) {
-		hashIndexes[string(m.records[index*recordHashSize:][:recordHashSize])] = index
+		record := m.records[index*recordHashSize:][:recordHashSize]
+		hashIndexes[string(record)] = index
+		if isReplacement {
+			hashIndexes[hashForReplacement(record)] = index
+		}
 	}
 	for _, entry := range entries {
 		if name := entry.Name(); name == ownName || len(name) != len(ownName) || !strings.HasPrefix(name, prefix) {
@@ -66,7 +83,7 @@ func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec) (markers []earl
 			continue
 		}
 		marker := earlierMarker{path: path, timeLine: timeLine, startedAt: startedAt}
-		if marker.matchRecords(records, chunks, hashIndexes); len(marker.sharedChunks) > 0 {
+		if marker.matchRecords(records, chunks, hashIndexes, isReplacement); len(marker.sharedChunks) > 0 {
 			markers = append(markers, marker)
 		}
 	}
@@ -75,13 +92,18 @@ func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec) (markers []earl
 }
 
 // matchRecords sets sharedChunks and otherRecords. hashIndexes has the index of each hash in startMarker.records of chunks.
-func (m *earlierMarker) matchRecords(records []byte, chunks []*pb.ChunkSpec, hashIndexes map[string]int) {
+func (m *earlierMarker) matchRecords(records []byte, chunks []*pb.ChunkSpec, hashIndexes map[string]int, isReplacement bool) {
+	// A submission that replaces no range does not complete a failed replacement.
+	keepsSharedRecords := !isReplacement && bytes.HasSuffix(records, []byte(replacementRecord))
 	var previous, shared *pb.ChunkSpec
 	for record := range slices.Chunk(records, recordHashSize) {
 		index, found := hashIndexes[string(record)]
 		if !found {
 			m.otherRecords = append(m.otherRecords, record...)
 			continue
+		}
+		if keepsSharedRecords {
+			m.otherRecords = append(m.otherRecords, hashForReplacement(record)...)
 		}
 		chunk := chunks[index/2]
 		if shared == nil || chunk != previous {
@@ -155,8 +177,23 @@ func (c *Client) refuseChangedReplacement(ctx context.Context, check orderCheck,
 		return err
 	}
 	options.DryRun, options.validatesBeginning = true, true
-	_, err = c.submitChange(ctx, check.dataset, check.additions, options, &startMarker{startedAt: startedAt})
-	return err
+	validateAt := func(startedAt time.Time) error {
+		_, err := c.submitChange(ctx, check.dataset, check.additions, options, &startMarker{startedAt: startedAt})
+		return err
+	}
+	refusal := validateAt(startedAt)
+	if refusal == nil || isTransientFailure(ctx, refusal) {
+		return refusal
+	}
+	err = validateAt(check.startedAt)
+	if ownRefusal, found := errors.AsType[*RefusalError](err); found && ownRefusal.Code == connect.CodeFailedPrecondition {
+		// The submission is refused too, and unlike a dry run it records the beginning.
+		return nil
+	}
+	if err == nil && check.isRerun {
+		err = c.recordChunkBeginnings(ctx, check.dataset, check.additions, check.startedAt)
+	}
+	return joinRecordingError(ctx, refusal, err)
 }
 
 // recordChunkBeginnings requires command version 3.
@@ -174,9 +211,26 @@ func (c *Client) recordChunkBeginnings(ctx context.Context, dataset string, chun
 	return nil
 }
 
-// recordRefusedRerun dates chunks for a rerun on another machine. It ignores errors, because the marker remains.
-func (c *Client) recordRefusedRerun(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, startedAt time.Time) {
-	if page, _, err := c.fetchNewestChange(ctx, dataset); err == nil && page.RecordsBeginnings {
-		_ = c.recordChunkBeginnings(ctx, dataset, chunks, startedAt)
+// recordRefusedRerun dates an import whose validation ended with refusal, for a rerun on another machine.
+// committed is empty, unless the cause of a change's refusal has ended since the validation.
+func (c *Client) recordRefusedRerun(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions, refusal error) (committed []*pb.Change, err error) {
+	if page, _, err := c.fetchNewestChange(ctx, dataset); err != nil || !page.RecordsBeginnings {
+		return nil, err
 	}
+	if batch, found := errors.AsType[refusedBatchError](refusal); found {
+		// A refused submission dates the whole manifest in one commit. Only a changed manifest needs the date of each chunk.
+		options.OnProgress = nil
+		if committed, err = c.submitBatches(ctx, []*pb.SubmitChangesRequest{batch.request}, options); isTransientFailure(ctx, err) {
+			return committed, err
+		}
+	}
+	return committed, c.recordChunkBeginnings(ctx, dataset, chunks, options.marker.startedAt)
+}
+
+// joinRecordingError adds recordingError to refusal if it is transient. Any other has the same cause as refusal.
+func joinRecordingError(ctx context.Context, refusal, recordingError error) error {
+	if !isTransientFailure(ctx, recordingError) {
+		return refusal
+	}
+	return fmt.Errorf("%w; recording the beginning of the import failed too, so rerun it only on this machine: %w", refusal, recordingError)
 }

@@ -37,7 +37,7 @@ type startMarker struct {
 	paths     []string
 	startedAt time.Time
 	isRerun   bool
-	// records has the results of hashRecord and hashRecordObject for each chunk of a submission.
+	// records has the results of hashRecord and hashRecordObject for each chunk of a submission, and optionally replacementRecord.
 	records        []byte
 	earlierMarkers []earlierMarker
 	// hasPassedChecks means that an upload has begun, or that a part of an import was submitted.
@@ -102,8 +102,12 @@ func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options
 	for _, chunk := range chunks {
 		marker.records = append(marker.records, hashRecord(chunk)+hashRecordObject(chunk)...)
 	}
+	isReplacement := len(options.Replace) > 0
+	if isReplacement {
+		marker.records = append(marker.records, replacementRecord...)
+	}
 	marker.openFile(path)
-	marker.earlierMarkers = marker.findEarlierMarkers(chunks)
+	marker.earlierMarkers = marker.findEarlierMarkers(chunks, isReplacement)
 	return marker
 }
 

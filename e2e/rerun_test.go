@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestRerunWithDefaultFlagsKeepsLaterChanges(t *testing.T) {
@@ -99,14 +101,38 @@ func TestRefusedRerunOfAnImportCommitsNothing(t *testing.T) {
 	w.runCommand("chunk put events first.jsonl --range 100:200 --expect 0")
 }
 
-func TestWhollySkippedImportLeavesNoMarker(t *testing.T) {
+func (w workspace) restoreOnEmptyDisks(dev *devCluster) {
+	w.loseSchedulerDisks(dev)
+	w.runCommand("restore cluster.backup")
+	waitUntil(w.t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
+}
+
+func TestRetryOfAWhollySkippedImportKeepsARestoredCorrection(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	manifest := manifestHeader + w.storeObject(dev, "first", 0, 100, buildRows(0, 100, 1))
+	w.writeFile("job.csv", manifest)
+	finishImport := w.startStalledCommand("import", "job.pipe", "--atomic=false", manifest)
+	w.putChunk(0, 100, 2)
+	w.runCommand("backup cluster.backup")
+	require.Contains(t, finishImport(), "every chunk was skipped")
+	w.restoreOnEmptyDisks(dev)
+	assert.Contains(t, w.runFailingCommand("chunk import events job.csv"), "is outdated")
+}
+
+func TestWhollySkippedImportCanBeRepeatedAfterARestore(t *testing.T) {
+	testenv.ExpectFailure(t, "chunk 100:200 is outdated")
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	w.runCommand("backup cluster.backup")
 	w.writeFile("job.csv", manifestHeader+w.storeObject(dev, "first", 100, 200, buildRows(100, 200, 1)))
+	w.putChunk(100, 200, 0)
 	w.runCommand("chunk import events job.csv --wait")
 	w.putChunk(100, 200, 2)
 	require.Contains(t, w.runFailingCommand("chunk import events job.csv"), "every chunk was skipped")
-	assert.Empty(t, w.listMarkers("change-*"))
+	w.restoreOnEmptyDisks(dev)
+	w.putChunk(100, 200, 0)
+	w.runCommand("chunk import events job.csv")
 }
 
 func TestChangedReplacementThatSharesOnlyCurrentChunksKeepsALaterPut(t *testing.T) {
@@ -126,4 +152,30 @@ func TestChangedReplacementThatSharesOnlyCurrentChunksKeepsALaterPut(t *testing.
 	}
 	// Chunk 400:500 precedes the first run.
 	w.runCommand("%s 300:500", command)
+}
+
+func TestRefusedRerunOfAChangedReplacementIsRecorded(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	manifest := manifestHeader + w.storeObject(dev, "first", 100, 200, buildRows(100, 200, 1))
+	w.writeFile("first.csv", manifest)
+	manifest += w.storeObject(dev, "second", 200, 300, buildRows(200, 300, 1))
+	w.writeFile("current.csv", manifest)
+	w.writeFile("new.csv", manifest+w.storeObject(dev, "third", 300, 400, buildRows(300, 400, 1)))
+	w.runCommand("chunk import events current.csv --wait")
+	const command = "chunk import events --replace 100:500 --allow-shrink"
+	w.restartSchedulers(dev, func() {
+		for _, name := range []string{"first.csv", "current.csv", "new.csv"} {
+			require.Contains(t, w.runFailingCommand("%s %s --timeout 1s", command, name), "timed out")
+		}
+	})
+	w.putChunk(400, 500, 2)
+	for range 2 {
+		for _, name := range []string{"current.csv", "new.csv"} {
+			assert.Contains(t, w.runFailingCommand("%s %s", command, name), "would remove chunk 400:500")
+		}
+		for _, path := range w.listMarkers("change-*") {
+			require.NoError(t, os.Remove(path))
+		}
+	}
 }

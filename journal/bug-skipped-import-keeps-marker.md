@@ -6,6 +6,8 @@
 
 **Cause.** The client took its empty changes for a partial submission, and kept the marker.
 
-**Fix.** That outcome counts as a refusal, which keeps only the marker of an earlier run that an outage failed.
+**Attempt, undone.** Removing the marker let the retry of a stalled import replace a correction after the loss of all disks, as another independent tester (a model) showed. The marker was the only remaining record of its beginning. A response does not say for each chunk whether the beginning caused its skip, so the client cannot remove only the needless markers.
 
-**Test.** `TestWhollySkippedImportLeavesNoMarker`.
+**Status.** Open: a refusal that `--force` overrides is milder than that loss.
+
+**Test.** `TestWhollySkippedImportCanBeRepeatedAfterARestore` is expected to fail. `TestRetryOfAWhollySkippedImportKeepsARestoredCorrection` shows the loss.
