@@ -72,6 +72,21 @@ func TestRefusalIsFinalAndOutageIsUnavailable(t *testing.T) {
 	assert.ErrorContains(t, err, "belongs to another cluster")
 }
 
+func TestTimeoutDuringAnAttemptKeepsTheReasonOfTheOthers(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	nodes := []string{"s1", "s2", "s3"}
+	err := newTestClient(t, Config{Schedulers: nodes}).retry(ctx, nodes, new(atomic.Int64), func(index int, _ time.Duration) error {
+		if index < 2 {
+			return transientError{error: errNoLeader}
+		}
+		cancel()
+		return errNoConnection
+	})
+	require.ErrorIs(t, err, context.Canceled)
+	assert.ErrorContains(t, err, "no leader")
+}
+
 func TestWaitOutlastsAnOutage(t *testing.T) {
 	var callCount atomic.Int32
 	config := serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) {

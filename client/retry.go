@@ -82,6 +82,8 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 	deadline := started.Add(c.config.RetryTimeout)
 	timeout, backoff := c.config.AttemptTimeout, initialBackoff
 	first, unusableCount := int(preferred.Load()), 0
+	var commonReason string
+	reasonCounts := map[string]int{}
 	for count := 1; ; count++ {
 		index := (first + count - 1) % len(nodes)
 		attemptEnd := time.Now().Add(timeout)
@@ -106,7 +108,15 @@ func (c *Client) retry(ctx context.Context, nodes []string, preferred *atomic.In
 			ctxtime.Sleep(ctx, backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, maxBackoff)
 		}
+		reason := failure.Error()
+		if reasonCounts[reason]++; reasonCounts[reason] > reasonCounts[commonReason] {
+			commonReason = reason
+		}
 		if ctx.Err() != nil {
+			if reason != commonReason {
+				// The end of ctx may be all that failed the last attempt.
+				failure.error = fmt.Errorf("%w; earlier: %s", failure.error, commonReason)
+			}
 			return fmt.Errorf("%w (last attempt, on %s: %w)", ctx.Err(), cmp.Or(failure.node, nodes[index]), failure.error)
 		}
 		if count >= len(nodes) && !time.Now().Before(deadline.Add(failure.commitDelay)) {
