@@ -121,7 +121,7 @@ func TestRetryOfAWhollySkippedImportKeepsARestoredCorrection(t *testing.T) {
 }
 
 func TestWhollySkippedImportCanBeRepeatedAfterARestore(t *testing.T) {
-	testenv.ExpectFailure(t, "chunk 100:200 is outdated")
+	testenv.ExpectFailure(t, `chunk 100:200 is outdated: version \d+ was submitted after its first import began`)
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
 	w.runCommand("backup cluster.backup")
