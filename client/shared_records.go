@@ -42,13 +42,37 @@ func hashRecordObject(chunk *pb.ChunkSpec) string {
 	return string(digest[:recordHashSize])
 }
 
-// replacementRecord follows the records in the marker of a submission with ranges to replace. Its size is recordHashSize.
+// replacementRecord follows the records and the result of hashRanges in the marker of a submission with ranges to replace. Its size is recordHashSize.
 const replacementRecord = "replaces"
 
 // hashForReplacement converts a result of hashRecord or hashRecordObject to one that only a replacement matches.
 func hashForReplacement(record []byte) string {
 	digest := sha256.Sum256(record)
 	return string(digest[:recordHashSize])
+}
+
+// hashRanges identifies the ranges to replace, in any order. The size of its result is recordHashSize.
+func hashRanges(ranges []*pb.KeyRange) string {
+	var lines []string
+	for _, keys := range ranges {
+		lines = append(lines, fmt.Sprintln(keys.GetStart(), keys.GetEnd()))
+	}
+	slices.Sort(lines)
+	return hashForReplacement([]byte(strings.Join(lines, "")))
+}
+
+// getRangesHash returns the result of hashRanges in the records of a marker, or "" if it replaces no range.
+func getRangesHash(records []byte) string {
+	records, isReplacement := bytes.CutSuffix(records, []byte(replacementRecord))
+	if !isReplacement || len(records) < recordHashSize {
+		return ""
+	}
+	return string(records[len(records)-recordHashSize:])
+}
+
+// hashForRanges converts a result of hashRecord or hashRecordObject to one that only a replacement with rangesHash matches.
+func hashForRanges(record []byte, rangesHash string) string {
+	return hashForReplacement(append([]byte(rangesHash), record...))
 }
 
 // earlierMarker is the file of another submission that began before the current one.
@@ -70,6 +94,7 @@ func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec, isReplacement b
 		hashIndexes[string(record)] = index
 		if isReplacement {
 			hashIndexes[hashForReplacement(record)] = index
+			hashIndexes[hashForRanges(record, getRangesHash(m.records))] = index
 		}
 	}
 	for _, entry := range entries {
@@ -83,7 +108,7 @@ func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec, isReplacement b
 			continue
 		}
 		marker := earlierMarker{path: path, timeLine: timeLine, startedAt: startedAt}
-		if marker.matchRecords(records, chunks, hashIndexes, isReplacement); len(marker.sharedChunks) > 0 {
+		if marker.matchRecords(records, chunks, hashIndexes, m.records); len(marker.sharedChunks) > 0 {
 			markers = append(markers, marker)
 		}
 	}
@@ -91,10 +116,11 @@ func (m *startMarker) findEarlierMarkers(chunks []*pb.ChunkSpec, isReplacement b
 	return markers
 }
 
-// matchRecords sets sharedChunks and otherRecords. hashIndexes has the index of each hash in startMarker.records of chunks.
-func (m *earlierMarker) matchRecords(records []byte, chunks []*pb.ChunkSpec, hashIndexes map[string]int, isReplacement bool) {
-	// A submission that replaces no range does not complete a failed replacement.
-	keepsSharedRecords := !isReplacement && bytes.HasSuffix(records, []byte(replacementRecord))
+// matchRecords sets sharedChunks and otherRecords. hashIndexes has the index of each hash in ownRecords, the startMarker.records of chunks.
+func (m *earlierMarker) matchRecords(records []byte, chunks []*pb.ChunkSpec, hashIndexes map[string]int, ownRecords []byte) {
+	failedRangesHash, ownRangesHash := getRangesHash(records), getRangesHash(ownRecords)
+	// Only a submission that replaces the same ranges completes a failed replacement.
+	keepsSharedRecords := failedRangesHash != "" && failedRangesHash != ownRangesHash
 	var previous, shared *pb.ChunkSpec
 	for record := range slices.Chunk(records, recordHashSize) {
 		index, found := hashIndexes[string(record)]
@@ -102,8 +128,10 @@ func (m *earlierMarker) matchRecords(records []byte, chunks []*pb.ChunkSpec, has
 			m.otherRecords = append(m.otherRecords, record...)
 			continue
 		}
-		if keepsSharedRecords {
+		if keepsSharedRecords && ownRangesHash == "" {
 			m.otherRecords = append(m.otherRecords, hashForReplacement(record)...)
+		} else if keepsSharedRecords {
+			m.otherRecords = append(m.otherRecords, hashForRanges(ownRecords[index*recordHashSize:][:recordHashSize], failedRangesHash)...)
 		}
 		chunk := chunks[index/2]
 		if shared == nil || chunk != previous {

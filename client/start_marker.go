@@ -104,7 +104,7 @@ func (c *Client) openSubmissionMarker(dataset string, importHash uint64, options
 	}
 	isReplacement := len(options.Replace) > 0
 	if isReplacement {
-		marker.records = append(marker.records, replacementRecord...)
+		marker.records = append(marker.records, hashRanges(options.Replace)+replacementRecord...)
 	}
 	marker.openFile(path)
 	marker.earlierMarkers = marker.findEarlierMarkers(chunks, isReplacement)
