@@ -67,8 +67,13 @@ func (s *State) hasCommandAfterSubmission(version *Version, submission tombstone
 		return found && other.version < submission.version && s.wasAborted(dataset, other.change)
 	}
 	for newer := range dataset.iterateHead(version.Start, version.End) {
-		if s.wasRequestedAfter(newer, submission) && beganLater(getVersionBeginningKey(dataset, newer.ID), newer.getUploadKey()) &&
-			!wasAbortedEarlier(s.getChunkKey(newer, nil)) && !slices.ContainsFunc(s.listObjectKeys(newer), wasAbortedEarlier) {
+		if !s.wasRequestedAfter(newer, submission) || slices.ContainsFunc(s.listObjectKeys(newer), wasAbortedEarlier) {
+			continue
+		}
+		// Such a put shares the upload key and chunk key of version, so neither dates it. A skip omits only the URL.
+		isPutOfSameChunk := newer.Start == version.Start && version.hasSameBytes(newer) && s.isUpload(newer.URL) &&
+			cmp.Or(version.declaredFormat, newer.Format) == newer.Format
+		if isPutOfSameChunk || beganLater(getVersionBeginningKey(dataset, newer.ID), newer.getUploadKey()) && !wasAbortedEarlier(s.getChunkKey(newer, nil)) {
 			return true
 		}
 	}

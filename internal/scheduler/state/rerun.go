@@ -240,7 +240,7 @@ func (s *State) explainOutdated(version *Version, importHash uint64) string {
 		return ""
 	}
 	action, key := s.selectBeginningKey(version, current)
-	return s.explainChangeSince(version, action, key)
+	return cmp.Or(s.explainChangeSince(version, action, key), s.explainConfirmationSinceUpgrade(version))
 }
 
 // explainEarlierSubmission is explainOutdated without the beginnings. current is the head version with the same start, or nil.

@@ -109,9 +109,12 @@ func (s *State) mayRetryAfterDeletion(version *Version, importHash uint64) bool 
 		return false
 	}
 	beginning, _ := s.findChunkBeginning(version, getImportKey(dataset, importHash))
-	return slices.ContainsFunc(dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy), func(changeID uint64) bool {
+	deletionIDs := dataset.deletedRanges.findChanges(version.getKeys(), dataset.deletedBy)
+	// A new manifest with a chunk of an aborted change has a beginning that is not that of the chunk's first run.
+	isNewManifest := found && !slices.ContainsFunc(deletionIDs, func(changeID uint64) bool { return changeID > beginning.change })
+	return slices.ContainsFunc(deletionIDs, func(changeID uint64) bool {
 		former, _ := s.history.deletions.Get(changeID)
-		return former.submitVersion < entry.version || changeID <= beginning.change
+		return former.submitVersion < entry.version || !isNewManifest && changeID <= beginning.change
 	})
 }
 

@@ -341,6 +341,9 @@ func (s *State) precedesConfirmation(version, current *Version, beginning tombst
 	}
 	mayHaveBeenPublished := func(key contentKey) bool {
 		submission, found := s.history.tombstones.Get(tombstone{key: key})
+		if submission.isFromEarlierRelease() {
+			return !s.wasAborted(version.Dataset, submission.change)
+		}
 		return found && (submission.sequence <= version.Dataset.deletedBy || s.isInEffect(version.Dataset, submission.change))
 	}
 	// Every earlier move has left a tombstone of the bytes.
@@ -364,16 +367,46 @@ func (s *State) precedesConfirmedExpectation(version *Version, importHash uint64
 // refuseRemovalOfConfirmedVersion refuses a replacement that began before a forced change named one of its removals.
 func (s *State) refuseRemovalOfConfirmedVersion(change *Change) error {
 	beginning, found := s.findReplacementBeginning(change)
-	if !found {
+	abortedID := s.findAbortedReplacement(change)
+	if !found && abortedID == 0 {
 		return nil
 	}
 	for _, version := range change.Removes {
-		if s.wasConfirmedAfter(version, beginning) && !change.keepsBytesOf(version) {
+		confirmation, _ := s.history.tombstones.Get(tombstone{key: version.getConfirmationKey()})
+		isConfirmed := found && s.wasConfirmedAfter(version, beginning) || abortedID != 0 && confirmation.change > abortedID
+		if isConfirmed && !change.keepsBytesOf(version) {
 			return Errorf(Conflict, "the request is outdated: chunk %d:%d (version %d) was submitted with force after it began. "+
 				"Nothing was changed; to remove it deliberately, set force (--force)", version.Start, version.End, version.ID)
 		}
 	}
 	return nil
+}
+
+// findAbortedReplacement returns the ID of the last change of the same request if it was aborted, or zero.
+// Like findReplacementBeginning, it finds none for a request that is forced or expects a later version.
+func (s *State) findAbortedReplacement(change *Change) uint64 {
+	earlier, _ := s.findEarlierReplacement(change)
+	if !s.wasAborted(change.Dataset, earlier.change) || change.request.GetForce() ||
+		slices.ContainsFunc(change.request.GetExpectedVersions(), func(id uint64) bool { return id > earlier.version }) {
+		return 0
+	}
+	return earlier.change
+}
+
+// explainConfirmationSinceUpgrade describes a confirmation in the range of version if an earlier
+// release aborted its addition, or returns "". That release may have recorded no beginning.
+func (s *State) explainConfirmationSinceUpgrade(version *Version) string {
+	submission, _ := s.history.tombstones.Get(tombstone{key: s.getChunkKey(version, nil)})
+	if !submission.isFromEarlierRelease() || !s.wasAborted(version.Dataset, submission.change) {
+		return ""
+	}
+	for current := range version.Dataset.iterateHead(version.Start, version.End) {
+		if s.wasConfirmedAfterSubmission(current, submission) && (current.Start != version.Start || !version.hasSameBytes(current)) {
+			return fmt.Sprintf("chunk %d:%d is outdated: it was submitted before, as version %d, and version %d was then submitted with force",
+				version.Start, version.End, submission.version, current.ID)
+		}
+	}
+	return ""
 }
 
 // wasAborted reports whether a change since the last deletion of dataset has failed or was cancelled.
