@@ -45,7 +45,11 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		p.backOff(task, task.describeFailure())
 		return demandEnded
 	case p.isBlocked(r, &selected):
-		return p.blockDemand(task)
+		if len(p.originStalls.hostDeadlines) > 0 && p.hasSlotWithoutOriginBudget(*r) {
+			return p.blockDemand(task)
+		}
+		task.waitingReason = p.describeBusyWorkers()
+		return demandBlocked
 	}
 	source, mustWait := p.findSource(task, r.reason, &selected)
 	if mustWait {

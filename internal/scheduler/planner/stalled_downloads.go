@@ -16,8 +16,9 @@ import (
 type originStalls struct {
 	// hostDeadlines holds, by origin host, the time until which it counts as stalled.
 	hostDeadlines map[string]time.Duration
-	// blockedTask has the lowest stallLevel among the demands that were blocked under origin_budget.
+	// blockedTask has the lowest stallLevel among the demands that origin_budget blocked. It was last blocked at blockedAt.
 	blockedTask *task
+	blockedAt   time.Duration
 }
 
 // stallLevel orders versions by the evidence that their origin object is unreachable.
@@ -95,17 +96,28 @@ func (p *Planner) getStallLevel(task *task) stallLevel {
 	return hostStall
 }
 
-// hasPreferredDemand reports whether a version with a lower stallLevel waits under origin_budget.
+// hasPreferredDemand reports whether a version with a lower stallLevel waits for origin_budget.
 func (p *Planner) hasPreferredDemand(task *task) bool {
 	blocked := p.originStalls.blockedTask
-	isWaiting := p.settings.OriginBudget > 0 && blocked != nil && blocked.queuedAs != noReason
+	isWaiting := p.settings.OriginBudget > 0 && blocked != nil && blocked.queuedAs != noReason && p.now-p.originStalls.blockedAt <= max(p.settings.SilenceTimeout(), 2*p.settings.Cycle)
 	return isWaiting && p.getStallLevel(blocked) < p.getStallLevel(task)
 }
 
-// blockDemand leaves the task in its queue.
+// hasSlotWithoutOriginBudget reports whether an urgent request is blocked only because
+// findCheapestOffer omits the workers for which origin_budget has no share.
+func (p *Planner) hasSlotWithoutOriginBudget(r request) bool {
+	if p.settings.OriginBudget == 0 || !isUrgent(r.reason) {
+		return false
+	}
+	r.inheritsOriginShare = true
+	cheapest := p.findCheapestOffer(&r)
+	return !p.isBlocked(&r, &cheapest)
+}
+
+// blockDemand leaves a task that needs a share of origin_budget in its queue.
 func (p *Planner) blockDemand(task *task) demandOutcome {
-	if p.settings.OriginBudget > 0 && !p.hasPreferredDemand(task) {
-		p.originStalls.blockedTask = task
+	if !p.hasPreferredDemand(task) {
+		p.originStalls.blockedTask, p.originStalls.blockedAt = task, p.now
 	}
 	task.waitingReason = p.describeBusyWorkers()
 	return demandBlocked

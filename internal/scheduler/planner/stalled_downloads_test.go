@@ -165,3 +165,41 @@ func TestFailingObjectsBlockNoImportFromTheSameHost(t *testing.T) {
 	h.runCycles(600)
 	require.False(t, change.IsPending(), "the import is pending")
 }
+
+func TestStalledHostDelaysNoChangeWhileOriginBudgetIsUnused(t *testing.T) {
+	for _, name := range []string{"other object", "recovered object"} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("origin_budget", "1MB/s")
+			h.SetSetting("repair_delay", "2m")
+			h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
+			_, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(500, 600), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+			require.NoError(t, err)
+			change := h.putUnreachableChunks(100, 1)
+			h.runCycles(30)
+			if name == "recovered object" {
+				h.retrying = nil
+			} else {
+				chunks := h.newChunks(0, 1)
+				chunks[0].Url = strings.Replace(chunks[0].GetUrl(), "origin.test", "archive.test", 1)
+				change = h.Put(chunks...)
+			}
+			h.runUntilVisible(30, change)
+		})
+	}
+}
+
+func TestPeerCopiesDelayNoCorrectionAfterAnOriginOutage(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("origin_budget", "1MB/s")
+	h.SetSetting("repair_delay", "2m")
+	workers := h.addCurrentWorkers(3, "", 1000*chunkSize, 1000)
+	h.addChunks(40, workers)
+	h.addCurrentWorkers(1, "", 1000*chunkSize, chunkSize/4)
+	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	change := h.Put(h.newChunks(100, 1)...)
+	h.retrying = change.Adds
+	h.runCycles(30)
+	h.retrying = nil
+	h.runUntilVisible(30, change)
+}
