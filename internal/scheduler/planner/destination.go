@@ -17,6 +17,8 @@ type request struct {
 	// partition, if not nil, excludes the workers that its gateways cannot reach.
 	partition       *sitePartition
 	partitionFilter partitionFilter
+	// workerlessPartitions is set for unreportedByOtherSites, and includes partition.
+	workerlessPartitions []*sitePartition
 	// needsOtherOperator means that a replica at one of excludedOperators would be useless.
 	needsOtherOperator bool
 	// Preferences, which hold while some worker meets them: the replica goes to

@@ -30,6 +30,9 @@ const (
 	unreportedWorkers partitionFilter = iota
 	servingWorkers
 	localWorkers
+	// The remaining filters are no fallbacks, but the subsets of unreportedWorkers that narrowPartitionFilter prefers.
+	unreportedServingWorkers
+	unreportedByOtherSites
 )
 
 func (s *site) isCutOffFrom(version *state.Version) bool {
@@ -108,6 +111,26 @@ func (s *site) needsExtraReplica(version *state.Version) bool {
 func (p *Planner) restrictToPartition(r *request, workers []*state.Worker) {
 	if candidates := p.listPartitionRequests(r, workers); len(candidates) > 0 {
 		*r = p.selectFeasibleRequest(candidates, workers)
+		p.narrowPartitionFilter(r)
+	}
+}
+
+// narrowPartitionFilter applies to one of several sites without workers, once an extra replica has proved unreachable or
+// if only one is allowed. The site may have tried few workers, so those with evidence of reachability are preferred.
+func (p *Planner) narrowPartitionFilter(r *request) {
+	partitions := &p.hotspots.workerlessPartitions
+	if r.partition.siteName != "" || r.partitionFilter != unreportedWorkers || partitions.Len() < 2 ||
+		r.partition.countNeededExtras(r.version) < min(2, r.version.Floor()) {
+		return
+	}
+	r.workerlessPartitions = partitions.Values()
+	for _, filter := range []partitionFilter{unreportedServingWorkers, unreportedByOtherSites} {
+		narrowed := *r
+		narrowed.partitionFilter, narrowed.isHot, narrowed.acceptsFailing = filter, false, false
+		if p.isFeasible(&narrowed) {
+			r.partitionFilter = filter
+			return
+		}
 	}
 }
 
@@ -244,6 +267,11 @@ func (r *request) isWithinPartition(worker *state.Worker) bool {
 		return isServing
 	case localWorkers:
 		return r.partition.siteName != "" && worker.Spec.GetSite() == r.partition.siteName
+	case unreportedServingWorkers:
+		_, isServing := r.partition.servingAt[worker.ID]
+		return isServing && r.partition.isReachable(worker)
+	case unreportedByOtherSites:
+		return !slices.ContainsFunc(r.workerlessPartitions, func(partition *sitePartition) bool { return !partition.isReachable(worker) })
 	default:
 		return r.partition.isReachable(worker)
 	}

@@ -206,3 +206,33 @@ func TestMajoritySiteWithoutWorkersHasItsOwnPartition(t *testing.T) {
 	assert.True(t, slices.ContainsFunc(listWorkers(version, state.Listed), func(worker *state.Worker) bool { return slices.Contains(workers[:4], worker) }))
 	assert.Equal(t, 1, h.assignedCount[pb.Reason_REASON_HOT])
 }
+
+func TestSiteThatHasTriedFewWorkersGetsAReachableExtraReplica(t *testing.T) {
+	for _, isWestServed := range []bool{true, false} {
+		h := newHarness(t)
+		h.areProbeRequestsConfirmed, h.partitionedSites = true, map[string]bool{"east": true, "west": isWestServed}
+		workers := h.addCurrentWorkers(20, "", 40*chunkSize, 100)
+		version, reachable := h.AddVisible(0, 10, chunkSize, workers[:3]...), workers[11]
+		serving := &pb.ServingWorkers{Workers: []uint32{reachable.ID}}
+		h.runUntil(200, func() bool {
+			east := &pb.GatewayReport{Name: "east", Site: "east", ServingWorkers: serving}
+			west := &pb.GatewayReport{Name: "west", Site: "west", ServingWorkers: serving, UnservedVersions: []uint64{version.ID}}
+			if !isWestServed {
+				west.ServingWorkers = nil
+			}
+			holders := listWorkers(version, state.Listed)
+			for _, worker := range workers {
+				if worker == reachable {
+					continue
+				}
+				east.ProbeRequests = append(east.ProbeRequests, worker.ID)
+				if slices.Contains(holders, worker) {
+					west.ProbeRequests = append(west.ProbeRequests, worker.ID)
+				}
+			}
+			h.planner.ObserveReads(east, h.now)
+			h.planner.ObserveReads(west, h.now)
+			return slices.Contains(holders, reachable)
+		})
+	}
+}
