@@ -6,7 +6,7 @@
 
 **Cause.** A gateway that reaches under half of the workers sends only probe requests. `detectGatewayPartition` counted those only from most of the fleet's gateways, not most of a site's.
 
-**Fix.** The same rule also applies to each named site, for that site's reports only, and `status` names the workers. Liveness is unaffected. Such a site without workers has its own set of unreachable workers: in the shared set, the two sides of a failed link would exclude every worker.
+**Fix.** The same rule also applies to each named site, for that site's reports only. Liveness is unaffected. Such a site without workers has its own set of unreachable workers: in the shared set, the two sides of a failed link would exclude every worker.
 
 **Cost.** A site's only gateway can cause extra replicas of the chunks that it fails to read, within the budgets and the space for extras, until no worker has served it for `repair_delay` or a minute.
 

@@ -6,4 +6,4 @@
 - **Fix:** A partitioned site always has its own set.
 - **Cost:** Each such site has to find the unreachable workers by itself.
 - **Test:** `TestMajoritySiteWithoutWorkersHasItsOwnPartition`.
-- **Unexamined lead:** When the larger site reached 8 workers, the smaller one lost all reads in the tester's runs, before this fix. Its workers were apparently replaced on the majority's reports.
+- **Open:** When the larger site reaches 8 workers, [the smaller one loses all reads](bug-majority-removes-minority-workers.md).

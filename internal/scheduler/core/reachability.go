@@ -273,7 +273,7 @@ func (l *leader) haveMostGatewaysRequestedProbes(tracker *workerTracker, now tim
 }
 
 // explainReachability returns "" unless gateways report a worker that a scheduler reaches.
-// Requests for probes count only from most gateways, of the fleet or of a site.
+// Requests for probes count only from most gateways.
 func (l *leader) explainReachability(worker *state.Worker, now time.Duration) string {
 	tracker := l.workers.byName[worker.Name]
 	if now >= tracker.reachability.confirmedUntil || !worker.Reachable {
@@ -282,9 +282,6 @@ func (l *leader) explainReachability(worker *state.Worker, now time.Duration) st
 	reporterCount, gatewayCount := l.countReportingGateways(tracker.reachability.probeRequests, now), l.gateways.byName.Len()
 	if l.haveMostGatewaysRequestedProbes(tracker, now) || l.isReportedByGateways(tracker, now) {
 		return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", reporterCount, gatewayCount)
-	}
-	if sites := l.listReportingSites(tracker, now); len(sites) > 0 {
-		return fmt.Sprintf("most gateways of the sites %q cannot reach it, although a scheduler can", sites)
 	}
 	return ""
 }

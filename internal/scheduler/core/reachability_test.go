@@ -2,12 +2,14 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -249,13 +251,13 @@ func TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica(t *testing.T) {
 
 func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T) {
 	for name, test := range map[string]struct {
-		reporterCount                            int
-		isServed                                 bool
-		expectedExtraCount, expectedWarningCount int
+		reporterCount      int
+		isServed           bool
+		expectedExtraCount int
 	}{
-		"both gateways":               {2, true, 1, 3},
-		"one of two gateways":         {1, true, 0, 0},
-		"only other sites are served": {2, false, 0, 3},
+		"both gateways":               {2, true, 1},
+		"one of two gateways":         {1, true, 0},
+		"only other sites are served": {2, false, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newServingHarness(t)
@@ -276,8 +278,40 @@ func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T
 				h.runFor(time.Second)
 			}
 			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas)
-			assert.Len(t, h.getStatus().GetFaultyWorkers(), test.expectedWarningCount)
+			assert.Empty(t, h.getStatus().GetFaultyWorkers())
 			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
 		})
 	}
+}
+
+func TestOnlyGatewayOfASiteMarksNoWorkerAsFaulty(t *testing.T) {
+	h := newServingHarness(t)
+	h.addWorkers(2, false)
+	h.reportProbeRequests(1, "remote", false)
+	assert.Empty(t, h.getStatus().GetFaultyWorkers(), "each entry fires ChunkschedWorkerFaulty")
+}
+
+func TestMinoritySiteKeepsAWorkerThatServesIt(t *testing.T) {
+	testenv.ExpectFailure(t, "no worker that the site reaches is alive")
+	h := newHarness(t, 12)
+	var workerIDs []uint32
+	for index := range h.workers {
+		workerIDs = append(workerIDs, h.getRecord(index).ID)
+	}
+	for range 3 * int(h.machine.State().Settings().RepairDelay.Seconds()) {
+		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+		for index, site := range []string{"east", "east", "east", "west", "west"} {
+			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Site: site, Applied: h.machine.State().Number()}
+			if site == "east" {
+				report.UnreachableWorkers, report.ServingWorkers = workerIDs[:4], &pb.ServingWorkers{Workers: workerIDs[4:]}
+			} else {
+				report.ProbeRequests, report.ServingWorkers = workerIDs[4:], &pb.ServingWorkers{Workers: workerIDs[:4]}
+			}
+			batch.Gateways = append(batch.Gateways, report)
+		}
+		h.core.ReceiveBatch(batch, h.now)
+		h.runFor(time.Second)
+	}
+	isAlive := func(index int) bool { return h.getRecord(index).Liveness == state.Alive }
+	assert.True(t, slices.ContainsFunc([]int{0, 1, 2, 3}, isAlive), "no worker that the site reaches is alive")
 }
