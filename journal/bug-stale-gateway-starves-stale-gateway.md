@@ -9,3 +9,5 @@
 - **Cost:** A reporting gateway can be refused where it would have taken the unused exemption.
 - **Test:** `TestStaleGatewayStarvesNoRareReadOfAnother`, `TestRareReadsOfManyStaleGatewaysStarveNoReportingGateway`.
 - **Open:** While a reporting gateway keeps being refused too, the rare stale read gets no exemption (`TestStaleAndReportingGatewaysStarveNoRareStaleRead`, expected to fail).
+
+**Also open.** An independent tester (a model) of the fix showed that reads under 30 s apart still starve, because refused requests restart that period. Counting from the last served read was not tried. `TestStaleGatewayStarvesNoPeriodicReadOfAnother` is expected to fail.

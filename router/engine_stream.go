@@ -1,13 +1,11 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
 	"io"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -98,7 +96,7 @@ func (s *engineStream) releaseBuffer() {
 
 // reopenLongAnswer precedes the first byte of an answer that has waited unread. Its worker may have aborted
 // it behind the bytes in the socket buffers, which no engine need repeat. The answer is kept only if it ends,
-// continues beyond those buffers, arrives so slowly that it cannot have filled them, or is confirmed by its worker.
+// continues beyond those buffers, or arrives so slowly that it cannot have filled them.
 func (s *engineStream) reopenLongAnswer() {
 	start, startedAt := s.primary.clonePosition(), time.Now()
 	data := make([]byte, backupWindowSize)
@@ -133,7 +131,7 @@ func (s *engineStream) reopenLongAnswer() {
 }
 
 // bufferRemainder appends to data all that the socket buffers can have held. It returns nil if the answer
-// breaks, or if no memory is free and confirmAnswer fails. The stream must then be closed.
+// breaks or no memory is free, after which the stream must be closed.
 func (s *engineStream) bufferRemainder(data []byte) []byte {
 	deadline := time.Now().Add(s.primary.query.snapshot.Settings().AttemptTimeout())
 	s.primary.isResumeDisabled = true
@@ -142,9 +140,6 @@ func (s *engineStream) bufferRemainder(data []byte) []byte {
 		size := len(data)
 		if size == cap(data) {
 			if !s.primary.query.router.answerMemory.TryAcquire(int64(size)) {
-				if s.confirmAnswer() {
-					return data
-				}
 				return nil
 			}
 			s.reservedBytes += int64(size)
@@ -160,25 +155,6 @@ func (s *engineStream) bufferRemainder(data []byte) []byte {
 		}
 	}
 	return data
-}
-
-// confirmAnswer asks the worker whether the unread rest of its answer is intact. An earlier release cannot tell.
-func (s *engineStream) confirmAnswer() bool {
-	current := &s.primary.transfer
-	if err := cmp.Or(s.primary.err, current.err); err != nil {
-		return err == io.EOF //nolint:errorlint // A wrapped EOF is a broken connection.
-	}
-	answerID, err := strconv.ParseUint(current.attempt.connection.GetField(workerapi.AnswerIDHeader), 10, 64)
-	if err != nil {
-		return false
-	}
-	// The worker may preempt the answer again before a later confirmation arrives.
-	ctx, cancel := context.WithTimeout(s.ctx, workerapi.MinPreemptedStall)
-	defer cancel()
-	probe := newProbe(current.attempt.worker)
-	probe.request.URI = workerapi.GetEngineAnswerPath(answerID)
-	isIntact, _ := s.primary.query.router.runProbe(ctx, probe, workerapi.AnswerIDHeader)
-	return isIntact
 }
 
 func (s *engineStream) Read(buffer []byte) (int, error) {

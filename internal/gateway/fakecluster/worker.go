@@ -57,16 +57,12 @@ type Worker struct {
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
 	altered     atomic.Pointer[content]
-	// intactAnswerPaths holds workerapi.GetEngineAnswerPath of each answer that no fault breaks.
-	intactAnswerPaths sync.Map
-	lastAnswerID      atomic.Uint64
 }
 
 func (c *Cluster) startWorker(name string) *Worker {
 	worker := &Worker{Name: name, cluster: c}
 	mux := http.NewServeMux()
 	mux.HandleFunc(workerapi.ProbePath, worker.serveProbe)
-	mux.HandleFunc(workerapi.EngineAnswerPrefix, worker.serveAnswerStatus)
 	mux.HandleFunc(workerapi.MissedChangePath, worker.serveChallenge)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}", worker.serveRead)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
@@ -87,12 +83,6 @@ func (w *Worker) serveProbe(writer http.ResponseWriter, _ *http.Request) {
 		contactAge = time.Hour
 	}
 	writer.Header().Set(workerapi.ContactAgeHeader, contactAge.String())
-}
-
-func (w *Worker) serveAnswerStatus(writer http.ResponseWriter, request *http.Request) {
-	if _, isIntact := w.intactAnswerPaths.Load(request.URL.Path); !isIntact {
-		http.NotFound(writer, request)
-	}
 }
 
 func (w *Worker) serveChallenge(writer http.ResponseWriter, request *http.Request) {
@@ -173,11 +163,6 @@ func (w *Worker) serveChunk(writer *faultyWriter, request *http.Request, chunk *
 		answer.Write(stored.data[rowsStart+getParameter(workerapi.SkipParameter) : rowsEnd])
 	case workerapi.QuerySuffix:
 		writer.Header().Set("Content-Type", request.Header.Get("Accept"))
-		answerID := w.lastAnswerID.Add(1)
-		writer.Header().Set(workerapi.AnswerIDHeader, strconv.FormatUint(answerID, 10))
-		if fault.BreakAfter == 0 {
-			w.intactAnswerPaths.Store(workerapi.GetEngineAnswerPath(answerID), true)
-		}
 		_, _ = writer.Write(stored.data)
 		return
 	default:

@@ -7,7 +7,6 @@
 //	GET  /v1/versions/{id}/rows?from=&to=        its rows with keys in [from, to), without the first skip bytes
 //	POST /v1/versions/{id}/query?from=&to=       the answer of the worker's engine to the request body
 //	GET  /healthz                                200, with ContactAgeHeader; the reachability probe
-//	GET  /v1/engine-answers/{id}                 200 if the answer with that AnswerIDHeader is intact, or else 404
 //	GET  /v1/missed-change?snapshot=&nonce=      200, with SignatureHeader if a scheduler proves a later change
 //
 // The unproven reads serve versions without a root, and callers of feature level 0.
@@ -33,8 +32,6 @@ const (
 	RowsSuffix    = "/rows"
 	QuerySuffix   = "/query"
 	ProbePath     = "/healthz"
-
-	EngineAnswerPrefix = "/v1/engine-answers/"
 
 	MissedChangePath  = "/v1/missed-change"
 	SnapshotParameter = "snapshot"
@@ -67,10 +64,6 @@ const (
 // ContactAgeHeader is the time since the worker's last heartbeat from a scheduler, in
 // the syntax of time.ParseDuration.
 const ContactAgeHeader = "Chunksched-Contact-Age"
-
-// AnswerIDHeader identifies an engine's answer, in decimal. A gateway that has left the answer unread asks
-// whether the worker has aborted it behind the socket buffers. That request restarts MinPreemptedStall.
-const AnswerIDHeader = "Chunksched-Answer-Id"
 
 // SignatureHeader is ProveMissedChangeResponse.signature, in hexadecimal.
 const SignatureHeader = "Chunksched-Signature"
@@ -146,9 +139,4 @@ func GetKeyRangePath(version uint64, suffix string, from, to int64) string {
 // GetMissedChangePath returns the path and query of a gateway's challenge.
 func GetMissedChangePath(snapshot, nonce uint64) string {
 	return fmt.Sprintf("%s?%s=%d&%s=%d", MissedChangePath, SnapshotParameter, snapshot, NonceParameter, nonce)
-}
-
-// GetEngineAnswerPath takes the value of AnswerIDHeader.
-func GetEngineAnswerPath(answerID uint64) string {
-	return EngineAnswerPrefix + strconv.FormatUint(answerID, 10)
 }

@@ -85,11 +85,7 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 	ctx, cancel := response.newContext()
 	defer cancel()
 	output := newVerifiedWriter(response, func() error { return pin.Verify(ctx) })
-	answerID := s.responses.startAnswer(response)
-	response.writer.Header().Set(workerapi.AnswerIDHeader, strconv.FormatUint(answerID, 10))
-	err = output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), keyField, version, from, to), body, response, output))
-	s.responses.finishAnswer(answerID, err == nil, s.getUptime())
-	return err
+	return output.finish(s.engine.runQuery(ctx, s.engine.buildURL(pin.Path(), keyField, version, from, to), body, response, output))
 }
 
 // sendQuery repeats a request once if it fails on a reused connection, which the

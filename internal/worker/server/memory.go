@@ -37,9 +37,6 @@ type responseTable struct {
 	mutex  sync.Mutex
 	// gatewayResponses has a *response for each, the oldest first.
 	gatewayResponses list.List
-	// answers has the last maxTrackedAnswers of the engine, by ID.
-	answers      map[uint64]trackedAnswer
-	lastAnswerID uint64
 }
 
 // memoryUse is the part of a response that other goroutines read.
@@ -47,10 +44,6 @@ type memoryUse struct {
 	// writeStartedAt is the server's uptime, or zero between writes.
 	writeStartedAt atomic.Int64
 	engineBytes    atomic.Int64
-	// isAnswerVerified is set once the engine's whole answer has been received and verified.
-	isAnswerVerified atomic.Bool
-	// isPreempted is guarded by responseTable.mutex.
-	isPreempted bool
 }
 
 // listScopes is empty for a scheduler: an audit is never refused, and the leader limits their number.
@@ -130,7 +123,6 @@ func (s *Server) preemptStalledResponse(needsEngineMemory bool) {
 		}
 	}
 	if stalled != nil {
-		stalled.isPreempted = true
 		table.gatewayResponses.Remove(stalled.element)
 		_ = http.NewResponseController(stalled.writer).SetWriteDeadline(time.Now()) // Only writers without a connection lack deadlines.
 	}

@@ -101,10 +101,6 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		}
 		return
 	}
-	if encodedID, found := strings.CutPrefix(request.URL.Path, workerapi.EngineAnswerPrefix); found {
-		s.serveAnswerStatus(writer, encodedID)
-		return
-	}
 	response := &response{server: s, writer: writer, request: request, status: http.StatusOK}
 	version, err := s.serveVersion(response)
 	if err == nil {

@@ -304,3 +304,27 @@ func TestPendingEngineQueriesLeaveMemoryForOtherReads(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestStaleGatewayStarvesNoPeriodicReadOfAnother(t *testing.T) {
+	testenv.ExpectFailure(t, "the periodic reads are refused")
+	for _, intervalSeconds := range []int{5, 15, 29} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, queryserver.Config{QueryCapacity: 1, GetCaller: getCaller, GetContactAge: func() time.Duration { return 0 }}, "data")
+			sendStaleRead := func(name string) int {
+				return f.sendRequest(http.MethodGet, "1", "", "Name", name, workerapi.RefuseReplacedHeader, workerapi.StaleQuery{Snapshot: 1}.String()).Code
+			}
+			servedCount := 0
+			for second := 1; second <= 24*intervalSeconds; second++ {
+				time.Sleep(time.Second)
+				for range 3 {
+					sendStaleRead("flooding")
+				}
+				if second%intervalSeconds == 0 && sendStaleRead("periodic") == http.StatusOK {
+					servedCount++
+				}
+			}
+			t.Logf("reads every %d s: %d of 24 served", intervalSeconds, servedCount)
+			assert.GreaterOrEqual(t, servedCount, 4, "the periodic reads are refused")
+		})
+	}
+}

@@ -32,8 +32,6 @@ type verifiedWriter struct {
 	capacity int
 	// timer is nil while the batch is empty.
 	timer *time.Timer
-	// isLastBatch is set once the engine's answer has ended without an error.
-	isLastBatch bool
 	// err is the first failure to verify or send. Nothing is sent after it.
 	err error
 }
@@ -103,7 +101,6 @@ func (w *verifiedWriter) sendBatch() {
 	if w.err == nil {
 		w.err = w.verify()
 	}
-	w.response.isAnswerVerified.Store(w.isLastBatch && w.err == nil)
 	for _, block := range w.batch {
 		if w.err == nil {
 			_, w.err = w.response.Write(block)
@@ -121,7 +118,6 @@ func (w *verifiedWriter) finish(engineError error) error {
 	if engineError != nil {
 		w.batch = nil
 	}
-	w.isLastBatch = engineError == nil
 	w.sendBatch()
 	return cmp.Or(w.err, engineError)
 }
