@@ -151,3 +151,14 @@ The client with and without its collector then alternated on a shared machine, w
 | `flood` and `overload`, 5 + 1 | | 3: 2 goodput; 2: 3 goodput |
 
 Of four earlier runs with a trace, `pauses` on three cores passed with each client. Without the collector, `silences` passed on four, and had 129 avoidable failures on three.
+
+## At 969b60a, on an idle machine
+
+Each configuration of [the run at 58e39e3](#at-58e39e3-with-less-other-load) ran once with the seeds 9101, 2 and 3, up to five side by side on their own cores. 29 of 30 recorded configurations passed, and 4 of 9 variants on three cores. These failed, all by speed rules, and had no trace:
+
+| scenario | cores | runs |
+| --- | --- | --- |
+| `silences` | 4 | 2: 80 avoidable |
+| `silences` | 3 | 9101: 12 avoidable |
+| `pauses` | 3 | 2: 2 deadline |
+| `stalls` | 3 | 9101: 1247 avoidable; 2: 1085 avoidable; 3: 1226 avoidable |
