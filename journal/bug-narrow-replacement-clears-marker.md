@@ -8,6 +8,6 @@
 
 **Fix.** The marker has a hash of its ranges. After a replacement of other ranges, the shared records remain, and match only the marker's own ranges. Matching all ranges would burden a job whose range has changed forever.
 
-**Cost.** Eight bytes in a marker. After the other replacement, a command that changes both the manifest and the ranges still counts as new.
+**Cost.** Eight bytes in a marker. After the other replacement, a command that changes both the manifest and the ranges still counts as new: `TestRerunWithOtherRangesFindsTheMarkerAfterAnotherReplacement` is expected to fail.
 
 **Test.** `TestReplacementOfAnotherRangeKeepsTheRecordsOfAFailedReplacement`.
