@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

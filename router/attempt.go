@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
-	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 )

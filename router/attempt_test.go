@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
-	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 )
 
 func startWorker(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *workerclient.Pool, *Worker) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
-	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 )
 
 // attemptGroup is what the background attempts of one read share.

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 )
 
 // backlogReadCount exceeds the burst of the retry budget.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 // clusterIDFile keeps a restarted gateway from serving the empty catalog of schedulers that have lost their disks.

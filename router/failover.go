@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 // maxInlineWait limits how long the caller's goroutine itself waits for the first

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 // restartState decides the race between a query's first byte and its restart.

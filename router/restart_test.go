@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 func TestRestartKeepsTheDeadline(t *testing.T) {

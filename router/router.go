@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
-	workerclient "github.com/fathom-archive/chunksched/internal/gateway/pool"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"

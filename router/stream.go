@@ -12,7 +12,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 var errDifferentPrefix = errors.New("its start differs from the bytes that another worker has sent")

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 // minClockStep exceeds the usual time between the readings of the two clocks.

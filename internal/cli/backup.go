@@ -13,7 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -92,7 +92,7 @@ func checkReplacement(path, replacementPath string) error {
 	case former.GetClusterId() != replacement.GetClusterId():
 		return fmt.Errorf("%s is a backup of cluster %q, and this is cluster %q: restore it if the schedulers have lost their disks, or use another file or --force",
 			path, former.GetClusterId(), replacement.GetClusterId())
-	case !state.ContainsCommit(replacement, former.GetNumber()):
+	case !placement.ContainsCommit(replacement, former.GetNumber()):
 		return fmt.Errorf("%s is a backup of snapshot %d, which the cluster, at snapshot %d, has lost or discarded in a restore: use another file or --force",
 			path, former.GetNumber(), replacement.GetNumber())
 	}
@@ -109,7 +109,7 @@ func readBackupHeader(path string) (*pb.CheckpointHeader, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return state.ReadBackupHeader(file), nil
+	return placement.ReadBackupHeader(file), nil
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -15,7 +15,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	"github.com/fathom-archive/chunksched/internal/scheduler/forecast"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 func newPlanCommand() *cobra.Command {
@@ -62,7 +62,7 @@ func runForecast(call invocation, request forecast.Request) (*forecast.Result, e
 	if err := call.client.DownloadCheckpoint(call.Context(), &checkpoint); err != nil {
 		return nil, err
 	}
-	current, err := state.Decode(&checkpoint)
+	current, err := placement.Decode(&checkpoint)
 	if err != nil {
 		return nil, fmt.Errorf("decode the scheduler's state: %w", err)
 	}

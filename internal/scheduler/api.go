@@ -7,8 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -17,15 +18,15 @@ import (
 type apiService struct{ *server }
 
 // commitCommand proposes a command and waits for its result. A refusal is an error.
-func (s *server) commitCommand(ctx context.Context, command *pb.Command) (*state.Result, error) {
-	if err := state.CheckKnownFields(command); err != nil {
+func (s *server) commitCommand(ctx context.Context, command *pb.Command) (*placement.Result, error) {
+	if err := placement.CheckKnownFields(command); err != nil {
 		return nil, err
 	}
 	return s.proposeCommand(ctx, command)
 }
 
-// proposeCommand is commitCommand for a command that has passed state.CheckKnownFields.
-func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*state.Result, error) {
+// proposeCommand is commitCommand for a command that has passed placement.CheckKnownFields.
+func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*placement.Result, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -38,7 +39,7 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*stat
 		return nil, consensus.ErrNotLeader
 	}
 	if awaitsGateways && command.GetSubmitChanges() != nil {
-		return nil, state.Errorf(state.Unavailable, "after an outage, the leader is waiting for the gateways' reports")
+		return nil, catalog.Errorf(catalog.Unavailable, "after an outage, the leader is waiting for the gateways' reports")
 	}
 	data, err := proto.Marshal(command)
 	if err != nil {
@@ -48,7 +49,7 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*stat
 	if err != nil {
 		return nil, err
 	}
-	result := value.(*state.Result)
+	result := value.(*placement.Result)
 	return result, result.Err
 }
 

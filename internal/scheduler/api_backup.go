@@ -15,8 +15,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -74,7 +74,7 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	}
 	// A trial load keeps a damaged backup out of the log, which every start replays. It
 	// reads the stream, so that the size of a valid backup needs no limit.
-	backup, err := state.InspectBackup(upload)
+	backup, err := placement.InspectBackup(upload)
 	if err != nil {
 		return nil, cmp.Or(upload.err, err)
 	}
@@ -109,7 +109,7 @@ func (s apiService) awaitRestoreVersion(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.getSettings().SilenceTimeout())
 	defer cancel()
 	for {
-		err := s.requireVersion(state.CommandVersion, "a restore")
+		err := s.requireVersion(placement.CommandVersion, "a restore")
 		if err == nil || errors.Is(err, consensus.ErrNotLeader) || !ctxtime.Sleep(ctx, leaderPollInterval) {
 			return err
 		}

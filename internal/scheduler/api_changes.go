@@ -8,7 +8,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -35,7 +36,7 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-	if err := state.CheckIdempotencyKeyLength(len(request.GetImportKey())); err != nil {
+	if err := placement.CheckIdempotencyKeyLength(len(request.GetImportKey())); err != nil {
 		return nil, err
 	}
 	for _, change := range request.GetChanges() {
@@ -62,15 +63,15 @@ func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChanges
 }
 
 // submitChanges answers each request, in order.
-func (s apiService) submitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]state.Submission, error) {
+func (s apiService) submitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]placement.Submission, error) {
 	if len(requests) > maxBatchChanges {
 		return nil, connect.Errorf(connect.CodeResourceExhausted, "the request has %d changes, above the limit of %d", len(requests), maxBatchChanges)
 	}
-	if err := state.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests}); err != nil {
+	if err := placement.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests}); err != nil {
 		return nil, err
 	}
 	_, clusterErr := readLocal(s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNotAwaitingRestore(now) })
-	refusals, importHash := make([]*state.Error, len(requests)), getImportHash(submission, requests)
+	refusals, importHash := make([]*catalog.Error, len(requests)), getImportHash(submission, requests)
 	for index, request := range requests {
 		request.ImportHash = cmp.Or(request.GetImportHash(), importHash)
 		// An earlier client sends no call ID, and force is its only way to state that a shrink is intended.
@@ -84,7 +85,7 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 		}
 	}
 	if submission.GetDryRun() {
-		return processAdmitted(requests, refusals, func(admitted []*pb.ChangeRequest) ([]state.Submission, error) {
+		return processAdmitted(requests, refusals, func(admitted []*pb.ChangeRequest) ([]placement.Submission, error) {
 			return s.validateChanges(ctx, submission, admitted)
 		})
 	}
@@ -92,7 +93,7 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 }
 
 // processAdmitted answers each request with its refusal or, if that is nil, with the result of process.
-func processAdmitted(requests []*pb.ChangeRequest, refusals []*state.Error, process func([]*pb.ChangeRequest) ([]state.Submission, error)) ([]state.Submission, error) {
+func processAdmitted(requests []*pb.ChangeRequest, refusals []*catalog.Error, process func([]*pb.ChangeRequest) ([]placement.Submission, error)) ([]placement.Submission, error) {
 	var admitted []*pb.ChangeRequest
 	for index, request := range requests {
 		if refusals[index] == nil {
@@ -103,7 +104,7 @@ func processAdmitted(requests []*pb.ChangeRequest, refusals []*state.Error, proc
 	if err != nil {
 		return nil, err
 	}
-	submissions := make([]state.Submission, len(requests))
+	submissions := make([]placement.Submission, len(requests))
 	for index, refusal := range refusals {
 		if refusal != nil {
 			submissions[index].Err = refusal
@@ -148,14 +149,14 @@ func (s apiService) authorizeAdditions(caller pki.Identity, chunks []*pb.ChunkSp
 	return nil
 }
 
-func (s apiService) validateChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]state.Submission, error) {
+func (s apiService) validateChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]placement.Submission, error) {
 	checkCluster := func(time.Duration) (any, error) {
 		return nil, s.machine.State().CheckClusterID(submission.GetClusterId())
 	}
 	if _, err := readLinearizable(ctx, s.server, checkCluster); err != nil {
 		return nil, err
 	}
-	var submissions []state.Submission
+	var submissions []placement.Submission
 	for len(requests) > 0 {
 		count, endBatch, err := s.beginBatch(ctx, &pb.SubmitChanges{Author: getCaller(ctx).Name, Requests: requests[:min(len(requests), dryRunBatchSize)]})
 		if err != nil {

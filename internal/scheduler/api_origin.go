@@ -12,7 +12,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -36,7 +37,7 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 		return nil, err
 	}
 	if count := len(request.GetReplace()); count > maxUploadRanges {
-		return nil, state.Errorf(state.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
+		return nil, catalog.Errorf(catalog.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
 	}
 	beginning, err := s.findHistoryPosition(start, request.GetBeginning())
 	if err != nil {
@@ -83,7 +84,7 @@ func buildUploadTarget(request *pb.CreateUploadRequest) *pb.UploadTarget {
 
 func (s apiService) recordUploadTarget(ctx context.Context, request *pb.CreateUploadRequest) error {
 	if request.GetKeys() == nil || len(request.GetSha256()) != 2*sha256.Size {
-		return state.Errorf(state.Invalid, "record_only needs keys, and a sha256 of 64 hexadecimal digits")
+		return catalog.Errorf(catalog.Invalid, "record_only needs keys, and a sha256 of 64 hexadecimal digits")
 	}
 	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: buildUploadTarget(request)}}})
 	return err
@@ -91,7 +92,7 @@ func (s apiService) recordUploadTarget(ctx context.Context, request *pb.CreateUp
 
 func (s apiService) recordImportedChunks(ctx context.Context, request *pb.CreateUploadRequest) error {
 	if count := len(request.GetImportedChunks()); count > maxImportedChunks {
-		return state.Errorf(state.Invalid, "imported_chunks has %d chunks, expected at most %d", count, maxImportedChunks)
+		return catalog.Errorf(catalog.Invalid, "imported_chunks has %d chunks, expected at most %d", count, maxImportedChunks)
 	}
 	target := &pb.UploadTarget{Dataset: request.GetDataset(), Beginning: request.GetBeginning()}
 	urlBytes := 0
@@ -105,7 +106,7 @@ func (s apiService) recordImportedChunks(ctx context.Context, request *pb.Create
 		}
 	}
 	if urlBytes > maxImportedURLBytes {
-		return state.Errorf(state.Invalid, "the URLs of imported_chunks have %d bytes, expected at most %d", urlBytes, maxImportedURLBytes)
+		return catalog.Errorf(catalog.Invalid, "the URLs of imported_chunks have %d bytes, expected at most %d", urlBytes, maxImportedURLBytes)
 	}
 	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: target}}})
 	return err
@@ -146,7 +147,7 @@ func (s apiService) checkUpload(ctx context.Context, dataset string) error {
 	if err := authorizeDataset(ctx, dataset); err != nil {
 		return err
 	}
-	findDataset := func(time.Duration) (*state.Dataset, error) { return s.machine.State().RequireDataset(dataset) }
+	findDataset := func(time.Duration) (*placement.Dataset, error) { return s.machine.State().RequireDataset(dataset) }
 	_, err := readAsLeader(s.server, findDataset)
 	if err != nil {
 		_, err = readLinearizable(ctx, s.server, findDataset)
@@ -159,17 +160,17 @@ func (s apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLRequ
 		// A version that was never visible may name another publisher's object, whose hash its submitter does not know.
 		version := s.machine.State().Version(request.GetVersion())
 		if version == nil || version.VisibleFrom == 0 || !getCaller(ctx).CanPublish(version.Dataset.Name) {
-			return "", state.Errorf(state.NotFound, "version %d is not a published version of the caller's datasets", request.GetVersion())
+			return "", catalog.Errorf(catalog.NotFound, "version %d is not a published version of the caller's datasets", request.GetVersion())
 		}
-		if version.Object == state.ObjectVerified {
+		if version.Object == catalog.ObjectVerified {
 			return version.URL, nil
 		}
 		// So may one that a patch or an adoption has made visible, if an earlier release admitted it.
 		err := s.authorizeURL(getCaller(ctx), version.URL)
-		isUncheckedImport := version.Phase == state.Visible && version.Object == state.ObjectPresent && version.Patch == nil
+		isUncheckedImport := version.Phase == catalog.Visible && version.Object == catalog.ObjectPresent && version.Patch == nil
 		if isUncheckedImport && connect.CodeOf(err) == connect.CodePermissionDenied {
 			s.core.PrioritizeObjectCheck(version)
-			return "", state.Errorf(state.Unavailable, "the object of version %d is not yet hashed: retry", version.ID)
+			return "", catalog.Errorf(catalog.Unavailable, "the object of version %d is not yet hashed: retry", version.ID)
 		}
 		return version.URL, err
 	})
@@ -190,7 +191,7 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	// The cursor also carries the origin's first refusal, which fails the run after its last page.
 	cursor, refusal, _ := strings.Cut(request.GetCursor(), "\n")
 	if cursor == "" && refusal != "" {
-		return nil, state.Errorf(state.Conflict, "not every object was deleted: %.1000s", refusal)
+		return nil, catalog.Errorf(catalog.Conflict, "not every object was deleted: %.1000s", refusal)
 	}
 	var unsubmitted []*pb.OriginObject
 	response, err := readLinearizable(ctx, s.server, func(time.Duration) (*pb.CollectOriginResponse, error) {
@@ -238,7 +239,7 @@ func getCollectionAge(request *pb.CollectOriginRequest) (time.Duration, error) {
 	case request.OlderThanMilliseconds == nil:
 		return defaultCollectionAge, nil
 	case milliseconds < 0 || milliseconds > maxMilliseconds:
-		return 0, state.Errorf(state.Invalid, "older_than_milliseconds is %d, expected 0 to %d", milliseconds, maxMilliseconds)
+		return 0, catalog.Errorf(catalog.Invalid, "older_than_milliseconds is %d, expected 0 to %d", milliseconds, maxMilliseconds)
 	}
 	return time.Duration(milliseconds) * time.Millisecond, nil
 }

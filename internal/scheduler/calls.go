@@ -12,7 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -42,11 +43,11 @@ func (s *server) identifyCall(ctx context.Context, request callRequest) (*pb.Cal
 	id := request.GetCallId()
 	switch {
 	case len(id) > maxCallIDLength:
-		return nil, state.Errorf(state.Invalid, "the call_id has %d bytes, expected at most %d", len(id), maxCallIDLength)
+		return nil, catalog.Errorf(catalog.Invalid, "the call_id has %d bytes, expected at most %d", len(id), maxCallIDLength)
 	case !s.hasVersion3():
 		return nil, nil
 	case id == "" && needsCallID(request):
-		return nil, state.Errorf(state.Invalid,
+		return nil, catalog.Errorf(catalog.Invalid,
 			"the request has no call_id, so a late attempt could undo later calls: set callId to a unique value that only its retries repeat, or upgrade the client")
 	}
 	call, caller := &pb.Call{ChangeIdOffset: s.changeIDBase.getOffset()}, getCaller(ctx).Name
@@ -78,24 +79,24 @@ func (s *server) hasVersion3() bool {
 func hashMessage(prefix []byte, message proto.Message) []byte {
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(prefix, message) // A message that was decoded can be encoded.
 	digest := sha256.Sum256(encoded)
-	return digest[:state.CallKeyBytes]
+	return digest[:placement.CallKeyBytes]
 }
 
 // commitCall is commitCommand for the first attempt of a call. Any other gets the first one's outcome.
-func (s *server) commitCall(ctx context.Context, request callRequest, command *pb.Command) (*state.Result, error) {
+func (s *server) commitCall(ctx context.Context, request callRequest, command *pb.Command) (*placement.Result, error) {
 	return s.commitCheckedCall(ctx, request, command, nil)
 }
 
 // commitCheckedCall takes the result of the checks that only the leader can make. Their
 // refusal is committed instead of command, because a late attempt might pass them.
-func (s *server) commitCheckedCall(ctx context.Context, request callRequest, command *pb.Command, checkErr error) (*state.Result, error) {
+func (s *server) commitCheckedCall(ctx context.Context, request callRequest, command *pb.Command, checkErr error) (*placement.Result, error) {
 	call, err := s.identifyCall(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	if checkErr != nil {
-		refusal := state.EncodeRefusal(checkErr)
-		if call.GetReceiptKey() == nil || refusal == nil || state.ErrorCode(refusal.GetErrorCode()) == state.Unavailable {
+		refusal := placement.EncodeRefusal(checkErr)
+		if call.GetReceiptKey() == nil || refusal == nil || catalog.ErrorCode(refusal.GetErrorCode()) == catalog.Unavailable {
 			return nil, checkErr
 		}
 		command = &pb.Command{Command: &pb.Command_RecordOutcome{RecordOutcome: refusal}}
@@ -134,7 +135,7 @@ func (s *server) claimTransfer(ctx context.Context, request *pb.TransferLeaderRe
 	case request.GetName() == s.name || request.GetName() == "" && !strings.HasPrefix(first, prefix):
 		return true, nil
 	}
-	return false, state.Errorf(state.AlreadyExists, "the call was first attempted on %s, and the leader is now %s: to repeat it, use a new call_id", first, claim)
+	return false, catalog.Errorf(catalog.AlreadyExists, "the call was first attempted on %s, and the leader is now %s: to repeat it, use a new call_id", first, claim)
 }
 
 // claimRestore admits only the first attempt of a restore. The function that it returns must
@@ -144,13 +145,13 @@ func (s *server) claimRestore(ctx context.Context, first *pb.RestoreRequest) (ch
 	if firstClaim, err := s.claimCall(ctx, &pb.RestoreRequest{CallId: first.GetCallId()}, claim); err != nil {
 		return nil, err
 	} else if firstClaim != claim {
-		return nil, state.Errorf(state.AlreadyExists, "a restore with this call_id was attempted already: `status` shows whether it took effect")
+		return nil, catalog.Errorf(catalog.AlreadyExists, "a restore with this call_id was attempted already: `status` shows whether it took effect")
 	}
 	clusterID, number := first.GetObservedClusterId(), first.GetObservedSnapshot()
 	checkOrder = func() error {
 		if err := s.node.Barrier(ctx); err != nil {
 			// After the claim, no other leader may repeat the attempt.
-			return state.Errorf(state.Unavailable, "nothing was restored: %v", err)
+			return catalog.Errorf(catalog.Unavailable, "nothing was restored: %v", err)
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -159,7 +160,7 @@ func (s *server) claimRestore(ctx context.Context, first *pb.RestoreRequest) (ch
 			clusterID, number = current.ClusterID(), current.Number()
 		}
 		if clusterID != current.ClusterID() || current.HasRestoreSince(number) {
-			return state.Errorf(state.Conflict, "another restore has followed snapshot %d, at which this one began", number)
+			return catalog.Errorf(catalog.Conflict, "another restore has followed snapshot %d, at which this one began", number)
 		}
 		return nil
 	}
@@ -167,10 +168,10 @@ func (s *server) claimRestore(ctx context.Context, first *pb.RestoreRequest) (ch
 }
 
 // commitCollection lets a further attempt of the call only finish the deletions that were committed.
-func (s *server) commitCollection(ctx context.Context, request *pb.CollectOriginRequest, collection *pb.CollectUploads) (*state.Result, error) {
+func (s *server) commitCollection(ctx context.Context, request *pb.CollectOriginRequest, collection *pb.CollectUploads) (*placement.Result, error) {
 	if len(collection.GetUrls()) == 0 {
 		_, err := s.claimCall(ctx, request, "")
-		return &state.Result{}, err
+		return &placement.Result{}, err
 	}
 	command := &pb.Command_CollectUploads{CollectUploads: collection}
 	result, err := s.commitCall(ctx, request, &pb.Command{Command: command})

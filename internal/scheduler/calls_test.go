@@ -14,7 +14,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -43,7 +43,7 @@ func (f *callFixture) startEmptyMembers() {
 	f.t.Cleanup(f.stopMembers)
 	f.startMembers(f.members...)
 	_, f.follower = f.findLeader()
-	f.waitUntil("the command version is raised", func() bool { return f.getStatus().CommandVersion == state.CommandVersion })
+	f.waitUntil("the command version is raised", func() bool { return f.getStatus().CommandVersion == placement.CommandVersion })
 	f.createDatasets(f.follower, "blocks")
 }
 

@@ -13,8 +13,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -30,7 +30,7 @@ type driver struct {
 	leadership *consensus.Leadership
 
 	// storedLog belongs to the goroutine of stateMachine.
-	storedLog state.StoredLog
+	storedLog placement.StoredLog
 
 	startTime time.Time
 	timer     *time.Timer

@@ -7,8 +7,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 )
 
 // maxErrorLength bounds a refusal that quotes its request.
@@ -16,13 +16,13 @@ const maxErrorLength = 8192
 
 var errShuttingDown = connect.NewError(connect.CodeUnavailable, "the scheduler is shutting down")
 
-var connectCodes = map[state.ErrorCode]connect.Code{
-	state.Invalid:          connect.CodeInvalidArgument,
-	state.NotFound:         connect.CodeNotFound,
-	state.AlreadyExists:    connect.CodeAlreadyExists,
-	state.Conflict:         connect.CodeFailedPrecondition,
-	state.PermissionDenied: connect.CodePermissionDenied,
-	state.Unavailable:      connect.CodeUnavailable,
+var connectCodes = map[catalog.ErrorCode]connect.Code{
+	catalog.Invalid:          connect.CodeInvalidArgument,
+	catalog.NotFound:         connect.CodeNotFound,
+	catalog.AlreadyExists:    connect.CodeAlreadyExists,
+	catalog.Conflict:         connect.CodeFailedPrecondition,
+	catalog.PermissionDenied: connect.CodePermissionDenied,
+	catalog.Unavailable:      connect.CodeUnavailable,
 }
 
 // convertErrors gives every error a code and a message: Connect sends neither of a plain error.
@@ -39,7 +39,7 @@ func convertError(err error) *connect.Error {
 	if converted, ok := errors.AsType[*connect.Error](err); ok {
 		return converted
 	}
-	if refusal, ok := errors.AsType[*state.Error](err); ok {
+	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 		return connect.Errorf(connectCodes[refusal.Code], "%.*s", maxErrorLength, refusal.Message)
 	}
 	switch {
@@ -53,11 +53,11 @@ func convertError(err error) *connect.Error {
 }
 
 // convertRefusal is the inverse of convertError. It returns nil unless err is a final refusal.
-func convertRefusal(err error) *state.Error {
+func convertRefusal(err error) *catalog.Error {
 	converted := convertError(err)
 	for code, connectCode := range connectCodes {
-		if connectCode == converted.Code() && code != state.Unavailable {
-			return &state.Error{Code: code, Message: fmt.Sprintf("%.*s", maxErrorLength, converted.Message())}
+		if connectCode == converted.Code() && code != catalog.Unavailable {
+			return &catalog.Error{Code: code, Message: fmt.Sprintf("%.*s", maxErrorLength, converted.Message())}
 		}
 	}
 	return nil

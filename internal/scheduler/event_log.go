@@ -5,8 +5,9 @@ import (
 	"log/slog"
 
 	"github.com/fathom-archive/chunksched/internal/base/enumname"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -43,7 +44,7 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 	for _, delta := range commit.Assignments {
 		if worker := delta.Worker; delta.StatusChanged && s.machine.State().Worker(worker.ID) != nil {
 			level := slog.LevelInfo
-			if worker.Liveness != state.Alive || worker.ProbeError != "" || worker.IsQuarantined() {
+			if worker.Liveness != placement.Alive || worker.ProbeError != "" || worker.IsQuarantined() {
 				level = slog.LevelWarn
 			}
 			addEvent(level, "worker status changed", "worker", worker.Name, "operator", worker.Operator,
@@ -53,11 +54,11 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 	}
 	for _, operation := range commit.Command.GetCycle().GetOperations() {
 		switch {
-		case operation.GetKind() == state.OpRequireProofs:
+		case operation.GetKind() == placement.OpRequireProofs:
 			addEvent(slog.LevelInfo, "proofs are now required")
-		case operation.GetKind() == state.OpReplaceRoot:
+		case operation.GetKind() == placement.OpReplaceRoot:
 			addEvent(slog.LevelError, "a false root was replaced: the version's first holders may have served wrong bytes", "version", operation.GetVersion())
-		case operation.GetObjectState() == state.ObjectWrong:
+		case operation.GetObjectState() == catalog.ObjectWrong:
 			addEvent(slog.LevelError, "the origin's object of a visible version is missing or wrong", "version", operation.GetVersion())
 		}
 	}

@@ -13,16 +13,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // newOfflineLeader has no Raft node, so it can only read the fixture's state.
-func newOfflineLeader(f *statetest.Fixture) apiService {
+func newOfflineLeader(f *placementtest.Fixture) apiService {
 	origins, err := origin.NewSet(origin.SetConfig{URLs: []string{"http://origin.test"}})
 	require.NoError(f.T, err)
 	return apiService{&server{origins: origins, driver: driver{machine: schedulercore.NewMachine(f.State), leadership: &consensus.Leadership{}}}}
@@ -30,11 +31,11 @@ func newOfflineLeader(f *statetest.Fixture) apiService {
 
 func TestAuthorHasOneExpensiveBatchAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		leader := newOfflineLeader(statetest.New(t, nil))
+		leader := newOfflineLeader(placementtest.New(t, nil))
 		beginBatch := func(author string, revertedID uint64) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			_, endBatch, err := leader.beginBatch(ctx, &pb.SubmitChanges{Author: author, Requests: []*pb.ChangeRequest{{Dataset: statetest.DatasetName, RevertChange: revertedID}}})
+			_, endBatch, err := leader.beginBatch(ctx, &pb.SubmitChanges{Author: author, Requests: []*pb.ChangeRequest{{Dataset: placementtest.DatasetName, RevertChange: revertedID}}})
 			return endBatch, err
 		}
 		endFirst, err := beginBatch("busy", 1)
@@ -52,7 +53,7 @@ func TestAuthorHasOneExpensiveBatchAtATime(t *testing.T) {
 }
 
 func TestURLOfAForeignObjectNeedsItsVerifiedHash(t *testing.T) {
-	f := statetest.New(t, nil)
+	f := placementtest.New(t, nil)
 	chunk := f.NewChunk(0, 1, 10)
 	chunk.Url, chunk.Patch = "http://origin.test/other/object", &pb.Patch{BaseSha256: []string{chunk.Sha256}, Url: "http://origin.test/patch", Size: 2}
 	change := f.Put(chunk)
@@ -62,24 +63,24 @@ func TestURLOfAForeignObjectNeedsItsVerifiedHash(t *testing.T) {
 		_, err := newOfflineLeader(f).GetChunkURL(ctx, &pb.GetChunkURLRequest{Version: version.ID})
 		return err
 	}
-	require.ErrorContains(t, getURLAs(statetest.DatasetName), "not a published version")
+	require.ErrorContains(t, getURLAs(placementtest.DatasetName), "not a published version")
 	f.Start(change)
 	f.Place(version, f.AddWorkers(3, 100)...)
-	f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
+	f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectPresent})
 	require.True(t, f.TryPublish(change))
-	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(getURLAs(statetest.DatasetName)))
-	f.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectVerified})
-	require.NoError(t, getURLAs(statetest.DatasetName))
+	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(getURLAs(placementtest.DatasetName)))
+	f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectVerified})
+	require.NoError(t, getURLAs(placementtest.DatasetName))
 	require.ErrorContains(t, getURLAs("other"), "not a published version")
 }
 
 func TestURLOfAnImportAwaitsItsHashAfterAnUpgrade(t *testing.T) {
-	f := statetest.NewAtVersion(t, 2, nil)
+	f := placementtest.NewAtVersion(t, 2, nil)
 	version := f.AddVisible(0, 1, 10, f.AddWorkers(3, 100)...)
-	f.MustRun(&pb.Command{CommandVersion: state.CommandVersion, Command: &pb.Command_Barrier{Barrier: &pb.Barrier{}}})
+	f.MustRun(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Barrier{Barrier: &pb.Barrier{}}})
 	leader := newOfflineLeader(f)
 	leader.core = schedulercore.New(schedulercore.Config{}, leader.machine, leader.server, 0)
-	ctx := context.WithValue(t.Context(), callerKey{}, pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{statetest.DatasetName}})
+	ctx := context.WithValue(t.Context(), callerKey{}, pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{placementtest.DatasetName}})
 	_, err := leader.GetChunkURL(ctx, &pb.GetChunkURLRequest{Version: version.ID})
 	require.ErrorContains(t, err, "not yet hashed: retry")
 }

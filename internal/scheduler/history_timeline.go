@@ -7,7 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -58,7 +59,7 @@ func (s *server) getLatestCommandTime(data []byte, appliedAt time.Time) time.Tim
 }
 
 type timelineSample struct {
-	position state.HistoryPosition
+	position placement.HistoryPosition
 	// sequenceSince is the time of the first sample with the same position.Sequence.
 	time, sequenceSince time.Time
 	// isProvisional marks a raised epoch, which advances the IDs without a change or a time. It is
@@ -67,7 +68,7 @@ type timelineSample struct {
 }
 
 // resetSamples follows the replacement of the state.
-func (t *historyTimeline) resetSamples(current *state.State, now time.Time) {
+func (t *historyTimeline) resetSamples(current *placement.State, now time.Time) {
 	t.samples, t.wallClockUntil = []timelineSample{{current.GetHistoryPosition(), now, now, false}}, now
 }
 
@@ -77,7 +78,7 @@ func getCommandUnixMilliseconds(command *pb.Command) int64 {
 }
 
 // recordCommand follows the application of a command that a leader stamped with unixMilliseconds.
-func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds int64, now time.Time) {
+func (t *historyTimeline) recordCommand(current *placement.State, unixMilliseconds int64, now time.Time) {
 	last, position := t.samples[len(t.samples)-1], current.GetHistoryPosition()
 	// Of the commands without a time, only the changes of command version 1 count.
 	if unixMilliseconds == 0 && position.Change == last.position.Change || position == last.position {
@@ -106,7 +107,7 @@ func (t *historyTimeline) recordCommand(current *state.State, unixMilliseconds i
 }
 
 // findPosition returns the position at start.
-func (t *historyTimeline) findPosition(current *state.State, start time.Time) state.HistoryPosition {
+func (t *historyTimeline) findPosition(current *placement.State, start time.Time) placement.HistoryPosition {
 	// The commands that a restart has replayed all have the first time.
 	firstTime := t.samples[0].time
 	count := sort.Search(len(t.samples), func(index int) bool {
@@ -122,16 +123,16 @@ func (t *historyTimeline) findPosition(current *state.State, start time.Time) st
 }
 
 // findBeginning is findPosition, unless that would depend on a wall clock that may be wrong.
-func (t *historyTimeline) findBeginning(current *state.State, start time.Time) (state.HistoryPosition, error) {
+func (t *historyTimeline) findBeginning(current *placement.State, start time.Time) (placement.HistoryPosition, error) {
 	if start.Before(t.wallClockUntil) && !t.clock.HasMedianClock() {
-		return state.HistoryPosition{}, state.Errorf(state.Unavailable, "the command or its first run began before this scheduler had started, "+
+		return placement.HistoryPosition{}, catalog.Errorf(catalog.Unavailable, "the command or its first run began before this scheduler had started, "+
 			"and no other scheduler has confirmed its wall clock: correct the clocks, or start the third scheduler")
 	}
 	return t.findPosition(current, start), nil
 }
 
 // findHistoryPosition returns the earlier of the position at start and limit, which may be nil.
-func (d *driver) findHistoryPosition(start time.Time, limit *pb.HistoryPosition) (state.HistoryPosition, error) {
+func (d *driver) findHistoryPosition(start time.Time, limit *pb.HistoryPosition) (placement.HistoryPosition, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	position, err := d.timeline.findBeginning(d.machine.State(), start)
@@ -142,7 +143,7 @@ func (d *driver) findHistoryPosition(start time.Time, limit *pb.HistoryPosition)
 func computeStartTime(elapsedMicroseconds int64) (time.Time, error) {
 	const maxMicroseconds = math.MaxInt64 / int64(time.Microsecond)
 	if elapsedMicroseconds < 0 || elapsedMicroseconds > maxMicroseconds {
-		return time.Time{}, state.Errorf(state.Invalid, "elapsed_microseconds is %d, expected 0 to %d", elapsedMicroseconds, maxMicroseconds)
+		return time.Time{}, catalog.Errorf(catalog.Invalid, "elapsed_microseconds is %d, expected 0 to %d", elapsedMicroseconds, maxMicroseconds)
 	}
 	return time.Now().Add(-time.Duration(elapsedMicroseconds) * time.Microsecond), nil
 }

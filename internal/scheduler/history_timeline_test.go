@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -27,12 +27,12 @@ func TestTimelineFindsTheLastChangeBeforeAPutBegan(t *testing.T) {
 		"replayed log":           {restartMinute: 30},
 		"checkpoint without log": {restartMinute: 30, loadsCheckpoint: true},
 	} {
-		f, base := statetest.New(t, nil), time.Now()
+		f, base := placementtest.New(t, nil), time.Now()
 		getTime := func(minute int) time.Time { return base.Add(time.Duration(minute) * time.Minute) }
 		timeline := historyTimeline{clock: offsetClock(0)}
 		timeline.resetSamples(f.State, getTime(test.restartMinute))
 		for _, minute := range []int{10, 20} {
-			command := state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
+			command := placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: placementtest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
 			command.UnixMilliseconds = getTime(minute + test.clockOffset).UnixMilli()
 			f.MustRun(command)
 			timeline.recordCommand(f.State, command.UnixMilliseconds, getTime(max(minute, test.restartMinute)))
@@ -49,7 +49,7 @@ func TestTimelineFindsTheLastChangeBeforeAPutBegan(t *testing.T) {
 }
 
 func TestChangeWithoutATimePrecedesEveryLaterPut(t *testing.T) {
-	f := statetest.NewAtVersion(t, 1, nil)
+	f := placementtest.NewAtVersion(t, 1, nil)
 	timeline := historyTimeline{clock: offsetClock(0)}
 	timeline.resetSamples(f.State, time.Now())
 	change := f.Put(f.NewChunk(0, 10, 1))
@@ -58,7 +58,7 @@ func TestChangeWithoutATimePrecedesEveryLaterPut(t *testing.T) {
 }
 
 func TestChangeWithoutATimeIsDatedByItsApplicationUnlessItWasStored(t *testing.T) {
-	f, s := statetest.NewAtVersion(t, 1, nil), &server{}
+	f, s := placementtest.NewAtVersion(t, 1, nil), &server{}
 	s.machine, s.startTime = schedulercore.NewMachine(f.State), time.Now()
 	s.timeline.clock = offsetClock(0)
 	s.timeline.resetSamples(f.State, s.startTime)
@@ -74,7 +74,7 @@ func TestChangeWithoutATimeIsDatedByItsApplicationUnlessItWasStored(t *testing.T
 
 func TestSubmissionPrecedesAChangeDuringItsTransit(t *testing.T) {
 	testenv.ExpectFailure(t, "the beginning follows the correction")
-	f := statetest.New(t, nil)
+	f := placementtest.New(t, nil)
 	timeline := historyTimeline{clock: offsetClock(0)}
 	timeline.resetSamples(f.State, time.Now().Add(-time.Minute))
 	// The request has no beginning from a faster call. It was sent two seconds ago, and one second before the correction.
@@ -107,7 +107,7 @@ func (c offsetClock) ConvertToMedianClock(localTime time.Time) time.Time {
 }
 
 func TestFastClockDoesNotDateACorrectionBeforeARerun(t *testing.T) {
-	f, now := statetest.New(t, nil), time.Now()
+	f, now := placementtest.New(t, nil), time.Now()
 	timeline := historyTimeline{clock: offsetClock(time.Hour)}
 	timeline.resetSamples(f.State, now.Add(-10*time.Minute))
 	submitCorrection(f, now.Add(-time.Hour))
@@ -121,14 +121,14 @@ func TestFastClockDoesNotDateACorrectionBeforeARerun(t *testing.T) {
 func TestRerunKeepsACorrectionThatARestartedLeaderDated(t *testing.T) {
 	// The restarted leader's wall clock has clockError, which no median corrects.
 	for _, clockError := range []time.Duration{0, -time.Hour} {
-		f, base := statetest.New(t, nil), time.Now().Add(-time.Minute)
+		f, base := placementtest.New(t, nil), time.Now().Add(-time.Minute)
 		f.Put(f.NewChunk(0, 10, 1))
 		submitImport := func(clock offsetClock, leaderStart, start time.Duration) error {
 			timeline := historyTimeline{clock: clock}
 			timeline.resetSamples(f.State, base.Add(leaderStart))
-			timeline.samples[0].position = state.HistoryPosition{Change: 1, Version: 1, Sequence: 1 << 32}
-			request := &pb.ChangeRequest{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}, ImportHash: uint64(start)}
-			command := state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
+			timeline.samples[0].position = placement.HistoryPosition{Change: 1, Version: 1, Sequence: 1 << 32}
+			request := &pb.ChangeRequest{Dataset: placementtest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}, ImportHash: uint64(start)}
+			command := placement.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0]
 			command.Call = &pb.Call{Beginning: timeline.findPosition(f.State, base.Add(start)).ToProto()}
 			command.GetSubmitChanges().ReceiptKeys = [][]byte{nil}
 			return f.MustRun(command).Submissions[0].Err
@@ -141,7 +141,7 @@ func TestRerunKeepsACorrectionThatARestartedLeaderDated(t *testing.T) {
 
 func TestFastClockWithoutAMedianKeepsACorrectionFromBeforeItsStart(t *testing.T) {
 	// The local clock is an hour ahead. The command began two minutes ago, and one before the correction.
-	f, now := statetest.New(t, nil), time.Now()
+	f, now := placementtest.New(t, nil), time.Now()
 	submitCorrection(f, now.Add(-time.Hour-time.Minute))
 	timeline := historyTimeline{clock: unsampledClock{}}
 	timeline.resetSamples(f.State, now)
@@ -159,7 +159,7 @@ func TestFastClockWithoutAMedianKeepsACorrectionFromBeforeItsStart(t *testing.T)
 
 func TestFastClockKeepsACorrectionThatItAppliedBeforeItsFirstSample(t *testing.T) {
 	// The local clock is an hour ahead. The scheduler started three minutes ago, and has just caught up with the correction.
-	f, now := statetest.New(t, nil), time.Now()
+	f, now := placementtest.New(t, nil), time.Now()
 	timeline := historyTimeline{clock: unsampledClock{}}
 	timeline.resetSamples(f.State, now.Add(-3*time.Minute))
 	correctedAt := now.Add(-time.Hour - time.Minute)
@@ -179,7 +179,7 @@ func TestFastClockKeepsACorrectionThatItAppliedBeforeItsFirstSample(t *testing.T
 func TestRerunKeepsACorrectionThatASlowClockWithoutAMedianStamped(t *testing.T) {
 	testenv.ExpectFailure(t, "the beginning follows the correction")
 	// The former leader's clock was an hour behind. The command began two minutes ago, and one before the correction.
-	f, now := statetest.New(t, nil), time.Now()
+	f, now := placementtest.New(t, nil), time.Now()
 	submitCorrection(f, now.Add(-time.Hour-time.Minute))
 	timeline := historyTimeline{clock: offsetClock(0)}
 	timeline.resetSamples(f.State, now)
@@ -195,7 +195,7 @@ func (slowPeerClock) GetMaxClockLead() time.Duration { return time.Second }
 
 func TestCommandAfterAChangeFollowsItOnALaggingFollower(t *testing.T) {
 	testenv.ExpectFailure(t, "the beginning precedes the change")
-	f, now := statetest.New(t, nil), time.Now()
+	f, now := placementtest.New(t, nil), time.Now()
 	timeline := historyTimeline{clock: slowPeerClock{}}
 	timeline.resetSamples(f.State, now.Add(-time.Minute))
 	submitCorrection(f, now.Add(-200*time.Millisecond))
@@ -203,8 +203,8 @@ func TestCommandAfterAChangeFollowsItOnALaggingFollower(t *testing.T) {
 	assert.EqualValues(t, 1, timeline.findPosition(f.State, now.Add(-100*time.Millisecond)).Change, "the beginning precedes the change")
 }
 
-func submitCorrection(f *statetest.Fixture, submittedAt time.Time) {
-	command := state.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: statetest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
+func submitCorrection(f *placementtest.Fixture, submittedAt time.Time) {
+	command := placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: placementtest.DatasetName, Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}}}, 1)[0]
 	command.UnixMilliseconds = submittedAt.UnixMilli()
 	f.MustRun(command)
 }
@@ -215,21 +215,21 @@ func TestReplayedJumpOfIDsDoesNotBackdateABeginning(t *testing.T) {
 		"skipped numbers": newSkipCommand(restartedAt.Add(-time.Hour)),
 		"raised epoch":    {Command: &pb.Command_Cycle{Cycle: &pb.Cycle{}}},
 	} {
-		f := statetest.New(t, nil)
+		f := placementtest.New(t, nil)
 		if command.GetCycle() != nil {
 			var backup bytes.Buffer
 			checkpoint := f.BeginCheckpoint()
 			require.NoError(t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
 			checkpoint.Release()
-			restored, err := state.DecodeBackup(&backup, f.State)
+			restored, err := placement.DecodeBackup(&backup, f.State)
 			require.NoError(t, err)
 			f.State = restored
 		}
 		timeline, replayedAt, initial := historyTimeline{clock: offsetClock(0)}, restartedAt.Add(time.Second), f.GetHistoryPosition()
 		timeline.resetSamples(f.State, restartedAt)
 		if command.GetCycle() != nil {
-			f.RunCycle(&pb.Operation{Kind: state.OpRaiseEpoch, Applied: state.GetLastNumber(5)})
-			f.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+			f.RunCycle(&pb.Operation{Kind: placement.OpRaiseEpoch, Applied: placement.GetLastNumber(5)})
+			f.RunCycle(&pb.Operation{Kind: placement.OpEndRestore})
 		} else {
 			f.MustRun(command)
 		}
@@ -245,7 +245,7 @@ func TestReplayedJumpOfIDsDoesNotBackdateABeginning(t *testing.T) {
 }
 
 func TestSkipOfNumbersIsDatedByItsOwnTime(t *testing.T) {
-	f, skippedAt := statetest.New(t, nil), time.Now()
+	f, skippedAt := placementtest.New(t, nil), time.Now()
 	timeline, command := historyTimeline{clock: offsetClock(0)}, newSkipCommand(skippedAt)
 	timeline.resetSamples(f.State, skippedAt.Add(-time.Hour))
 	f.MustRun(command)

@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -41,14 +41,14 @@ func (s *server) fetchLeaderDigest(ctx context.Context, name string) (uint64, er
 	for {
 		response, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
-			break // state.Decode detects a truncated checkpoint.
+			break // placement.Decode detects a truncated checkpoint.
 		}
 		if err != nil {
 			return 0, err
 		}
 		content = append(content, response.GetData())
 	}
-	leaderState, err := state.Decode(&content)
+	leaderState, err := placement.Decode(&content)
 	if err != nil {
 		return 0, err
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -39,7 +39,7 @@ var errOtherContents = errors.New("the object has other contents")
 func (s *server) CheckObject(check schedulercore.ObjectCheck) {
 	s.tasks.Go(func() {
 		report := s.checkObjectWithPeers(check)
-		for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == state.ObjectWrong; attempt++ {
+		for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == catalog.ObjectWrong; attempt++ {
 			// The core spreads the checks of a pending version's refusal over time, without holding a slot.
 			if report.GetContentsWrong() || check.IsBackground {
 				ctxtime.Sleep(s.ctx, s.getSettings().Cycle)
@@ -58,12 +58,12 @@ func (s *server) checkObject(ctx context.Context, check schedulercore.ObjectChec
 	if err == nil {
 		return report
 	}
-	report.State, report.Error, report.ContentsWrong = state.ObjectUnchecked, err.Error(), isContentsError(err)
+	report.State, report.Error, report.ContentsWrong = catalog.ObjectUnchecked, err.Error(), isContentsError(err)
 	if ctx.Err() != nil {
 		return report
 	}
 	if report.GetContentsWrong() || s.isObjectAtFault(check, err) {
-		report.State = state.ObjectWrong
+		report.State = catalog.ObjectWrong
 	} else {
 		report.Inconclusive = isInconclusive(check, err)
 		s.observeOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
@@ -134,7 +134,7 @@ func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck
 	object := originObject{ctx: ctx, stallTimeout: timeout, client: s.originClient, url: url, size: check.Spec.GetSize()}
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
-		report.State = state.ObjectPresent
+		report.State = catalog.ObjectPresent
 		return object.copyRange(io.Discard, 0, min(object.size, 1))
 	}
 	progress := writerFunc(func(data []byte) (int, error) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -45,7 +45,7 @@ func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Objec
 	if preference := s.hashingPeer.Load(); preference != nil && time.Now().Before(preference.expiresAt) {
 		firstOffset = preference.offset
 	}
-	ownReport := &pb.ObjectReport{State: state.ObjectUnchecked}
+	ownReport := &pb.ObjectReport{State: catalog.ObjectUnchecked}
 	report, _ := hedge.Race(s.ctx, len(names), delay, func(ctx context.Context, attempt int, _ func()) (_ *pb.ObjectReport, err error) {
 		offset := (firstOffset + attempt) % len(names)
 		defer func() {
@@ -61,7 +61,7 @@ func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Objec
 		}
 		startedAt := time.Now()
 		ownReport = s.checkObject(ctx, check)
-		if ownReport.GetState() == state.ObjectUnchecked && time.Since(startedAt) > s.getTimeout() {
+		if ownReport.GetState() == catalog.ObjectUnchecked && time.Since(startedAt) > s.getTimeout() {
 			// Unlike a prompt refusal, a late failure suggests a lossy link.
 			return nil, errors.New(ownReport.GetError())
 		}
@@ -80,7 +80,7 @@ func (s peerService) HashObject(ctx context.Context, request *pb.HashObjectReque
 		ReadsContents: true, ValidatesFormat: request.GetValidatesFormat(), NeedsRows: request.GetNeedsRows(), IsPublished: request.GetPublished(),
 	}, report)
 	if err != nil && isContentsError(err) {
-		return &pb.ObjectReport{State: state.ObjectWrong, Error: err.Error(), ContentsWrong: true}, nil
+		return &pb.ObjectReport{State: catalog.ObjectWrong, Error: err.Error(), ContentsWrong: true}, nil
 	}
 	return report, err
 }

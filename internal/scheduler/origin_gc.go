@@ -8,7 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -58,7 +59,7 @@ func (s *server) deleteObjects(ctx context.Context, objects []*pb.OriginObject) 
 // cluster cannot learn of the reference.
 func (s *server) checkForeignUploads(ctx context.Context, request *pb.ChangeRequest) error {
 	for _, chunk := range request.GetAdd() {
-		if request.GetForce() || !state.HasUploadName(chunk.GetUrl()) {
+		if request.GetForce() || !placement.HasUploadName(chunk.GetUrl()) {
 			continue
 		}
 		checkOwner := func(time.Duration) (any, error) {
@@ -66,7 +67,7 @@ func (s *server) checkForeignUploads(ctx context.Context, request *pb.ChangeRequ
 			if current.IsKnownUpload(chunk.GetUrl()) || visible != nil && current.Version(visible.Version).URL == chunk.GetUrl() {
 				return nil, nil
 			}
-			return nil, state.Errorf(state.Conflict, "chunk %d:%d: %s is an upload of another cluster, whose `origin gc` may delete it, or one that a restore has discarded: "+
+			return nil, catalog.Errorf(catalog.Conflict, "chunk %d:%d: %s is an upload of another cluster, whose `origin gc` may delete it, or one that a restore has discarded: "+
 				"copy it to another name, upload it again, or use --force", chunk.GetStart(), chunk.GetEnd(), chunk.GetUrl())
 		}
 		// This scheduler may not have applied the registration yet.

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

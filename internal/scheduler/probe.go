@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"

@@ -16,8 +16,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/origin"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -32,7 +33,7 @@ const (
 
 // checkRestore returns the visible versions of backup whose objects are missing. A refusal
 // gives every reason, because isForced overrides them all.
-func (s *server) checkRestore(ctx context.Context, backup *state.State, isForced bool) (missingVersions []uint64, err error) {
+func (s *server) checkRestore(ctx context.Context, backup *placement.State, isForced bool) (missingVersions []uint64, err error) {
 	missingVersions, firstFailure, searchErr := s.findMissingObjects(ctx, backup)
 	// The search can take a minute, so the cluster is examined after it.
 	reasons, err := readLinearizable(ctx, s, func(time.Duration) ([]string, error) {
@@ -51,18 +52,18 @@ func (s *server) checkRestore(ctx context.Context, backup *state.State, isForced
 		reasons = append(reasons, fmt.Sprintf("the objects cannot be checked (%v)", searchErr))
 	}
 	if err == nil && len(reasons) > 0 && !isForced {
-		err = state.Errorf(state.Conflict, "nothing was restored: %s; --force restores it nevertheless", strings.Join(reasons, "; "))
+		err = catalog.Errorf(catalog.Conflict, "nothing was restored: %s; --force restores it nevertheless", strings.Join(reasons, "; "))
 	}
 	return missingVersions, err
 }
 
 // findMissingObjects stops with an error if the origin keeps failing.
-func (s *server) findMissingObjects(ctx context.Context, backup *state.State) (ids []uint64, firstFailure string, err error) {
+func (s *server) findMissingObjects(ctx context.Context, backup *placement.State) (ids []uint64, firstFailure string, err error) {
 	var mutex sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxConcurrentSizeChecks)
 	for version := range backup.Versions() {
-		if version.Phase != state.Visible || ctx.Err() != nil {
+		if version.Phase != catalog.Visible || ctx.Err() != nil {
 			continue
 		}
 		checks.Go(func() error {
@@ -82,12 +83,12 @@ func (s *server) findMissingObjects(ctx context.Context, backup *state.State) (i
 	return ids, firstFailure, err
 }
 
-func (s *server) checkRestoredObject(ctx context.Context, version *state.Version) (isMissing bool, err error) {
+func (s *server) checkRestoredObject(ctx context.Context, version *placement.Version) (isMissing bool, err error) {
 	if err := s.origins.CheckURL(version.URL); err != nil {
 		return true, err
 	}
 	// The size cannot show that an object was repaired after the backup.
-	check := schedulercore.ObjectCheck{ReadsContents: version.Object == state.ObjectWrong, IsPublished: true}
+	check := schedulercore.ObjectCheck{ReadsContents: version.Object == catalog.ObjectWrong, IsPublished: true}
 	check.Spec, check.KeyField = version.ToSpec(), version.GetKeyField()
 	for attempt := 1; ; attempt++ {
 		err := s.readObject(s.ctx, check, &pb.ObjectReport{})

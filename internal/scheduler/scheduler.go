@@ -31,8 +31,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
@@ -198,7 +198,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.metrics = newMetrics(s)
 	s.startTime, s.timer = time.Now(), time.NewTimer(0)
 	s.streams = map[schedulercore.StreamID]*outbox{}
-	s.machine = schedulercore.NewMachine(state.New())
+	s.machine = schedulercore.NewMachine(placement.New())
 	s.timeline.clock = s.credentials
 	s.timeline.resetSamples(s.machine.State(), s.startTime)
 	s.core = schedulercore.New(schedulercore.Config{
@@ -224,7 +224,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 		Directory:        config.DataDirectory,
 		MarkDirectory:    consensus.GetDefaultMarkDirectory(),
 		StateMachine:     stateMachine{s},
-		CommandVersion:   state.CommandVersion,
+		CommandVersion:   placement.CommandVersion,
 		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
 			return (&tls.Dialer{Config: s.credentials.ClientTLS(pki.RoleScheduler, name)}).DialContext(ctx, "tcp", address)
 		},

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -118,7 +118,7 @@ func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsR
 	return response, nil
 }
 
-func findVersionsByID(current *state.State, ids []uint64) (*pb.FindVersionsResponse, error) {
+func findVersionsByID(current *placement.State, ids []uint64) (*pb.FindVersionsResponse, error) {
 	if len(ids) > nodeprotocol.MaxReportEntries {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, expected at most %d", len(ids), nodeprotocol.MaxReportEntries)
 	}
@@ -134,7 +134,7 @@ func findVersionsByID(current *state.State, ids []uint64) (*pb.FindVersionsRespo
 // listVersionIDs returns the pending and routed versions. It walks only
 // immutable structures, and so needs the mutex just to collect them.
 func (d *driver) listVersionIDs() []uint64 {
-	var additions [][]*state.Version
+	var additions [][]*placement.Version
 	d.mutex.Lock()
 	routing := d.machine.Snapshot()
 	for change := range d.machine.State().PendingChanges() {

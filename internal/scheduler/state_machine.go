@@ -9,9 +9,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -26,10 +27,10 @@ const (
 // goroutine that modifies the state, so it may read the state without the mutex.
 type stateMachine struct{ *server }
 
-// Apply returns a *state.Result, of which only Err and Submissions stay valid.
+// Apply returns a *placement.Result, of which only Err and Submissions stay valid.
 func (m stateMachine) Apply(term uint64, data []byte) any {
 	committedAt := time.Now()
-	command, err := state.DecodeCommand(data)
+	command, err := placement.DecodeCommand(data)
 	if err != nil {
 		// Skipping the entry would make this replica diverge.
 		panic(fmt.Sprintf("decode a committed command of term %d: %v", term, err))
@@ -102,7 +103,7 @@ func (m stateMachine) Snapshot() (consensus.Snapshot, error) {
 func (m stateMachine) Restore(source io.Reader) error {
 	restored, err := m.decodeState(bufio.NewReader(source))
 	// The leader has decoded the backup, so only a conflict with the replicated state is the same on every replica.
-	if refusal, isRefusal := errors.AsType[*state.Error](err); isRefusal && refusal.Code == state.Conflict {
+	if refusal, isRefusal := errors.AsType[*catalog.Error](err); isRefusal && refusal.Code == catalog.Conflict {
 		return fmt.Errorf("%w: %w", consensus.ErrRestoreRefused, err)
 	}
 	if err != nil {
@@ -119,25 +120,25 @@ func (m stateMachine) Restore(source io.Reader) error {
 	return nil
 }
 
-func (m stateMachine) decodeState(reader *bufio.Reader) (*state.State, error) {
+func (m stateMachine) decodeState(reader *bufio.Reader) (*placement.State, error) {
 	switch prefix, _ := reader.Peek(len(backupPrefix)); string(prefix) {
 	case backupPrefix:
 		_, _ = reader.Discard(len(prefix)) // The bytes are buffered.
-		return state.DecodeBackup(reader, m.machine.State())
+		return placement.DecodeBackup(reader, m.machine.State())
 	case optionsPrefix:
 		_, _ = reader.Discard(len(prefix))
 		options := &pb.RestoreOptions{}
 		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(reader, options); err != nil {
 			return nil, err
 		}
-		return state.DecodeBackupWithOptions(reader, m.machine.State(), options)
+		return placement.DecodeBackupWithOptions(reader, m.machine.State(), options)
 	}
 	return m.storedLog.DecodeCheckpoint(reader)
 }
 
 // checkpoint implements consensus.Snapshot.
 type checkpoint struct {
-	view   *state.Checkpoint
+	view   *placement.Checkpoint
 	driver *driver
 }
 

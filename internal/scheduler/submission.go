@@ -13,8 +13,9 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -54,7 +55,7 @@ func getImportHash(submission submissionRequest, requests []*pb.ChangeRequest) u
 	if submission.GetImportHash() != 0 || submission.GetBeginning() == nil {
 		return submission.GetImportHash()
 	}
-	digest := make([]byte, state.CallKeyBytes)
+	digest := make([]byte, placement.CallKeyBytes)
 	for _, request := range requests {
 		digest = hashMessage(digest, &pb.ChangeRequest{Add: request.GetAdd(), Replace: request.GetReplace()})
 	}
@@ -81,7 +82,7 @@ func hasAllKeys(receiptKeys [][]byte) bool {
 
 // commitChanges takes the result of admitChange for each request. It commits the refusals too, because
 // another attempt of the call may be admitted, earlier or later.
-func (s apiService) commitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest, refusals []*state.Error) ([]state.Submission, error) {
+func (s apiService) commitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest, refusals []*catalog.Error) ([]placement.Submission, error) {
 	call, err := s.identifyCall(ctx, submission)
 	if err != nil {
 		return nil, err
@@ -112,15 +113,15 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 	}
 	caller := getCaller(ctx)
 	keys := listReceiptKeys(caller.Name, submission.GetCallId(), requests)
-	commitRequests := func(requests []*pb.ChangeRequest) ([]state.Submission, error) {
-		commands := state.BuildSubmitCommands(requests, newRandomID())
+	commitRequests := func(requests []*pb.ChangeRequest) ([]placement.Submission, error) {
+		commands := placement.BuildSubmitCommands(requests, newRandomID())
 		if err := prepareCommands(commands, caller.Name, call, keys, refusals); err != nil {
 			return nil, err
 		}
 		// An abandoned staging would hold memory on every scheduler.
 		return s.proposeChanges(context.WithoutCancel(ctx), commands, call != nil)
 	}
-	return s.submissions.commitOnce(keys, func() ([]state.Submission, error) {
+	return s.submissions.commitOnce(keys, func() ([]placement.Submission, error) {
 		if call == nil {
 			return processAdmitted(requests, refusals, commitRequests)
 		}
@@ -136,7 +137,7 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 }
 
 // refuseOutdatedRequests sets elements of refusals. It releases the mutex between requests.
-func (s *server) refuseOutdatedRequests(requests []*pb.ChangeRequest, refusals []*state.Error, beginning state.HistoryPosition) {
+func (s *server) refuseOutdatedRequests(requests []*pb.ChangeRequest, refusals []*catalog.Error, beginning placement.HistoryPosition) {
 	for index, request := range requests {
 		if refusals[index] != nil {
 			continue
@@ -151,7 +152,7 @@ func (s *server) refuseOutdatedRequests(requests []*pb.ChangeRequest, refusals [
 }
 
 // encodeRefusals returns the field SubmitChanges.refusals. Beyond maxRefusalTextBytes, it omits the texts.
-func encodeRefusals(refusals []*state.Error) []*pb.CallOutcome {
+func encodeRefusals(refusals []*catalog.Error) []*pb.CallOutcome {
 	if cmp.Or(refusals...) == nil {
 		return nil
 	}
@@ -169,7 +170,7 @@ func encodeRefusals(refusals []*state.Error) []*pb.CallOutcome {
 }
 
 // prepareCommands checks the size of every command, before any is proposed.
-func prepareCommands(commands []*pb.Command, author string, call *pb.Call, receiptKeys [][]byte, refusals []*state.Error) error {
+func prepareCommands(commands []*pb.Command, author string, call *pb.Call, receiptKeys [][]byte, refusals []*catalog.Error) error {
 	// Each staging has its own ID, so that a late copy of a part cannot enter the next one.
 	stagingID, partIndex := newRandomID(), uint32(0)
 	for _, command := range commands {
@@ -189,19 +190,19 @@ func prepareCommands(commands []*pb.Command, author string, call *pb.Call, recei
 			}
 		}
 		if size := proto.Size(command); size > maxCommandBytes {
-			return state.Errorf(state.Invalid, "a chunk or the idempotency key of a change has about %d bytes, above the limit of %d MiB", size, maxCommandBytes>>20)
+			return catalog.Errorf(catalog.Invalid, "a chunk or the idempotency key of a change has about %d bytes, above the limit of %d MiB", size, maxCommandBytes>>20)
 		}
 	}
 	return nil
 }
 
 // proposeChanges proposes one entry at a time, so that cycles commit in between.
-func (s apiService) proposeChanges(ctx context.Context, commands []*pb.Command, hasVersion3 bool) ([]state.Submission, error) {
+func (s apiService) proposeChanges(ctx context.Context, commands []*pb.Command, hasVersion3 bool) ([]placement.Submission, error) {
 	commit := s.commitSubmissionEntry
 	if hasVersion3 && len(commands) > 1 {
 		commit = s.commitOnAnyLeader
 	}
-	var submissions []state.Submission
+	var submissions []placement.Submission
 	for len(commands) > 0 {
 		answers, err := commit(ctx, commands[0])
 		if err != nil && len(submissions) > 0 {
@@ -235,7 +236,7 @@ func sliceCommand(command *pb.Command, start, end int) *pb.Command {
 }
 
 // commitSubmissionEntry may answer only the first requests of command. The others then had no effect.
-func (s *server) commitSubmissionEntry(ctx context.Context, command *pb.Command) ([]state.Submission, error) {
+func (s *server) commitSubmissionEntry(ctx context.Context, command *pb.Command) ([]placement.Submission, error) {
 	if stage := command.GetStageChunks(); stage != nil && s.hasVersion3() {
 		s.mutex.Lock()
 		stage.ExpiresAtNanoseconds = int64(s.machine.State().Elapsed() + stagingTimeout)
@@ -257,7 +258,7 @@ func (s *server) commitSubmissionEntry(ctx context.Context, command *pb.Command)
 }
 
 // commitOnAnyLeader requires command version 3.
-func (s *server) commitOnAnyLeader(ctx context.Context, command *pb.Command) (submissions []state.Submission, err error) {
+func (s *server) commitOnAnyLeader(ctx context.Context, command *pb.Command) (submissions []placement.Submission, err error) {
 	err = s.retryOnLeader(ctx, func(route *leaderRoute) (err error) {
 		if route.name == s.name {
 			submissions, err = s.commitSubmissionEntry(ctx, command)
@@ -271,16 +272,16 @@ func (s *server) commitOnAnyLeader(ctx context.Context, command *pb.Command) (su
 	return submissions, err
 }
 
-func relayCommand(ctx context.Context, route *leaderRoute, command *pb.Command) ([]state.Submission, error) {
+func relayCommand(ctx context.Context, route *leaderRoute, command *pb.Command) ([]placement.Submission, error) {
 	ctx, cancel := route.newRelayContext(ctx)
 	defer cancel()
 	response, err := api.NewCommandServiceClient(route.api).CommitCommand(ctx, command)
 	if err != nil {
 		return nil, convertRelayError(err)
 	}
-	var submissions []state.Submission
+	var submissions []placement.Submission
 	for _, submission := range response.GetSubmissions() {
-		submissions = append(submissions, state.Submission{Change: submission.GetChange(), Err: state.DecodeRefusal(submission.GetRefusal())})
+		submissions = append(submissions, placement.Submission{Change: submission.GetChange(), Err: placement.DecodeRefusal(submission.GetRefusal())})
 	}
 	return submissions, nil
 }
@@ -297,7 +298,7 @@ func (s commandService) CommitCommand(ctx context.Context, command *pb.Command) 
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%q %v", author, pki.ErrRevoked)
 	}
 	// The peer may be of a newer release.
-	if err := state.CheckKnownFields(command); err != nil {
+	if err := placement.CheckKnownFields(command); err != nil {
 		return nil, convertError(err)
 	}
 	submissions, err := s.commitSubmissionEntry(ctx, command)
@@ -306,7 +307,7 @@ func (s commandService) CommitCommand(ctx context.Context, command *pb.Command) 
 	}
 	response := &pb.CommitCommandResponse{}
 	for _, submission := range submissions {
-		response.Submissions = append(response.Submissions, &pb.CommittedSubmission{Change: submission.Change, Refusal: state.EncodeRefusal(submission.Err)})
+		response.Submissions = append(response.Submissions, &pb.CommittedSubmission{Change: submission.Change, Refusal: placement.EncodeRefusal(submission.Err)})
 	}
 	return response, nil
 }

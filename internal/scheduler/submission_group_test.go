@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -26,10 +26,10 @@ func TestOnlyARetrySharesACommitInProgress(t *testing.T) {
 				var group submissionGroup
 				var commitCount atomic.Uint64
 				release := make(chan struct{})
-				commit := func() ([]state.Submission, error) {
+				commit := func() ([]placement.Submission, error) {
 					change := &pb.Change{Id: commitCount.Add(1)}
 					<-release
-					return []state.Submission{{Change: change}}, t.Context().Err()
+					return []placement.Submission{{Change: change}}, t.Context().Err()
 				}
 				ids := make([]uint64, len(test.requests))
 				for index, request := range test.requests {

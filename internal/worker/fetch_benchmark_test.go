@@ -19,8 +19,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
-	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
-	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
 
 // ComputeRoot implements workercore.Output.

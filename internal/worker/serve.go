@@ -9,7 +9,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
-	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
+	"github.com/fathom-archive/chunksched/internal/worker/queryserver"
 )
 
 // ServeHTTP serves a request that has passed authorization.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
-	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 )
 
 const (

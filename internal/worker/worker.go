@@ -19,9 +19,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
-	queryserver "github.com/fathom-archive/chunksched/internal/worker/server"
-	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+	"github.com/fathom-archive/chunksched/internal/worker/queryserver"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

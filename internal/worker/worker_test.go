@@ -13,7 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
-	chunkstore "github.com/fathom-archive/chunksched/internal/worker/store"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect/v2/connectproto"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"

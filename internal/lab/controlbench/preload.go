@@ -11,9 +11,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -50,7 +51,7 @@ func (r *run) preloadSchedulers(context.Context) error {
 	}
 	var content bytes.Buffer
 	var placementErr error
-	encodingErr := state.EncodeRecords(&content, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })
+	encodingErr := placement.EncodeRecords(&content, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })
 	if err := errors.Join(placementErr, encodingErr); err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (p *preloader) buildWorkerRecord(member scenario.Worker) *pb.WorkerRecord {
 	return &pb.WorkerRecord{
 		Id: uint32(member.Index + 1), Incarnation: preloadIncarnation,
 		Registration: &pb.Registration{Name: member.Name, Operator: member.Operator, Session: session, Spec: spec},
-		Status:       &pb.WorkerStatus{Liveness: state.Alive, Reconciled: true, Reachable: true},
+		Status:       &pb.WorkerStatus{Liveness: placement.Alive, Reconciled: true, Reachable: true},
 	}
 }
 
@@ -116,13 +117,13 @@ func (p *preloader) buildVersionRecord(version uint64, chunk scenario.Chunk) (*p
 	p.describeChunk(chunk, spec)
 	record := &pb.VersionRecord{
 		Id: version, Dataset: dataset.Name, Start: chunk.Start, End: chunk.End, Size: chunk.Size, Url: spec.Url, Sha256: hash[:],
-		Root: generateRoot(version), Format: spec.Format, Phase: uint32(state.Visible), VisibleFrom: getCommitNumber(version),
+		Root: generateRoot(version), Format: spec.Format, Phase: uint32(catalog.Visible), VisibleFrom: getCommitNumber(version),
 	}
 	holders := p.placer.PlaceChunk(chunk)
 	for _, holder := range holders {
 		p.fleet.copies[holder] = append(p.fleet.copies[holder], heldCopy{Version: version, Object: chunk.Object, Size: chunk.Size})
 		record.Replicas = append(record.Replicas, &pb.ReplicaRecord{
-			Worker: uint32(holder + 1), State: state.Listed, Reason: pb.Reason_REASON_BULK_CHANGE, Since: record.VisibleFrom,
+			Worker: uint32(holder + 1), State: placement.Listed, Reason: pb.Reason_REASON_BULK_CHANGE, Since: record.VisibleFrom,
 		})
 	}
 	return record, p.scenario.CheckHolders(chunk, holders)

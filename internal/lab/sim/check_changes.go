@@ -6,7 +6,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -90,7 +90,7 @@ func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
 }
 
 // checkSubmissions sees every committed submission, also one whose answer is lost.
-func (c *checker) checkSubmissions(command *pb.SubmitChanges, submissions []state.Submission) {
+func (c *checker) checkSubmissions(command *pb.SubmitChanges, submissions []placement.Submission) {
 	for index, submission := range submissions {
 		change := c.changesByKey[command.Requests[index].IdempotencyKey]
 		switch {

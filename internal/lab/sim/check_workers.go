@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -104,25 +104,25 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 	hasNewDownload := false
 	for _, entry := range assignment.Entries {
 		_, isRecorded := audit.records[entry.Version]
-		if entry.State == state.Assigned {
+		if entry.State == placement.Assigned {
 			audit.needsObjectRead[entry.Version] = entry.Download.GetNeedsObjectRead()
 		} else {
 			delete(audit.needsObjectRead, entry.Version)
 		}
 		switch {
-		case entry.State != state.Gone && !isRecorded:
+		case entry.State != placement.Gone && !isRecorded:
 			audit.records[entry.Version] = struct{}{}
 			audit.recordedBytes += c.getVersion(entry.Version).size
-			hasNewDownload = hasNewDownload || entry.State == state.Assigned
-			if entry.State == state.Retired {
+			hasNewDownload = hasNewDownload || entry.State == placement.Assigned
+			if entry.State == placement.Retired {
 				audit.rediscoveredAt = c.s.now
 			}
-		case entry.State == state.Gone && isRecorded:
+		case entry.State == placement.Gone && isRecorded:
 			delete(audit.records, entry.Version)
 			audit.recordedBytes -= c.getVersion(entry.Version).size
 			// A report of the loss may predate an old disk that has the damaged file again.
 			isUndetected := host.disk.files[entry.Version].state == fileComplete
-			if _, isLost := audit.lostCopies[entry.Version]; isLost && !isUndetected && assignment.Status.GetLiveness() != state.Dead {
+			if _, isLost := audit.lostCopies[entry.Version]; isLost && !isUndetected && assignment.Status.GetLiveness() != placement.Dead {
 				audit.lostCopies[entry.Version] = lostCopy{isKnown: true}
 			}
 		}
@@ -242,7 +242,7 @@ func (c *checker) checkFloor(chunk *pb.RoutingChunk, floor int) {
 	var operators []string
 	for _, id := range chunk.Replicas {
 		host := c.workersByID[id]
-		if c.canCountCopy(host, chunk.Version) && c.newest.Worker(id).Liveness == state.Alive && !slices.Contains(operators, host.Operator) {
+		if c.canCountCopy(host, chunk.Version) && c.newest.Worker(id).Liveness == placement.Alive && !slices.Contains(operators, host.Operator) {
 			operators = append(operators, host.Operator)
 		}
 	}

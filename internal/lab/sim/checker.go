@@ -7,8 +7,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -20,7 +20,7 @@ type checker struct {
 	// isP9Active is set by the first clock step or replaced disk.
 	isP9Active bool
 
-	newestState *state.State
+	newestState *placement.State
 	newest      *snapshot.Snapshot
 	// publications is indexed by commit number.
 	publications map[uint64]*publication
@@ -53,7 +53,7 @@ type publication struct {
 func newChecker(s *simulation) *checker {
 	empty := snapshot.Empty()
 	return &checker{
-		s: s, newestState: state.New(), newest: empty,
+		s: s, newestState: placement.New(), newest: empty,
 		publications:  map[uint64]*publication{0: {coveredUntil: timeline.Never, checksum: empty.Checksum()}},
 		changeTracker: newChangeTracker(),
 	}

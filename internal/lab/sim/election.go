@@ -11,8 +11,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
 
 // diskTimeout is that of the real consensus group.
@@ -168,7 +168,7 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 	case l.preloaded != nil:
 		p.replica, l.preloaded = *l.preloaded, nil
 	case host.isDiskEmpty:
-		p.replica = newReplica(state.New())
+		p.replica = newReplica(placement.New())
 	default:
 		p.replica, p.appliedCount = l.restoreReplica(host.storedCount), host.storedCount
 	}
@@ -201,7 +201,7 @@ func (l *replicatedLog) restoreReplica(entryCount int) replica {
 	return newReplica(restored)
 }
 
-func (l *replicatedLog) encodeState(source *state.State) []byte {
+func (l *replicatedLog) encodeState(source *placement.State) []byte {
 	checkpoint := source.BeginCheckpoint()
 	defer checkpoint.Release()
 	var encoded bytes.Buffer
@@ -211,14 +211,14 @@ func (l *replicatedLog) encodeState(source *state.State) []byte {
 	return encoded.Bytes()
 }
 
-func (l *replicatedLog) decodeState(encoded []byte) *state.State {
+func (l *replicatedLog) decodeState(encoded []byte) *placement.State {
 	if encoded == nil {
-		return state.New()
+		return placement.New()
 	}
-	decoded, err := state.Decode(bytes.NewReader(encoded))
+	decoded, err := placement.Decode(bytes.NewReader(encoded))
 	if err != nil {
 		l.s.abort(fmt.Errorf("decode a checkpoint: %w", err))
-		return state.New()
+		return placement.New()
 	}
 	return decoded
 }

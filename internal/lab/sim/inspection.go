@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -62,7 +62,7 @@ func (p *workerProcess) answerAudit(audit schedulercore.Audit) schedulercore.Aud
 
 func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 	s := p.s
-	result := &pb.ObjectReport{Version: check.Version, State: state.ObjectUnchecked}
+	result := &pb.ObjectReport{Version: check.Version, State: catalog.ObjectUnchecked}
 	delay := s.drawRoundTrip(p.site, scenario.OriginSite) + s.scenario.OriginFirstByte
 	object, exists := findObject(check.Spec.Url)
 	switch {
@@ -71,13 +71,13 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 	case s.now < s.originDownUntil:
 		result.Error = "the origin answered 503"
 	case !exists:
-		result.State, result.Error = state.ObjectWrong, "the origin answered 404"
+		result.State, result.Error = catalog.ObjectWrong, "the origin answered 404"
 	case !check.ReadsContents:
-		result.State = state.ObjectPresent
+		result.State = catalog.ObjectPresent
 	case formatDigest(object) != check.Spec.Sha256:
-		result.State, result.Error, result.ContentsWrong = state.ObjectWrong, errWrongHash.Error(), true
+		result.State, result.Error, result.ContentsWrong = catalog.ObjectWrong, errWrongHash.Error(), true
 	default:
-		result.State, result.Root, result.Format = state.ObjectVerified, encodeRoot(object), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+		result.State, result.Root, result.Format = catalog.ObjectVerified, encodeRoot(object), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
 		rate := objectHashRate
 		if check.IsBackground {
 			rate = backgroundHashRate

@@ -13,8 +13,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -61,7 +62,7 @@ func (c *testCluster) requireFloorsOnDisk() {
 					intactCount++
 				}
 			}
-			if version.Phase == state.Visible && intactCount < version.Floor() {
+			if version.Phase == catalog.Visible && intactCount < version.Floor() {
 				return fmt.Errorf("version %d has %d listed copies on disk, and its floor is %d", version.ID, intactCount, version.Floor())
 			}
 		}
@@ -87,7 +88,7 @@ func TestDelayedAndReorderedMessagesOmitNoChunk(t *testing.T) {
   - {at: 0s, action: lag_gateways, count: 1, delay: 2s, duration: 5s, every: 3s, times: 13}
   - {at: 0s, action: lag_workers, count: 2, delay: 600ms, duration: 2s, every: 2s, times: 20}
 `, Options{MaxMessageDelay: 45 * time.Millisecond})
-	dropCount := c.countOperations(state.OpDrop)
+	dropCount := c.countOperations(placement.OpDrop)
 	require.NoError(t, c.finish())
 	assert.Greater(t, *dropCount, 100)
 	assert.Greater(t, c.getReport().Queries.Total, int64(300))
@@ -100,7 +101,7 @@ func TestHalfFinishedMoveIsNoSurplus(t *testing.T) {
 	// Each step of a move takes a round trip, which is now longer than a cycle.
 	c.latencies[0][0] = 60 * time.Millisecond
 	c.requireFloorsOnDisk()
-	retireCount := c.countOperations(state.OpRetire)
+	retireCount := c.countOperations(placement.OpRetire)
 	require.NoError(t, c.finish())
 	assert.Greater(t, *retireCount, 100)
 }
@@ -121,7 +122,7 @@ events:
 	original := c.checker.newest.Lookup("history", 0)
 	require.NoError(t, c.runFor(39*time.Second))
 	assert.Equal(t, original.Version, c.checker.newest.Lookup("history", 0).Version)
-	assert.EqualValues(t, 4, c.getState().Totals().Count[state.Confirmed], "each correction lacks only its third replica")
+	assert.EqualValues(t, 4, c.getState().Totals().Count[placement.Confirmed], "each correction lacks only its third replica")
 	require.NoError(t, c.finish())
 	assert.Equal(t, original.Version+2, c.checker.newest.Lookup("history", 0).Version)
 	assert.Zero(t, c.getReport().Queries.Failed)
@@ -141,7 +142,7 @@ events:
   - {at: 1s, action: drain_workers, class: source, count: 3}
 `, Options{})
 	c.requireFloorsOnDisk()
-	assignCount, retireCount := c.countOperations(state.OpAssign), c.countOperations(state.OpRetire)
+	assignCount, retireCount := c.countOperations(placement.OpAssign), c.countOperations(placement.OpRetire)
 	require.NoError(t, c.runFor(119*time.Second))
 	assert.GreaterOrEqual(t, *assignCount, 9)
 	assert.Zero(t, *retireCount)
@@ -167,7 +168,7 @@ events:
   - {at: 0s, action: drain_workers, class: source, count: 3}
 `, Options{})
 			require.NoError(t, c.runFor(snapshotAge))
-			require.EqualValues(t, 24, c.getState().Totals().Count[state.Retired])
+			require.EqualValues(t, 24, c.getState().Totals().Count[placement.Retired])
 			for range 30 {
 				c.load.startQuery(true)
 			}
@@ -217,7 +218,7 @@ events:
   - {at: 1500ms, action: partition_workers, select: downloading, count: 2, from: schedulers, duration: 2s}
   - {at: 1500ms, action: partition_workers, select: downloading, count: 2, from: schedulers, duration: 10s}
 `, Options{})
-	cancelCount, unknownCount := c.countOperations(state.OpCancel), c.countOperations(state.OpRecordUnknown)
+	cancelCount, unknownCount := c.countOperations(placement.OpCancel), c.countOperations(placement.OpRecordUnknown)
 	require.NoError(t, c.finish())
 	assert.GreaterOrEqual(t, *cancelCount, 2)
 	assert.Positive(t, *unknownCount, "a worker that was dead reports the copy that it finished")
@@ -243,7 +244,7 @@ events:
   - {at: 1s, action: drain_workers, class: source, count: 3}
 `, Options{})
 	c.requireFloorsOnDisk()
-	cancelCount := c.countOperations(state.OpCancel)
+	cancelCount := c.countOperations(placement.OpCancel)
 	require.NoError(t, c.runFor(3*retention))
 	assert.Positive(t, *cancelCount)
 	assert.Len(t, c.listRunningWorkers(), 7, "the sources have left while the disk is still full")
@@ -276,7 +277,7 @@ events:
 			assert.LessOrEqual(t, c.getState().PendingChangeCount(), 6)
 			// The corrections retire 6 kB/s. The bound allows three seconds beyond the retention.
 			usage := c.getState().Totals()
-			assert.LessOrEqual(t, usage.Bytes[state.Retired]+usage.Bytes[state.Dropping], int64(6000*(retention.Seconds()+3)))
+			assert.LessOrEqual(t, usage.Bytes[placement.Retired]+usage.Bytes[placement.Dropping], int64(6000*(retention.Seconds()+3)))
 			require.NoError(t, c.finish())
 		})
 	}
@@ -316,7 +317,7 @@ events:
 	formerNumber := c.getState().Number()
 	c.restoreBackup(backup)
 	require.NoError(t, c.runUntil(func() bool { return c.getState().IsRestoring() }))
-	dropCount := c.countOperations(state.OpDrop)
+	dropCount := c.countOperations(placement.OpDrop)
 	require.True(t, c.settings.PauseDeletions)
 	c.updateSettings(map[string]string{"pause_deletions": "false"})
 	require.NoError(t, c.runFor(retention))

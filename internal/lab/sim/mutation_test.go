@@ -13,10 +13,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/lab/sim/baseline"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -62,8 +62,8 @@ func editMessages[M proto.Message](edit func(node string, message M)) func(strin
 // stepEditor is the product's planner, followed by an edit of each step.
 type stepEditor struct {
 	*planner.Planner
-	state *state.State
-	edit  func(current *state.State, step *planner.Step)
+	state *placement.State
+	edit  func(current *placement.State, step *planner.Step)
 }
 
 func (e stepEditor) Plan(step *planner.Step) {
@@ -71,8 +71,8 @@ func (e stepEditor) Plan(step *planner.Step) {
 	e.edit(e.state, step)
 }
 
-func editSteps(edit func(current *state.State, step *planner.Step)) PlannerFactory {
-	return func(current *state.State, now time.Duration) schedulercore.Planner {
+func editSteps(edit func(current *placement.State, step *planner.Step)) PlannerFactory {
+	return func(current *placement.State, now time.Duration) schedulercore.Planner {
 		return stepEditor{planner.New(current, now), current, edit}
 	}
 }
@@ -104,7 +104,7 @@ func (l *downloadLog) observeStep(cluster Inspector) error {
 	if current := cluster.State(); current.Number() != l.number {
 		l.number = current.Number()
 		for worker := range current.Workers() {
-			if queueBytes := worker.Usage.Bytes[state.Assigned]; queueBytes > 0 {
+			if queueBytes := worker.Usage.Bytes[placement.Assigned]; queueBytes > 0 {
 				l.peakQueueBytes, l.receivers[worker.ID] = max(l.peakQueueBytes, queueBytes), true
 			}
 		}
@@ -138,7 +138,7 @@ func TestFromScratchPlannerLeavesFloorsUnmet(t *testing.T) {
 	t.Parallel()
 	mutation := editCommands(func(command *pb.Command) {
 		for _, operation := range command.GetCycle().GetOperations() {
-			if operation.Kind == state.OpAssign {
+			if operation.Kind == placement.OpAssign {
 				operation.Reason = pb.Reason_REASON_BALANCE
 			}
 		}
@@ -183,7 +183,7 @@ func TestNoRetentionCausesF3(t *testing.T) {
 	t.Parallel()
 	// The lag is within the grace window, so P1 covers every snapshot that is served.
 	spec := buildScenario(t, "lag_gateways, count: 2, delay: 2s, duration: 25s")
-	expireAll := editSteps(func(current *state.State, step *planner.Step) { step.ExpiredNumber = current.Number() })
+	expireAll := editSteps(func(current *placement.State, step *planner.Step) { step.ExpiredNumber = current.Number() })
 	unmutated, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, NewPlanner: expireAll})
 	assert.Zero(t, unmutated.Queries.Failed)
 	assert.Positive(t, *mutated.Violations["P1"])
@@ -193,12 +193,12 @@ func TestNoRetentionCausesF3(t *testing.T) {
 func TestStateMachineRefusesEarlyPublication(t *testing.T) {
 	t.Parallel()
 	earlyCount := 0
-	publishAll := editSteps(func(current *state.State, step *planner.Step) {
+	publishAll := editSteps(func(current *placement.State, step *planner.Step) {
 		for change := range current.PendingChanges() {
 			if len(change.Adds[0].Replicas) == 0 {
 				earlyCount++
 			}
-			step.Add(&pb.Operation{Kind: state.OpPublishChange, Change: change.ID})
+			step.Add(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
 		}
 	})
 	result := runScenario(t, buildScenario(t), Options{Scale: ScaleLarge, NewPlanner: publishAll})
@@ -283,10 +283,10 @@ func TestStalledWorkViolatesP11(t *testing.T) {
 		// skipped is the operation that never reaches the log.
 		skipped pb.OperationKind
 	}{
-		workChange:   {"correct_chunks, count: 1", state.OpPublishChange},
-		workRepair:   {"crash_workers, count: 1", state.OpList},
-		workDrain:    {"drain_workers, count: 1", state.OpRetire},
-		workDeletion: {"correct_chunks, count: 1", state.OpDrop},
+		workChange:   {"correct_chunks, count: 1", placement.OpPublishChange},
+		workRepair:   {"crash_workers, count: 1", placement.OpList},
+		workDrain:    {"drain_workers, count: 1", placement.OpRetire},
+		workDeletion: {"correct_chunks, count: 1", placement.OpDrop},
 	} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
@@ -333,7 +333,7 @@ datasets: [{name: history, chunks: 100, chunk_size: 1MB}]
 queries: {rate: 1/s}
 corrections: {rate: 0.3/s}
 `)
-	planNothing := editSteps(func(_ *state.State, step *planner.Step) { step.Operations = nil })
+	planNothing := editSteps(func(_ *placement.State, step *planner.Step) { step.Operations = nil })
 	_, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, NewPlanner: planNothing})
 	assert.Positive(t, *mutated.Violations["P11"])
 }

@@ -10,16 +10,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/lab/sim/baseline"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const defaultMaxQueries = 300_000
 
 // PlannerFactory creates a new leader's planner. Nil selects the product's.
-type PlannerFactory = func(current *state.State, now time.Duration) schedulercore.Planner
+type PlannerFactory = func(current *placement.State, now time.Duration) schedulercore.Planner
 
 // DefaultPlanner is the name of the product's planner.
 const DefaultPlanner = "incremental"
@@ -93,7 +93,7 @@ type Inspector struct{ s *simulation }
 func (i Inspector) Now() time.Duration { return i.s.now }
 
 // State returns the state machine with the newest published commit.
-func (i Inspector) State() *state.State { return i.s.checker.newestState }
+func (i Inspector) State() *placement.State { return i.s.checker.newestState }
 
 // CountViolations returns the number of violations so far.
 func (i Inspector) CountViolations() int { return i.s.checker.violationCount }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/lab/sim/baseline"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -18,7 +18,7 @@ const preloadBatchSize = 2000
 type preloader struct {
 	s         *simulation
 	placer    *scenario.Placer
-	state     *state.State
+	state     *placement.State
 	workerIDs []uint32
 	batches   []preloadBatch
 	// ideal replaces the balanced placement if the planner is a baseline.
@@ -34,8 +34,8 @@ type preloadBatch struct {
 
 func (s *simulation) preloadCluster() error {
 	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
-	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: state.New()}
-	initialize := &pb.Command{CommandVersion: state.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
+	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: placement.New()}
+	initialize := &pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
 	for _, command := range append([]*pb.Command{initialize}, s.buildDatasetCommands()...) {
 		if err := p.state.Apply(0, command).Err; err != nil {
 			return err
@@ -151,7 +151,7 @@ func (p *preloader) registerWorkers() error {
 		}
 		host.start()
 		status := host.process.worker.GetStatus()
-		registrations = append(registrations, &pb.Operation{Kind: state.OpRegisterWorker, Registration: &pb.Registration{
+		registrations = append(registrations, &pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{
 			Name: host.Name, Operator: host.Operator, Session: status.Session, Spec: status.Spec,
 		}})
 	}
@@ -161,7 +161,7 @@ func (p *preloader) registerWorkers() error {
 	for _, host := range p.s.workers {
 		record := p.state.WorkerByName(host.Name)
 		p.workerIDs = append(p.workerIDs, record.ID)
-		for _, kind := range []pb.OperationKind{state.OpRecordProbe, state.OpReconcileWorker} {
+		for _, kind := range []pb.OperationKind{placement.OpRecordProbe, placement.OpReconcileWorker} {
 			admissions = append(admissions, &pb.Operation{Kind: kind, Worker: record.ID, Incarnation: record.Incarnation})
 		}
 	}
@@ -171,12 +171,12 @@ func (p *preloader) registerWorkers() error {
 func (p *preloader) publishBatch(batch preloadBatch) error {
 	floor := len(batch.holders) / int(batch.change.AddedCount)
 	incarnation := p.state.Worker(p.workerIDs[0]).Incarnation
-	operations := []*pb.Operation{{Kind: state.OpStartChange, Change: batch.change.Id}}
+	operations := []*pb.Operation{{Kind: placement.OpStartChange, Change: batch.change.Id}}
 	for index, host := range batch.holders {
 		version, worker := batch.change.FirstVersion+uint64(index/floor), p.workerIDs[host.Index]
 		operations = append(operations,
-			&pb.Operation{Kind: state.OpAssign, Version: version, Worker: worker, Reason: pb.Reason_REASON_BULK_CHANGE},
-			&pb.Operation{Kind: state.OpRecordComplete, Version: version, Worker: worker, Incarnation: incarnation, Applied: p.state.Number() + 1})
+			&pb.Operation{Kind: placement.OpAssign, Version: version, Worker: worker, Reason: pb.Reason_REASON_BULK_CHANGE},
+			&pb.Operation{Kind: placement.OpRecordComplete, Version: version, Worker: worker, Incarnation: incarnation, Applied: p.state.Number() + 1})
 	}
-	return p.applyCycle(append(operations, &pb.Operation{Kind: state.OpPublishChange, Change: batch.change.Id}))
+	return p.applyCycle(append(operations, &pb.Operation{Kind: placement.OpPublishChange, Change: batch.change.Id}))
 }

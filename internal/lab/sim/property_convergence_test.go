@@ -11,7 +11,8 @@ import (
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 const (
@@ -67,7 +68,7 @@ func (c *testCluster) describeState() string {
 	var text strings.Builder
 	for worker := range c.getState().Workers() {
 		fmt.Fprintf(&text, "worker %d (%s) of %s, %v: %d of %d bytes used, %d listed\n", worker.ID, worker.Name, worker.Operator,
-			worker.ToStatus(), worker.Usage.UsedBytes, worker.Spec.GetCapacity(), worker.Usage.Bytes[state.Listed])
+			worker.ToStatus(), worker.Usage.UsedBytes, worker.Spec.GetCapacity(), worker.Usage.Bytes[placement.Listed])
 	}
 	space := c.measureSpace()
 	fmt.Fprintln(&text, errors.Join(slices.Concat(c.checkChunks(space), c.checkChanges(space))...))
@@ -148,7 +149,7 @@ func (c *testCluster) measureSpace() map[*workerHost]int64 {
 		if record := c.getState().WorkerByName(host.Name); record == nil {
 			space[host] = host.Class.Capacity
 		} else if !record.Draining {
-			space[host] = host.Class.Capacity - record.Usage.Bytes[state.Listed]
+			space[host] = host.Class.Capacity - record.Usage.Bytes[placement.Listed]
 		}
 	}
 	return space
@@ -159,7 +160,7 @@ func (c *testCluster) checkWorkers() (errs []error) {
 	for _, host := range c.workers {
 		record := c.getState().WorkerByName(host.Name)
 		switch {
-		case host.process == nil && record != nil && record.Liveness != state.Dead:
+		case host.process == nil && record != nil && record.Liveness != placement.Dead:
 			return []error{fmt.Errorf("%s has left and is not dead", host.Name)}
 		case host.process != nil && (record == nil || !record.IsEligible()):
 			return []error{fmt.Errorf("%s is running and is not connected", host.Name)}
@@ -185,11 +186,11 @@ func (c *testCluster) checkChunks(space map[*workerHost]int64) (errs []error) {
 	return errs
 }
 
-func (c *testCluster) checkChunk(version *state.Version, space map[*workerHost]int64) error {
+func (c *testCluster) checkChunk(version *placement.Version, space map[*workerHost]int64) error {
 	switch {
-	case version.Phase == state.Pending:
+	case version.Phase == catalog.Pending:
 		return nil
-	case version.Phase != state.Visible:
+	case version.Phase != catalog.Visible:
 		return errors.New("it is not collected")
 	case version.ExtraReplicas > 0:
 		return errors.New("it keeps extra replicas without a load")
@@ -198,7 +199,7 @@ func (c *testCluster) checkChunk(version *state.Version, space map[*workerHost]i
 	operators := map[string]bool{}
 	for _, replica := range version.Replicas {
 		host := c.workersByName[replica.Worker.Name]
-		if replica.State != state.Listed || (host.process != nil && !host.disk.files[version.ID].isIntact()) {
+		if replica.State != placement.Listed || (host.process != nil && !host.disk.files[version.ID].isIntact()) {
 			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State, host.disk.files[version.ID])
 		}
 		if _, isMember := space[host]; isMember {
@@ -224,7 +225,7 @@ func (c *testCluster) checkChunk(version *state.Version, space map[*workerHost]i
 // replicas of dead and draining workers, and each of a floor of operators has a
 // worker that could hold all of it.
 func (c *testCluster) checkChanges(space map[*workerHost]int64) (errs []error) {
-	unplacedBytes := c.getState().Totals().Bytes[state.Listed]
+	unplacedBytes := c.getState().Totals().Bytes[placement.Listed]
 	for host, freeBytes := range space {
 		unplacedBytes -= host.Class.Capacity - freeBytes
 	}

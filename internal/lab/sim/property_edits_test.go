@@ -7,8 +7,8 @@ import (
 	"strconv"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -74,7 +74,7 @@ func (m *editModel) drawSubmission(random *rand.Rand) *pb.Command {
 		m.byKey = map[string]*edit{}
 	}
 	m.byKey[change.IdempotencyKey] = submitted
-	return state.BuildSubmitCommands([]*pb.ChangeRequest{submitted.request}, 1)[0]
+	return placement.BuildSubmitCommands([]*pb.ChangeRequest{submitted.request}, 1)[0]
 }
 
 func (m *editModel) checkCommit(commit *schedulercore.Commit, c *checker) error {
@@ -90,7 +90,7 @@ func (m *editModel) checkCommit(commit *schedulercore.Commit, c *checker) error 
 			_, err := c.newestState.GetChange(accepted.id)
 			return err != nil
 		})
-	} else if !slices.ContainsFunc(commit.Changes, func(change *state.Change) bool { return change.Dataset.Name == editedDataset }) {
+	} else if !slices.ContainsFunc(commit.Changes, func(change *placement.Change) bool { return change.Dataset.Name == editedDataset }) {
 		return nil
 	}
 	expected, err := m.computeObjects(c.newestState)
@@ -110,7 +110,7 @@ func (m *editModel) checkCommit(commit *schedulercore.Commit, c *checker) error 
 }
 
 // computeObjects returns the object that each key must show.
-func (m *editModel) computeObjects(current *state.State) (objects [editedKeyCount]uint64, err error) {
+func (m *editModel) computeObjects(current *placement.State) (objects [editedKeyCount]uint64, err error) {
 	setObject := func(start, end int64, object uint64) {
 		for key := start; key < end; key++ {
 			objects[key] = object

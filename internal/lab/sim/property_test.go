@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -123,7 +123,7 @@ func runRandomCluster(seed uint64, isSatisfiable bool) error {
 type testCluster struct {
 	*simulation
 	// planners holds the newest planner of each copy of the state.
-	planners map[*state.State]*planner.Planner
+	planners map[*placement.State]*planner.Planner
 	edits    editModel
 	// isSatisfiable means that the report may count no avoidable failure but delayedQueries.
 	isSatisfiable bool
@@ -134,9 +134,9 @@ type testCluster struct {
 }
 
 func newTestCluster(spec *scenario.Scenario, options Options) *testCluster {
-	c := &testCluster{planners: map[*state.State]*planner.Planner{}, delayedQueries: map[*query]bool{}}
+	c := &testCluster{planners: map[*placement.State]*planner.Planner{}, delayedQueries: map[*query]bool{}}
 	options.MaxQueries = int(sampledQueryRate * (spec.Duration + spec.Settle).Seconds())
-	options.NewPlanner = func(current *state.State, now time.Duration) schedulercore.Planner {
+	options.NewPlanner = func(current *placement.State, now time.Duration) schedulercore.Planner {
 		c.planners[current] = planner.New(current, now)
 		return c.planners[current]
 	}
@@ -216,7 +216,7 @@ func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause 
 		failed.chunks[failed.chunkIndex].Version, failed.s.now-failed.readStartedAt, healthy.Name, cause, attempts)
 }
 
-func (c *testCluster) getState() *state.State { return c.checker.newestState }
+func (c *testCluster) getState() *placement.State { return c.checker.newestState }
 
 func (c *testCluster) observeCommit(commit *schedulercore.Commit) error {
 	if commit.Command.GetBarrier() != nil {

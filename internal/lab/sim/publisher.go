@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -107,7 +107,7 @@ func (p *publisher) submitQueued() {
 	}
 	p.queued = p.queued[len(changes):]
 	p.lastStagingID++
-	p.startCall(state.BuildSubmitCommands(requests, p.lastStagingID), func(commits []*schedulercore.Commit) {
+	p.startCall(placement.BuildSubmitCommands(requests, p.lastStagingID), func(commits []*schedulercore.Commit) {
 		for _, commit := range commits {
 			for _, submission := range commit.Submissions {
 				p.acknowledgeChange(changes[0], submission)
@@ -117,7 +117,7 @@ func (p *publisher) submitQueued() {
 	})
 }
 
-func (p *publisher) acknowledgeChange(change *trackedChange, submission state.Submission) {
+func (p *publisher) acknowledgeChange(change *trackedChange, submission placement.Submission) {
 	s := p.s
 	if submission.Err != nil {
 		if change.isAcknowledged {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 )

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	gatewaycore "github.com/fathom-archive/chunksched/internal/gateway/core"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 // This file tells the gateway cores of the modelled reads, which they report.

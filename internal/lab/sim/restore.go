@@ -6,16 +6,16 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file models the restore of a backup under live nodes. A restore is a log
 // entry, and its Commit has no Command.
 
-func (l *replicatedLog) decodeBackup(entry *logEntry, current *state.State) *state.State {
-	restored, err := state.DecodeBackupWithOptions(bytes.NewReader(entry.backup), current, entry.restoreOptions)
+func (l *replicatedLog) decodeBackup(entry *logEntry, current *placement.State) *placement.State {
+	restored, err := placement.DecodeBackupWithOptions(bytes.NewReader(entry.backup), current, entry.restoreOptions)
 	if err != nil {
 		l.s.abort(fmt.Errorf("decode a backup: %w", err))
 		return current
@@ -30,7 +30,7 @@ func (p *schedulerProcess) applyEntry(entry *logEntry) *schedulercore.Commit {
 	}
 	p.replica = newReplica(p.s.log.decodeBackup(entry, p.state))
 	p.scheduler.ReplaceMachine(p.machine, p.readClock())
-	return &schedulercore.Commit{Result: &state.Result{}, Snapshot: p.machine.Snapshot()}
+	return &schedulercore.Commit{Result: &placement.Result{}, Snapshot: p.machine.Snapshot()}
 }
 
 // observeRestore takes the restored state as the newest. It lists no replica, so

@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // startRestoreOfDroppedChunks restores a backup of which many chunks have been corrected and dropped.
@@ -66,7 +67,7 @@ func TestRestoreOnFullDisksPublishesEveryFloor(t *testing.T) {
 
 func TestRestoreAtThreeQuartersFillKeepsEveryChunkReadable(t *testing.T) {
 	c := startRestoreOfDroppedChunks(t, "10kB")
-	dropCount := c.countOperations(state.OpDrop)
+	dropCount := c.countOperations(placement.OpDrop)
 	served := c.checker.retained[slices.IndexFunc(c.checker.retained, func(known *publication) bool { return known.isRestoring })-1].snapshot
 	require.NoError(t, c.runFor(5*time.Minute))
 	require.True(t, c.getState().IsRestoring())
@@ -75,8 +76,8 @@ func TestRestoreAtThreeQuartersFillKeepsEveryChunkReadable(t *testing.T) {
 	c.updateSettings(map[string]string{"pause_deletions": "false"})
 	assert.Equal(t, 3, c.finishRestore(t))
 	for version := range c.getState().Versions() {
-		if version.Phase == state.Visible {
-			assert.Equal(t, 3, version.CountOperators(func(replica *state.Replica) bool { return replica.State == state.Listed }))
+		if version.Phase == catalog.Visible {
+			assert.Equal(t, 3, version.CountOperators(func(replica *placement.Replica) bool { return replica.State == placement.Listed }))
 		}
 	}
 	reclaimedCount := *dropCount
@@ -91,7 +92,7 @@ func TestRestoreAtThreeQuartersFillKeepsEveryChunkReadable(t *testing.T) {
 
 func TestRestoreOnFullDisksDropsNothingForOneRetention(t *testing.T) {
 	c := startRestoreOfDroppedChunks(t, "9kB")
-	dropCount := c.countOperations(state.OpDrop)
+	dropCount := c.countOperations(placement.OpDrop)
 	c.updateSettings(map[string]string{"pause_deletions": "false", "max_query_duration": "5m"})
 	require.NoError(t, c.runFor(graceWindow+5*time.Minute-time.Second))
 	assert.Zero(t, *dropCount)

@@ -4,18 +4,18 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // replica is one copy of the replicated state machine.
 type replica struct {
-	state   *state.State
+	state   *placement.State
 	machine *schedulercore.Machine
 }
 
-func newReplica(initial *state.State) replica {
+func newReplica(initial *placement.State) replica {
 	return replica{initial, schedulercore.NewMachine(initial)}
 }
 

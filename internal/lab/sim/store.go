@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

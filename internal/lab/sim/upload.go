@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	workercore "github.com/fathom-archive/chunksched/internal/worker/core"
+	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

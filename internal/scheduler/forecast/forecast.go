@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // Request describes the hypothetical change. The zero value forecasts the work
@@ -78,7 +79,7 @@ type Result struct {
 }
 
 // Run returns the forecast. It modifies current, which must be a private copy.
-func Run(ctx context.Context, current *state.State, request Request) (*Result, error) {
+func Run(ctx context.Context, current *placement.State, request Request) (*Result, error) {
 	if current.IsRestoring() {
 		return nil, errors.New("a restore is in progress, so the replica records are incomplete")
 	}
@@ -91,7 +92,7 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 		return nil, err
 	}
 	for version := range current.Versions() {
-		if version.Phase == state.Visible && version.CountEligible(state.Listed) == 0 {
+		if version.Phase == catalog.Visible && version.CountEligible(placement.Listed) == 0 {
 			result.UnavailableChunks++
 		}
 	}
@@ -107,13 +108,13 @@ func Run(ctx context.Context, current *state.State, request Request) (*Result, e
 	return result, nil
 }
 
-func isRemaining(worker *state.Worker) bool { return worker.IsEligible() && !worker.Draining }
+func isRemaining(worker *placement.Worker) bool { return worker.IsEligible() && !worker.Draining }
 
-func getFill(worker *state.Worker) float64 {
+func getFill(worker *placement.Worker) float64 {
 	return float64(worker.Usage.UsedBytes) / float64(worker.Spec.GetCapacity())
 }
 
-func summarizeFinalState(current *state.State, result *Result) {
+func summarizeFinalState(current *placement.State, result *Result) {
 	var usedBytes, capacity int64
 	for worker := range current.Workers() {
 		if isRemaining(worker) {
@@ -123,9 +124,11 @@ func summarizeFinalState(current *state.State, result *Result) {
 	}
 	result.FinalMeanFill = float64(usedBytes) / float64(max(capacity, 1))
 
-	isCounted := func(replica *state.Replica) bool { return replica.State == state.Listed && isRemaining(replica.Worker) }
+	isCounted := func(replica *placement.Replica) bool {
+		return replica.State == placement.Listed && isRemaining(replica.Worker)
+	}
 	for version := range current.Versions() {
-		if version.Phase != state.Visible {
+		if version.Phase != catalog.Visible {
 			continue
 		}
 		replicaCount := 0

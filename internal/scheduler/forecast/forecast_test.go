@@ -12,8 +12,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/forecast"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -24,14 +24,14 @@ const (
 )
 
 // buildFleet returns workers that are 75% full, with replicas on random workers of distinct operators.
-func buildFleet(t testing.TB, operatorCount, workersPerOperator, chunksPerWorker int) *statetest.Fixture {
-	fixture := statetest.New(t, nil)
+func buildFleet(t testing.TB, operatorCount, workersPerOperator, chunksPerWorker int) *placementtest.Fixture {
+	fixture := placementtest.New(t, nil)
 	fixture.HasOutdatedWorkers = true
 	return fillFleet(t, fixture, operatorCount, workersPerOperator, chunksPerWorker)
 }
 
-func fillFleet(t testing.TB, fixture *statetest.Fixture, operatorCount, workersPerOperator, chunksPerWorker int) *statetest.Fixture {
-	workers := make([]*state.Worker, operatorCount*workersPerOperator)
+func fillFleet(t testing.TB, fixture *placementtest.Fixture, operatorCount, workersPerOperator, chunksPerWorker int) *placementtest.Fixture {
+	workers := make([]*placement.Worker, operatorCount*workersPerOperator)
 	for index := range workers {
 		workers[index] = fixture.Connect(fixture.Register(fmt.Sprint("w", index), fmt.Sprint("o", index%operatorCount), int64(chunksPerWorker*chunkSize*4/3)))
 	}
@@ -45,23 +45,23 @@ func fillFleet(t testing.TB, fixture *statetest.Fixture, operatorCount, workersP
 
 	// Each round is a permutation of the workers, so all get the same number of replicas.
 	random := rand.New(rand.NewPCG(1, 2))
-	var placement []*state.Worker
+	var holders []*placement.Worker
 	for range chunksPerWorker {
 		operators, rows := random.Perm(operatorCount), random.Perm(workersPerOperator)
-		for len(placement) > 0 && slices.ContainsFunc(placement[len(placement)-2:], func(last *state.Worker) bool {
+		for len(holders) > 0 && slices.ContainsFunc(holders[len(holders)-2:], func(last *placement.Worker) bool {
 			return last.Operator == workers[operators[0]].Operator || last.Operator == workers[operators[1]].Operator
-		}) && len(placement)%3 != 0 {
+		}) && len(holders)%3 != 0 {
 			operators = random.Perm(operatorCount)
 		}
 		for _, row := range rows {
 			for _, operator := range operators {
-				placement = append(placement, workers[row*operatorCount+operator])
+				holders = append(holders, workers[row*operatorCount+operator])
 			}
 		}
 	}
-	for _, kind := range []pb.OperationKind{state.OpAssign, state.OpRecordComplete} {
-		operations := make([]*pb.Operation, len(placement))
-		for index, worker := range placement {
+	for _, kind := range []pb.OperationKind{placement.OpAssign, placement.OpRecordComplete} {
+		operations := make([]*pb.Operation, len(holders))
+		for index, worker := range holders {
 			operations[index] = fixture.NewOperation(kind, change.Adds[index/3], worker)
 		}
 		fixture.RunCycle(operations...)
@@ -70,7 +70,7 @@ func fillFleet(t testing.TB, fixture *statetest.Fixture, operatorCount, workersP
 	return fixture
 }
 
-func runForecast(t *testing.T, fixture *statetest.Fixture, request forecast.Request) *forecast.Result {
+func runForecast(t *testing.T, fixture *placementtest.Fixture, request forecast.Request) *forecast.Result {
 	t.Helper()
 	result, err := forecast.Run(t.Context(), fixture.State, request)
 	require.NoError(t, err)
@@ -89,10 +89,10 @@ func TestSettledFleetMovesNothing(t *testing.T) {
 
 func TestAddedWorkersFillAtTheirBudget(t *testing.T) {
 	t.Run("from the origin", func(t *testing.T) { checkAddedWorkersFill(t, buildFleet(t, 12, 2, 60)) })
-	t.Run("with peers", func(t *testing.T) { checkAddedWorkersFill(t, fillFleet(t, statetest.New(t, nil), 12, 2, 60)) })
+	t.Run("with peers", func(t *testing.T) { checkAddedWorkersFill(t, fillFleet(t, placementtest.New(t, nil), 12, 2, 60)) })
 }
 
-func checkAddedWorkersFill(t *testing.T, fixture *statetest.Fixture) {
+func checkAddedWorkersFill(t *testing.T, fixture *placementtest.Fixture) {
 	result := runForecast(t, fixture, forecast.Request{AddedWorkerCount: 2})
 	// Each receives 95% to 100% of the new mean, which is 24/26 of 60 chunks.
 	chunksPerJoiner := float64(result.BytesToMove) / chunkSize / 2
@@ -148,7 +148,7 @@ func TestAbruptLossOfEveryCopyIsRepairedFromTheOrigin(t *testing.T) {
 
 func TestSilentWorkerIsAssumedLost(t *testing.T) {
 	fixture := buildFleet(t, 12, 2, 30)
-	fixture.SetLiveness(fixture.WorkerByName("w0"), state.Suspect)
+	fixture.SetLiveness(fixture.WorkerByName("w0"), placement.Suspect)
 	result := runForecast(t, fixture, forecast.Request{})
 	assert.Equal(t, 1, result.DisconnectedWorkers)
 	assert.EqualValues(t, 30*chunkSize, result.BytesByReason["repair"])
@@ -167,17 +167,17 @@ func TestSettingsLimitTheMoves(t *testing.T) {
 func TestPendingChangesAreIncludedAndExtraReplicasAreKept(t *testing.T) {
 	fixture := buildFleet(t, 6, 2, 30)
 	hotVersion := fixture.Version(1)
-	fixture.RunCycle(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: hotVersion.ID, Amount: 2})
+	fixture.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: hotVersion.ID, Amount: 2})
 	fixture.Put(fixture.NewChunk(5, 6, chunkSize))
 	fixture.Put(fixture.NewChunk(-2, -1, 1000*chunkSize))
 	result := runForecast(t, fixture, forecast.Request{})
 	assert.EqualValues(t, 3*chunkSize, result.BytesByReason["change"])
 	assert.Equal(t, 1, result.BlockedChanges)
-	assert.Equal(t, 5, hotVersion.CountEligible(state.Listed))
+	assert.Equal(t, 5, hotVersion.CountEligible(placement.Listed))
 }
 
 func TestChunkThatIsATinyShareOfTheDisksSettles(t *testing.T) {
-	fixture := statetest.New(t, nil)
+	fixture := placementtest.New(t, nil)
 	fixture.AddVisible(0, 1, 25, fixture.AddWorkers(3, 200e9)...)
 	assert.Zero(t, runForecast(t, fixture, forecast.Request{AddedWorkerCount: 2}).BytesToMove)
 }
@@ -185,8 +185,8 @@ func TestChunkThatIsATinyShareOfTheDisksSettles(t *testing.T) {
 // TestRandomFleetsSettle covers mixed sizes, under which a planner could oscillate.
 func TestRandomFleetsSettle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		fixture := statetest.New(t, nil)
-		var workers []*state.Worker
+		fixture := placementtest.New(t, nil)
+		var workers []*placement.Worker
 		for _, capacity := range rapid.SliceOfN(rapid.SampledFrom([]int64{1e6, 3e6, 200e9}), 4, 8).Draw(t, "capacities") {
 			workers = append(workers, fixture.AddWorkers(1, capacity)...)
 		}
@@ -210,7 +210,7 @@ func TestInvalidRequestsNameTheValue(t *testing.T) {
 		"explicit capacity":        {AddedWorkerCount: 1},
 		"download budget 0.5":      {AddedWorkerCount: 1, Capacity: 1, DownloadBudget: 0.5},
 	} {
-		_, err := forecast.Run(t.Context(), statetest.New(t, nil).State, request)
+		_, err := forecast.Run(t.Context(), placementtest.New(t, nil).State, request)
 		assert.ErrorContains(t, err, expected)
 	}
 }
@@ -218,7 +218,7 @@ func TestInvalidRequestsNameTheValue(t *testing.T) {
 func TestRunStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := forecast.Run(ctx, statetest.New(t, nil).State, forecast.Request{})
+	_, err := forecast.Run(ctx, placementtest.New(t, nil).State, forecast.Request{})
 	assert.ErrorIs(t, err, context.Canceled)
 }
 
@@ -250,7 +250,7 @@ func TestNewSiteGetsEveryChunkFromPeers(t *testing.T) {
 			Address: "host:1", Capacity: worker.Spec.GetCapacity(), DownloadBudget: 100, UploadLimit: 100, FeatureLevel: 1, Site: []string{"east", "west"}[index%2],
 		}
 		registration := &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session + 100, Spec: spec}
-		fixture.RunCycle(&pb.Operation{Kind: state.OpRegisterWorker, Registration: registration})
+		fixture.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})
 		fixture.Connect(worker)
 	}
 	result := runForecast(t, fixture, forecast.Request{AddedWorkerCount: 6, Site: "south"})
@@ -265,12 +265,12 @@ func TestNewSiteGetsEveryChunkFromPeers(t *testing.T) {
 func TestForecastWithinTheRetentionOfALargeVersion(t *testing.T) {
 	const replacedSize, visibleSize = 10 * chunkSize, 100
 	for isBeingCopied, expectedBytes := range map[bool]int64{false: 3 * visibleSize, true: 3*visibleSize + replacedSize} {
-		fixture := statetest.New(t, nil)
+		fixture := placementtest.New(t, nil)
 		workers := fixture.AddWorkers(7, 2*replacedSize)
 		replaced := fixture.AddVisible(0, 10, replacedSize, workers[:3]...)
 		fixture.AddVisible(0, 10, visibleSize, workers[:3]...)
 		if isBeingCopied {
-			operation := fixture.NewOperation(state.OpAssign, replaced, workers[6])
+			operation := fixture.NewOperation(placement.OpAssign, replaced, workers[6])
 			operation.Reason = pb.Reason_REASON_UNAVAILABLE
 			fixture.RunCycle(operation)
 		}

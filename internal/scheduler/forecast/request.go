@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -19,13 +19,13 @@ const (
 	term = 1
 )
 
-func applyCycle(current *state.State, expiredNumber uint64, operations []*pb.Operation) *state.Result {
+func applyCycle(current *placement.State, expiredNumber uint64, operations []*pb.Operation) *placement.Result {
 	cycle := &pb.Cycle{Term: term, Base: current.Number(), ExpiredNumber: expiredNumber, Operations: operations}
 	return current.Apply(term, &pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}})
 }
 
 // applyOperations requires every operation to take effect.
-func applyOperations(current *state.State, operations []*pb.Operation) error {
+func applyOperations(current *placement.State, operations []*pb.Operation) error {
 	result := applyCycle(current, 0, operations)
 	if len(result.Skipped) > 0 {
 		return fmt.Errorf("the state refused the operation {%v}", result.Skipped[0])
@@ -33,12 +33,12 @@ func applyOperations(current *state.State, operations []*pb.Operation) error {
 	return result.Err
 }
 
-func applySettings(current *state.State, values map[string]string) error {
+func applySettings(current *placement.State, values map[string]string) error {
 	return current.Apply(term, &pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: values}}}).Err
 }
 
 // applyRequest commits the hypothetical change, and returns the workers that it drains.
-func applyRequest(current *state.State, request Request, result *Result) ([]*state.Worker, error) {
+func applyRequest(current *placement.State, request Request, result *Result) ([]*placement.Worker, error) {
 	if err := applySettings(current, request.Settings); err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func applyRequest(current *state.State, request Request, result *Result) ([]*sta
 	return drained, addWorkers(current, request, spec)
 }
 
-func getMedian[Value cmp.Ordered](current *state.State, getValue func(*pb.WorkerSpec) Value) (median Value) {
+func getMedian[Value cmp.Ordered](current *placement.State, getValue func(*pb.WorkerSpec) Value) (median Value) {
 	var values []Value
 	for worker := range current.Workers() {
 		if worker.IsEligible() {
@@ -70,7 +70,7 @@ func getMedian[Value cmp.Ordered](current *state.State, getValue func(*pb.Worker
 	return values[len(values)/2]
 }
 
-func buildSpec(current *state.State, request Request) (*pb.WorkerSpec, error) {
+func buildSpec(current *placement.State, request Request) (*pb.WorkerSpec, error) {
 	spec := &pb.WorkerSpec{
 		Address:        "added",
 		Capacity:       cmp.Or(request.Capacity, getMedian(current, (*pb.WorkerSpec).GetCapacity)),
@@ -87,15 +87,15 @@ func buildSpec(current *state.State, request Request) (*pb.WorkerSpec, error) {
 	case spec.Capacity == 0 || spec.DownloadBudget == 0:
 		return nil, errors.New("no worker is connected, so the added workers need an explicit capacity and download budget")
 	}
-	return spec, state.ValidateWorkerSpec(spec)
+	return spec, placement.ValidateWorkerSpec(spec)
 }
 
-func removeWorkers(current *state.State, request Request, result *Result) (drained []*state.Worker, err error) {
+func removeWorkers(current *placement.State, request Request, result *Result) (drained []*placement.Worker, err error) {
 	var operations []*pb.Operation
 	operators := map[string]bool{}
 	for worker := range current.Workers() {
 		operators[worker.Operator] = true
-		if worker.Liveness == state.Dead {
+		if worker.Liveness == placement.Dead {
 			continue
 		}
 		isRemoved := slices.Contains(request.RemovedOperators, worker.Operator)
@@ -105,11 +105,11 @@ func removeWorkers(current *state.State, request Request, result *Result) (drain
 			result.DisconnectedWorkers++
 		}
 		if !worker.IsEligible() || isRemoved && request.IsAbrupt {
-			operations = append(operations, &pb.Operation{Kind: state.OpSetLiveness, Worker: worker.ID, Liveness: state.Dead})
+			operations = append(operations, &pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID, Liveness: placement.Dead})
 		} else if isRemoved {
 			drained = append(drained, worker)
 			if !worker.Draining {
-				operations = append(operations, &pb.Operation{Kind: state.OpDrainWorker, Worker: worker.ID})
+				operations = append(operations, &pb.Operation{Kind: placement.OpDrainWorker, Worker: worker.ID})
 			}
 		}
 	}
@@ -121,7 +121,7 @@ func removeWorkers(current *state.State, request Request, result *Result) (drain
 	return drained, applyOperations(current, operations)
 }
 
-func addWorkers(current *state.State, request Request, spec *pb.WorkerSpec) error {
+func addWorkers(current *placement.State, request Request, spec *pb.WorkerSpec) error {
 	registrations := make([]*pb.Operation, request.AddedWorkerCount)
 	sites := listWorkerSites(current)
 	for index := range registrations {
@@ -133,7 +133,7 @@ func addWorkers(current *state.State, request Request, spec *pb.WorkerSpec) erro
 		// No real worker or operator has a space in its name.
 		name := fmt.Sprintf("added worker %d", index)
 		registration := &pb.Registration{Name: name, Operator: cmp.Or(request.Operator, name), Session: 1, Spec: spec}
-		registrations[index] = &pb.Operation{Kind: state.OpRegisterWorker, Registration: registration}
+		registrations[index] = &pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration}
 	}
 	if err := applyOperations(current, registrations); err != nil {
 		return err
@@ -141,7 +141,7 @@ func addWorkers(current *state.State, request Request, spec *pb.WorkerSpec) erro
 	var connections []*pb.Operation
 	for _, operation := range registrations {
 		worker := current.WorkerByName(operation.Registration.Name)
-		for _, kind := range []pb.OperationKind{state.OpRecordProbe, state.OpReconcileWorker} {
+		for _, kind := range []pb.OperationKind{placement.OpRecordProbe, placement.OpReconcileWorker} {
 			connections = append(connections, &pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: worker.Incarnation, Applied: current.Number()})
 		}
 	}

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -27,15 +28,15 @@ const (
 
 // simulation is a leader and its workers in virtual time.
 type simulation struct {
-	state     *state.State
+	state     *placement.State
 	planner   *planner.Planner
 	collector *planner.Collector
 	result    *Result
 
-	workers map[*state.Worker]*idealWorker
+	workers map[*placement.Worker]*idealWorker
 	// active holds the workers that have a download or a deletion.
 	active  []*idealWorker
-	drained []*state.Worker
+	drained []*placement.Worker
 
 	now, lastDownloadAt time.Duration
 	// reportedAt is when the idle workers last reported.
@@ -50,13 +51,13 @@ type commit struct {
 	appliedAt time.Duration
 }
 
-func newSimulation(current *state.State, drained []*state.Worker, result *Result) (*simulation, error) {
+func newSimulation(current *placement.State, drained []*placement.Worker, result *Result) (*simulation, error) {
 	if err := lengthenCycle(current); err != nil {
 		return nil, err
 	}
 	s := &simulation{
 		state: current, planner: planner.New(current, 0), collector: planner.NewCollector(current), result: result,
-		workers: map[*state.Worker]*idealWorker{}, drained: drained, commits: []commit{{current.Number(), 0}},
+		workers: map[*placement.Worker]*idealWorker{}, drained: drained, commits: []commit{{current.Number(), 0}},
 	}
 	for record := range current.Workers() {
 		if !record.IsEligible() {
@@ -72,7 +73,7 @@ func newSimulation(current *state.State, drained []*state.Worker, result *Result
 	return s, nil
 }
 
-func lengthenCycle(current *state.State) error {
+func lengthenCycle(current *placement.State) error {
 	var totalBytes, versionCount int64
 	for version := range current.Versions() {
 		totalBytes, versionCount = totalBytes+version.Size, versionCount+1
@@ -99,11 +100,11 @@ func (s *simulation) getIdleTimeout() time.Duration {
 
 // getTargetBytes returns the size of all replicas that the live versions should have,
 // and of one for each replaced version that is being copied.
-func getTargetBytes(current *state.State) (size int64) {
+func getTargetBytes(current *placement.State) (size int64) {
 	for version := range current.Versions() {
 		if version.IsLive() {
 			size += version.Size * int64(version.Floor()+int(version.ExtraReplicas))
-		} else if version.CountEligible(state.Assigned) > 0 {
+		} else if version.CountEligible(placement.Assigned) > 0 {
 			size += version.Size
 		}
 	}
@@ -148,14 +149,14 @@ func (s *simulation) runCycle(interval time.Duration) (hasCommitted bool, err er
 	s.collector.Plan(step)
 	// No gateway reports reads here, which the planner would take for the end of the load.
 	step.Operations = slices.DeleteFunc(step.Operations, func(operation *pb.Operation) bool {
-		return operation.GetKind() == state.OpSetExtraReplicas && s.state.Version(operation.GetVersion()).Phase == state.Visible
+		return operation.GetKind() == placement.OpSetExtraReplicas && s.state.Version(operation.GetVersion()).Phase == catalog.Visible
 	})
 	if len(step.Operations) > 0 {
 		if err := s.applyStep(step); err != nil {
 			return false, err
 		}
 	}
-	hasReplicas := func(worker *state.Worker) bool { return len(worker.Versions) > 0 }
+	hasReplicas := func(worker *placement.Worker) bool { return len(worker.Versions) > 0 }
 	if len(s.drained) > 0 && s.result.RemovalSeconds == nil && !slices.ContainsFunc(s.drained, hasReplicas) {
 		s.result.RemovalSeconds = new(s.now.Seconds())
 	}
@@ -192,10 +193,10 @@ func (s *simulation) applyStep(step *planner.Step) error {
 	}
 	adopted := map[replicaKey]bool{}
 	for _, operation := range step.Operations {
-		if operation.GetKind() != state.OpAssign {
+		if operation.GetKind() != placement.OpAssign {
 			continue
 		}
-		if replica := s.state.Version(operation.GetVersion()).FindReplica(s.state.Worker(operation.GetWorker())); replica != nil && replica.State == state.Retired {
+		if replica := s.state.Version(operation.GetVersion()).FindReplica(s.state.Worker(operation.GetWorker())); replica != nil && replica.State == placement.Retired {
 			adopted[replicaKey{operation.GetVersion(), operation.GetWorker()}] = true
 		}
 	}

@@ -3,7 +3,7 @@ package forecast
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // Site describes the remaining workers of one site at the end of a forecast.
@@ -17,7 +17,7 @@ type Site struct {
 }
 
 // listWorkerSites returns the site of each remaining worker, sorted.
-func listWorkerSites(current *state.State) (names []string) {
+func listWorkerSites(current *placement.State) (names []string) {
 	for worker := range current.Workers() {
 		if isRemaining(worker) {
 			names = append(names, worker.Spec.GetSite())
@@ -27,7 +27,7 @@ func listWorkerSites(current *state.State) (names []string) {
 	return names
 }
 
-func summarizeSites(current *state.State) []Site {
+func summarizeSites(current *placement.State) []Site {
 	sites := []Site{}
 	names := slices.Compact(listWorkerSites(current))
 	if slices.Equal(names, []string{""}) {
@@ -39,10 +39,10 @@ func summarizeSites(current *state.State) []Site {
 	return sites
 }
 
-func summarizeSite(current *state.State, name string) Site {
+func summarizeSite(current *placement.State, name string) Site {
 	site := Site{Name: name}
 	var usedBytes, capacity, chunkCount int64
-	held := map[*state.Version]bool{}
+	held := map[*placement.Version]bool{}
 	for worker := range current.Workers() {
 		if !isRemaining(worker) || worker.Spec.GetSite() != name {
 			continue
@@ -51,7 +51,7 @@ func summarizeSite(current *state.State, name string) Site {
 		usedBytes += worker.Usage.UsedBytes
 		capacity += worker.Spec.GetCapacity()
 		for _, version := range worker.Versions {
-			if version.FindReplica(worker).State == state.Listed {
+			if version.FindReplica(worker).State == placement.Listed {
 				held[version] = true
 			}
 		}

@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // idealWorker downloads one chunk at a time at its full budget, in the order of a
 // real worker, and acknowledges every order in the next cycle.
 type idealWorker struct {
-	record    *state.Worker
+	record    *placement.Worker
 	downloads []download
 	// deletions holds the versions whose record is CANCELLING or DROPPING.
-	deletions []*state.Version
+	deletions []*placement.Version
 	// budgetBytes and uploadBytes are what it may still move, and upload, in the cycle that ends at refilledAt.
 	budgetBytes, uploadBytes float64
 	refilledAt               time.Duration
@@ -24,7 +24,7 @@ type idealWorker struct {
 }
 
 type download struct {
-	version *state.Version
+	version *placement.Version
 	reason  pb.Reason
 	// transferSize is below the version's size for a local build.
 	received, transferSize int64
@@ -34,11 +34,11 @@ type download struct {
 
 // observeEntry follows the worker's record of version. isOnDisk means that the
 // worker had a complete copy before it was assigned.
-func (w *idealWorker) observeEntry(current *state.State, version *state.Version, isOnDisk bool) {
+func (w *idealWorker) observeEntry(current *placement.State, version *placement.Version, isOnDisk bool) {
 	replica := version.FindReplica(w.record)
 	index := slices.IndexFunc(w.downloads, func(entry download) bool { return entry.version == version })
 	switch {
-	case replica != nil && replica.State == state.Assigned:
+	case replica != nil && replica.State == placement.Assigned:
 		if index < 0 {
 			index = len(w.downloads)
 			w.downloads = append(w.downloads, download{version: version, transferSize: w.getTransferSize(current, version)})
@@ -52,7 +52,7 @@ func (w *idealWorker) observeEntry(current *state.State, version *state.Version,
 			return nodeprotocol.ComparePriority(a.reason, b.reason)
 		})
 		return
-	case replica != nil && (replica.State == state.Cancelling || replica.State == state.Dropping):
+	case replica != nil && (replica.State == placement.Cancelling || replica.State == placement.Dropping):
 		w.deletions = append(w.deletions, version)
 	}
 	if index >= 0 {
@@ -60,7 +60,7 @@ func (w *idealWorker) observeEntry(current *state.State, version *state.Version,
 	}
 }
 
-func (w *idealWorker) getTransferSize(current *state.State, version *state.Version) int64 {
+func (w *idealWorker) getTransferSize(current *placement.State, version *placement.Version) int64 {
 	for _, source := range current.FindLocalSources(version) {
 		if source.Worker == w.record && w.record.Spec.GetFeatureLevel() > 0 {
 			return source.TransferSize
@@ -102,11 +102,11 @@ func (s *simulation) transferBytes(worker *idealWorker, interval time.Duration) 
 
 // buildReport returns the worker's report, and appends the transitions that a leader derives from it.
 func (w *idealWorker) buildReport(number uint64, operations *[]*pb.Operation) *pb.WorkerReport {
-	addOperation := func(kind pb.OperationKind, version *state.Version) {
+	addOperation := func(kind pb.OperationKind, version *placement.Version) {
 		*operations = append(*operations, &pb.Operation{Kind: kind, Version: version.ID, Worker: w.record.ID, Incarnation: w.record.Incarnation, Applied: number})
 	}
 	for _, version := range w.deletions {
-		addOperation(state.OpRecordAbsent, version)
+		addOperation(placement.OpRecordAbsent, version)
 	}
 	w.deletions = w.deletions[:0]
 	report := &pb.WorkerReport{Session: w.record.Session, Applied: number}
@@ -116,7 +116,7 @@ func (w *idealWorker) buildReport(number uint64, operations *[]*pb.Operation) *p
 			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: entry.version.ID, Received: int64(written)})
 		}
 		if entry.received == entry.transferSize {
-			addOperation(state.OpRecordComplete, entry.version)
+			addOperation(placement.OpRecordComplete, entry.version)
 		}
 	}
 	return report

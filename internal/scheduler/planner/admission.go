@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -33,21 +33,21 @@ func (p *Planner) getSpareBytes(isBulk bool) int64 {
 }
 
 // getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
-func (p *Planner) getSpaceForChanges(change *state.Change) int64 {
-	return p.fleet.capacity - p.state.Totals().Bytes[state.Listed] - p.getHeadroom(change.IsBulk())
+func (p *Planner) getSpaceForChanges(change *placement.Change) int64 {
+	return p.fleet.capacity - p.state.Totals().Bytes[placement.Listed] - p.getHeadroom(change.IsBulk())
 }
 
 // getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.
-func (p *Planner) getSpaceAfterChange(change *state.Change) int64 {
+func (p *Planner) getSpaceAfterChange(change *placement.Change) int64 {
 	return p.getSpaceForChanges(change) - getFootprint(change)
 }
 
-func getFootprint(change *state.Change) int64 {
+func getFootprint(change *placement.Change) int64 {
 	return change.AddedBytes * int64(change.Dataset.Replicas)
 }
 
-func findLargestAddition(change *state.Change) *state.Version {
-	return slices.MaxFunc(change.Adds, func(a, b *state.Version) int { return cmp.Compare(a.Size, b.Size) })
+func findLargestAddition(change *placement.Change) *placement.Version {
+	return slices.MaxFunc(change.Adds, func(a, b *placement.Version) int { return cmp.Compare(a.Size, b.Size) })
 }
 
 // changeReasons names the queue of demands for each index of admission.waiting.
@@ -87,12 +87,12 @@ func (p *Planner) retryPostponedChanges() {
 // startWaitingChanges starts no more of a dataset than the fleet can soon download. Each
 // dataset has its own limit, because the demands of another may wait for one stalled worker.
 func (p *Planner) startWaitingChanges(waiting waitingChanges, reason pb.Reason) {
-	minVisitsLeft, startedCounts := p.visitsLeft-admissionVisits, map[*state.Dataset]int{}
-	isQueueFull := func(dataset *state.Dataset) bool {
+	minVisitsLeft, startedCounts := p.visitsLeft-admissionVisits, map[*placement.Dataset]int{}
+	isQueueFull := func(dataset *placement.Dataset) bool {
 		return startedCounts[dataset]+p.queues[reason].counts[dataset] >= maxReviewsPerStep/2
 	}
 	// The queue does not drain while downloads are paused, but adoptions and links must go on.
-	isSkipped := func(dataset *state.Dataset) bool {
+	isSkipped := func(dataset *placement.Dataset) bool {
 		return isQueueFull(dataset) && (!p.settings.PauseDownloads || startedCounts[dataset] >= maxReviewsPerStep/2)
 	}
 	for current := range waiting.popOldest(isSkipped) {
@@ -126,7 +126,7 @@ func (p *Planner) postponeChange(current *changeTask, reason string, delay time.
 }
 
 func (p *Planner) startChange(current *changeTask) {
-	p.proposeOnChange(current, state.OpStartChange, "")
+	p.proposeOnChange(current, placement.OpStartChange, "")
 	p.setStarted(current, true)
 	p.grantSpares(current)
 	p.admission.clearStarved(current)
@@ -218,8 +218,8 @@ func (p *Planner) updateStarved(current *changeTask) {
 
 // hasBlockedDependency reports whether a dependency is unstarted, lacks disk space, or
 // has a lower priority, so that the change would take the space that it waits for.
-func (p *Planner) hasBlockedDependency(change *state.Change) bool {
-	return change.HasPendingDependency(func(other *state.Change) bool {
+func (p *Planner) hasBlockedDependency(change *placement.Change) bool {
+	return change.HasPendingDependency(func(other *placement.Change) bool {
 		dependency := p.admission.changes[other]
 		return !dependency.isStarted || dependency.noSpaceSince != 0 || (other.IsBulk() && !change.IsBulk())
 	})
@@ -228,30 +228,30 @@ func (p *Planner) hasBlockedDependency(change *state.Change) bool {
 // noCapacityPrefix begins the waiting reason of a change that cannot fit in the present fleet.
 const noCapacityPrefix = "no capacity: "
 
-func (p *Planner) lacksCapacity(change *state.Change) bool {
+func (p *Planner) lacksCapacity(change *placement.Change) bool {
 	return strings.HasPrefix(p.admission.changes[change].waitingReason, noCapacityPrefix)
 }
 
 // isNextInOrder reports whether no dependency keeps a ready change from its publication.
-func (p *Planner) isNextInOrder(change *state.Change) bool {
+func (p *Planner) isNextInOrder(change *placement.Change) bool {
 	return change.FindPendingDependency() == nil || p.state.CanSupersede(change, p.isUnstarted)
 }
 
-func (p *Planner) isUnstarted(change *state.Change) bool {
+func (p *Planner) isUnstarted(change *placement.Change) bool {
 	return !p.admission.changes[change].isStarted
 }
 
 // countHeldBytes returns the size of the copies that the change can adopt.
-func countHeldBytes(change *state.Change) int64 {
+func countHeldBytes(change *placement.Change) int64 {
 	var size int64
 	for _, version := range change.Adds {
-		size += version.Size * int64(min(version.CountEligible(state.Retired), version.Floor()))
+		size += version.Size * int64(min(version.CountEligible(placement.Retired), version.Floor()))
 	}
 	return size
 }
 
 // fitsInSpace reports whether spareBytes hold the replicas that the change can neither adopt nor link.
-func (p *Planner) fitsInSpace(change *state.Change, spareBytes int64) bool {
+func (p *Planner) fitsInSpace(change *placement.Change, spareBytes int64) bool {
 	if getFootprint(change) <= spareBytes+countHeldBytes(change) {
 		return true
 	}
@@ -259,7 +259,7 @@ func (p *Planner) fitsInSpace(change *state.Change, spareBytes int64) bool {
 		return false
 	}
 	for _, version := range change.Adds {
-		heldCount := version.CountEligible(state.Retired) + len(listOperators(p.listUsableLinkHolders(version)))
+		heldCount := version.CountEligible(placement.Retired) + len(listOperators(p.listUsableLinkHolders(version)))
 		if spareBytes -= version.Size * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
 			return false
 		}
@@ -269,16 +269,16 @@ func (p *Planner) fitsInSpace(change *state.Change, spareBytes int64) bool {
 
 // countOperators counts, up to the change's floor, the operators that have a
 // matching worker in the index or a copy of its largest addition.
-func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches func(*node) bool) int {
+func (p *Planner) countOperators(index nodeIndex, change *placement.Change, matches func(*node) bool) int {
 	largest := findLargestAddition(change)
 	operators := listOperators(p.listUsableLinkHolders(largest))
-	addOperator := func(worker *state.Worker) {
+	addOperator := func(worker *placement.Worker) {
 		if !slices.Contains(operators, worker.Operator) {
 			operators = append(operators, worker.Operator)
 		}
 	}
 	for _, replica := range largest.Replicas {
-		if replica.State == state.Retired && replica.Worker.IsMember() {
+		if replica.State == placement.Retired && replica.Worker.IsMember() {
 			addOperator(replica.Worker)
 		}
 	}
@@ -293,7 +293,7 @@ func (p *Planner) countOperators(index nodeIndex, change *state.Change, matches 
 }
 
 // countOperatorsWithCapacity is countOperators as if only the listed replicas remained.
-func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *state.Change) int {
+func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *placement.Change) int {
 	r := request{version: findLargestAddition(change)}
 	return p.countOperators(index, change, r.allowsAfterDrops)
 }
@@ -301,7 +301,7 @@ func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *state.Chan
 // canSpreadOverOperators is false if the change would not fit even if only the listed
 // replicas remained, because an operator can take at most one copy of it.
 // releasedBytes is deducted from each worker's listed replicas.
-func (p *Planner) canSpreadOverOperators(change *state.Change, releasedBytes map[*node]int64) bool {
+func (p *Planner) canSpreadOverOperators(change *placement.Change, releasedBytes map[*node]int64) bool {
 	missingBytes, takenBytes := getFootprint(change), map[string]int64{}
 	p.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
@@ -317,7 +317,7 @@ func (p *Planner) canSpreadOverOperators(change *state.Change, releasedBytes map
 
 // explainNoCapacity returns why the change would not fit even if only the listed
 // replicas remained, or "". Such a change reserves nothing and blocks nothing.
-func (p *Planner) explainNoCapacity(change *state.Change) string {
+func (p *Planner) explainNoCapacity(change *placement.Change) string {
 	if count := p.countOperatorsWithCapacity(p.fleet.members, change); count < change.Dataset.Replicas {
 		return fmt.Sprintf(noCapacityPrefix+"a chunk of %s does not fit on workers of %d distinct operators, only of %d",
 			units.FormatSize(findLargestAddition(change).Size), change.Dataset.Replicas, count)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // requireAppendsStart submits a small change in every tenth cycle of four retentions.
@@ -36,7 +36,7 @@ func TestWaitingChangeBlocksNothingWhileDeletionsAreBlocked(t *testing.T) {
 			for range 60 {
 				runCycle()
 			}
-			require.EqualValues(t, 3, h.Totals().Count[state.Retired])
+			require.EqualValues(t, 3, h.Totals().Count[placement.Retired])
 			waiting := h.putChunks(0, 3, chunkSize)
 			h.requireAppendsStart(runCycle)
 			require.False(t, waiting.Started)

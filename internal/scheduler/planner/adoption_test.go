@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -13,7 +13,7 @@ func TestPausedDownloadsDoNotKeepHeldChangesFromStarting(t *testing.T) {
 	h := newHarness(t)
 	h.SetSetting("pause_downloads", "true")
 	workers := h.AddWorkers(3, 10_000*chunkSize)
-	putChunks := func(first, count int64) *state.Change {
+	putChunks := func(first, count int64) *placement.Change {
 		var chunks []*pb.ChunkSpec
 		for key := first; key < first+count; key++ {
 			chunks = append(chunks, h.NewChunk(key, key+1, chunkSize))
@@ -42,17 +42,17 @@ func TestCopyOnALaggingWorkerIsAdoptedOnceItCatchesUp(t *testing.T) {
 	h.lagging[workers[0]] = true
 	h.recordCopies(change, workers)
 	h.runCycles(20)
-	assert.Equal(t, workers[:1], listWorkers(change.Adds[0], state.Retired))
+	assert.Equal(t, workers[:1], listWorkers(change.Adds[0], placement.Retired))
 	h.lagging[workers[0]] = false
 	h.runUntilVisible(20, change)
 	assert.Empty(t, h.assignedCount)
 }
 
 // recordCopies records that each worker has every addition of the change on disk.
-func (h *harness) recordCopies(change *state.Change, workers []*state.Worker) {
+func (h *harness) recordCopies(change *placement.Change, workers []*placement.Worker) {
 	for _, worker := range workers {
 		for _, version := range change.Adds {
-			operation := h.NewOperation(state.OpRecordUnknown, version, worker)
+			operation := h.NewOperation(placement.OpRecordUnknown, version, worker)
 			operation.Amount = version.Size
 			h.RunCycle(operation)
 		}
@@ -70,7 +70,7 @@ func TestMigrationDownloadsAndDeletesNothingUntilItFinishes(t *testing.T) {
 		if held.IsPending() {
 			h.recordCopies(held, workers[index:index+1])
 		} else {
-			h.RunCycle(h.NewOperation(state.OpRecordUnknown, heldVersion, workers[index]))
+			h.RunCycle(h.NewOperation(placement.OpRecordUnknown, heldVersion, workers[index]))
 		}
 		h.runCycles(50)
 		h.changeLeader()
@@ -97,15 +97,15 @@ func TestMigrationDelaysNoRepairCorrectionOrUpload(t *testing.T) {
 	h.SetSetting("migrating", "true")
 	// The copies that this import lacks exceed the free disk space.
 	large := h.Put(h.NewChunk(100, 110, chunkSize), h.NewChunk(110, 120, 20*chunkSize))
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, large.Adds[0], workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, large.Adds[0], workers[0]))
 	h.runUntil(10, func() bool { return large.Started })
 
 	upload, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(50, 60, chunkSize)}, NewObjects: true})
 	assert.NoError(t, err)
 	h.runUntilVisible(30, h.PendingChange(upload.GetId()))
 	h.runUntilVisible(30, h.Put(h.NewChunk(0, 10, chunkSize)))
-	h.SetLiveness(workers[0], state.Dead)
-	h.runUntil(60, func() bool { return versions[1].CountEligible(state.Listed) == 3 })
+	h.SetLiveness(workers[0], placement.Dead)
+	h.runUntil(60, func() bool { return versions[1].CountEligible(placement.Listed) == 3 })
 }
 
 func TestHeldBulkChangeNeedsNoHeadroom(t *testing.T) {

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // The band, as ratios of a worker's fill to the mean fill.
@@ -256,7 +257,7 @@ func (p *Planner) getBandLimit(current *node) float64 {
 
 // startMove reports false if the copy would have to wait for a peer or for
 // origin_budget, or would take the space that a waiting demand needs.
-func (p *Planner) startMove(version *state.Version, source, destination *node) bool {
+func (p *Planner) startMove(version *placement.Version, source, destination *node) bool {
 	freeBytes, blockedSize := destination.getFreeBytes(), p.balancer.largestBlockedSize
 	if freeBytes >= blockedSize && freeBytes-version.Size < blockedSize {
 		return false
@@ -275,19 +276,19 @@ func (p *Planner) startMove(version *state.Version, source, destination *node) b
 }
 
 // keepsSites reports whether the move leaves the version's sites no worse.
-func (p *Planner) keepsSites(version *state.Version, source, destination *node) bool {
+func (p *Planner) keepsSites(version *placement.Version, source, destination *node) bool {
 	if source.entry.site == destination.entry.site {
 		return true
 	}
 	holders := listHolders(version)
-	moved := p.getSiteSpread(version, removeWorker(holders, source.worker), []*state.Worker{destination.worker})
+	moved := p.getSiteSpread(version, removeWorker(holders, source.worker), []*placement.Worker{destination.worker})
 	return moved.misplacedCount <= p.getSiteSpread(version, holders).misplacedCount
 }
 
 // isBetterPlacement accepts only a move that keeps the version's operators and sites, and
 // leaves the destination no fuller than the source, so moves end and never reverse. A source
 // above its capacity sheds to any destination with room.
-func (p *Planner) isBetterPlacement(version *state.Version, source, destination *node) bool {
+func (p *Planner) isBetterPlacement(version *placement.Version, source, destination *node) bool {
 	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
 	tolerance := 1e-6 * min(source.getShare(version.Size), destination.getShare(version.Size))
 	destinationFill, sourceFill := destination.entry.fill+destination.getShare(version.Size), source.entry.fill-source.getShare(version.Size)
@@ -298,9 +299,9 @@ func (p *Planner) isBetterPlacement(version *state.Version, source, destination 
 	return !slices.Contains(otherOperators, destination.worker.Operator) && p.keepsSites(version, source, destination)
 }
 
-func (p *Planner) canMove(version *state.Version, source, destination *node) bool {
-	isMovable := p.tasks[version] == nil && version.Phase == state.Visible && (version.ExtraReplicas == 0 || source.isAboveCapacity())
-	if !isMovable || version.FindReplica(source.worker).State != state.Listed || !p.isBetterPlacement(version, source, destination) {
+func (p *Planner) canMove(version *placement.Version, source, destination *node) bool {
+	isMovable := p.tasks[version] == nil && version.Phase == catalog.Visible && (version.ExtraReplicas == 0 || source.isAboveCapacity())
+	if !isMovable || version.FindReplica(source.worker).State != placement.Listed || !p.isBetterPlacement(version, source, destination) {
 		return false
 	}
 	// The source keeps its copy for a retention, so a move takes spare capacity.

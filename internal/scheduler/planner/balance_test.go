@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func (h *harness) addWorkersOfOperator(operator string, count int, capacity int64) (workers []*state.Worker) {
+func (h *harness) addWorkersOfOperator(operator string, count int, capacity int64) (workers []*placement.Worker) {
 	for range count {
 		name := fmt.Sprint(operator, "-", h.Number())
 		workers = append(workers, h.Connect(h.Register(name, operator, capacity)))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -20,10 +20,10 @@ func TestRetryingBulkDownloadsBlockNoRepairOrCorrection(t *testing.T) {
 	h.retrying = backfill.Adds
 	h.runCycles(5)
 
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	// With a healthy origin, the repairs take 387 cycles.
 	h.runUntil(400, func() bool {
-		return !slices.ContainsFunc(versions, func(version *state.Version) bool { return version.CountEligible(state.Listed) < 3 })
+		return !slices.ContainsFunc(versions, func(version *placement.Version) bool { return version.CountEligible(placement.Listed) < 3 })
 	})
 	for range 30 {
 		h.runUntilVisible(30, h.Put(h.NewChunk(0, 10, chunkSize)))
@@ -40,7 +40,7 @@ func TestInheritedExtrasLeaveSpaceForTheFloor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			version := h.addChunks(1, h.AddWorkers(6, 100*chunkSize))[0]
-			h.RunCycle(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: testCase.inheritedCount})
+			h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: testCase.inheritedCount})
 			request := &pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 0, End: 10}}}
 			for start := range int64(8) {
 				request.Add = append(request.Add, h.NewChunk(start, start+1, 19500))
@@ -49,11 +49,11 @@ func TestInheritedExtrasLeaveSpaceForTheFloor(t *testing.T) {
 			require.NoError(t, err)
 			change := h.PendingChange(status.GetId())
 			for _, added := range change.Adds {
-				h.RunCycle(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: added.ID, Amount: testCase.staleCount})
+				h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID, Amount: testCase.staleCount})
 			}
 			h.runUntil(2000, func() bool {
 				for _, added := range change.Adds {
-					require.LessOrEqual(t, len(listWorkers(added, state.Confirmed)), 3)
+					require.LessOrEqual(t, len(listWorkers(added, placement.Confirmed)), 3)
 				}
 				return change.State == pb.ChangeState_CHANGE_STATE_VISIBLE
 			})
@@ -66,11 +66,11 @@ func TestDrainOfAQuarantinedWorkerRetiresItsConfirmedCopy(t *testing.T) {
 	workers := h.AddWorkers(3, 10*chunkSize)
 	h.stalled[workers[1]] = true
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
-	h.runUntil(20, func() bool { return slices.Contains(listWorkers(change.Adds[0], state.Confirmed), workers[0]) })
-	h.RunCycle(&pb.Operation{Kind: state.OpSetQuarantine, Worker: workers[0].ID, Message: "invalid proof"})
+	h.runUntil(20, func() bool { return slices.Contains(listWorkers(change.Adds[0], placement.Confirmed), workers[0]) })
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: workers[0].ID, Message: "invalid proof"})
 	clear(h.stalled)
 	h.AddWorkers(1, 10*chunkSize)
 	h.runUntilVisible(100, change)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	h.runUntil(200, func() bool { return len(workers[0].Versions) == 0 })
 }

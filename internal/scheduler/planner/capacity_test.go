@@ -6,26 +6,26 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // These tests are about small or nearly full fleets, where one chunk matters.
 
 func (h *harness) setFloor(floor uint32) {
-	h.MustRun(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: statetest.DatasetName, Replicas: floor}}})
+	h.MustRun(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: placementtest.DatasetName, Replicas: floor}}})
 }
 
 // fillWorker lists count chunks of floor 1 on the worker, from key start on.
-func (h *harness) fillWorker(worker *state.Worker, start, count int64) {
+func (h *harness) fillWorker(worker *placement.Worker, start, count int64) {
 	for key := start; key < start+count; key++ {
 		h.AddVisible(key, key+1, chunkSize, worker)
 	}
 }
 
 // putChunks submits one change that adds count chunks, from key start on.
-func (h *harness) putChunks(start, count, size int64) *state.Change {
+func (h *harness) putChunks(start, count, size int64) *placement.Change {
 	var chunks []*pb.ChunkSpec
 	for key := start; key < start+count; key++ {
 		chunks = append(chunks, h.NewChunk(key, key+1, size))
@@ -47,7 +47,7 @@ func TestBalanceMovesEnd(t *testing.T) {
 }
 
 // newFragmentedChange starts a change of which two of the three chunks fit.
-func newFragmentedChange(t *testing.T) (*harness, *state.Change) {
+func newFragmentedChange(t *testing.T) (*harness, *placement.Change) {
 	h := newHarness(t)
 	h.setFloor(1)
 	h.AddWorkers(2, 19*chunkSize/10)
@@ -64,8 +64,8 @@ func TestSuspensionReleasesTheSpaceOfDependents(t *testing.T) {
 	change, dependent := h.putChunks(0, 3, chunkSize), h.putChunks(0, 1, chunkSize/2)
 	h.runCycles(2)
 	require.True(t, change.Started && dependent.Started)
-	h.SetLiveness(workers[0], state.Dead)
-	h.SetLiveness(workers[1], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
+	h.SetLiveness(workers[1], placement.Dead)
 	h.runUntil(100, func() bool { return h.Totals().UsedBytes == 0 })
 }
 
@@ -85,7 +85,7 @@ func TestChangeThatNoLongerFitsGivesItsSpaceToADrain(t *testing.T) {
 	change := h.putChunks(0, 3, chunkSize)
 	h.runCycles(15)
 	require.True(t, change.Started)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, leaving))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, leaving))
 	h.runUntil(300, func() bool { return len(leaving.Versions) == 0 })
 }
 
@@ -100,7 +100,7 @@ func TestStarvedChangeBlocksNothingWhileItsDependencyIsSuspended(t *testing.T) {
 	h.putChunks(0, 1, 18*chunkSize/10)
 	h.runCycles(50)
 	h.SetSetting("pause_downloads", "false")
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runUntil(30, func() bool { return !change.Started })
 	h.runUntilVisible(30, h.putChunks(10, 1, chunkSize/10))
 }
@@ -128,7 +128,7 @@ func TestDemandsWithoutSpaceDoNotKeepAnotherFromAFullWorker(t *testing.T) {
 	}
 	h.setFloor(2)
 	h.SetSetting("pause_rebalance", "false")
-	h.runUntil(100, func() bool { return statetest.GetReplicaState(small, other) == state.Listed })
+	h.runUntil(100, func() bool { return placementtest.GetReplicaState(small, other) == placement.Listed })
 }
 
 func TestCorrectionLeavesSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
@@ -170,9 +170,9 @@ func TestFreedSpaceGoesToAnUnavailableChunkBeforeAChange(t *testing.T) {
 	h.fillWorker(remaining, 0, 1)
 	h.fillWorker(remaining, 0, 1)
 	unavailable := h.AddVisible(1, 2, chunkSize, silent)
-	h.SetLiveness(silent, state.Suspect)
+	h.SetLiveness(silent, placement.Suspect)
 	h.putChunks(2, 1, chunkSize)
-	h.runUntil(60, func() bool { return unavailable.CountEligible(state.Listed) == 1 })
+	h.runUntil(60, func() bool { return unavailable.CountEligible(placement.Listed) == 1 })
 }
 
 func TestRevertFromRetainedCopiesNeedsNoFreeSpace(t *testing.T) {

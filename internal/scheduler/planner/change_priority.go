@@ -3,7 +3,8 @@ package planner
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -36,7 +37,7 @@ func (p *Planner) isNearlyPlaced(current *changeTask) bool {
 }
 
 // getTransferShare returns the share of the change's bytes that local builds do not save.
-func (p *Planner) getTransferShare(change *state.Change) float64 {
+func (p *Planner) getTransferShare(change *placement.Change) float64 {
 	var savedBytes int64
 	for _, version := range change.Adds {
 		sources := p.state.FindLocalSources(version)
@@ -71,13 +72,13 @@ func (p *Planner) reviewUnready(current *changeTask) {
 
 // findPendingBase returns the started change that adds a base of the version's patch, or nil. The
 // version cannot become visible before that change, and can be patched soon after it.
-func findPendingBase(version *state.Version) *state.Change {
-	if version.Patch == nil || version.Phase != state.Pending {
+func findPendingBase(version *placement.Version) *placement.Change {
+	if version.Patch == nil || version.Phase != catalog.Pending {
 		return nil
 	}
-	for _, removed := range state.FindOverlapping(version.Change.Removes, version.Start, version.End) {
-		isBase := removed.Phase == state.Pending && removed.Change.Started && slices.Contains(version.Patch.Bases, removed.SHA256)
-		if isBase && removed.CountEligible(state.Confirmed) < removed.Floor() {
+	for _, removed := range placement.FindOverlapping(version.Change.Removes, version.Start, version.End) {
+		isBase := removed.Phase == catalog.Pending && removed.Change.Started && slices.Contains(version.Patch.Bases, removed.SHA256)
+		if isBase && removed.CountEligible(placement.Confirmed) < removed.Floor() {
 			return removed.Change
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,7 +21,7 @@ const maxExtraWaitCycles = 3
 
 // changeTask is the planner's bookkeeping for one pending change.
 type changeTask struct {
-	change *state.Change
+	change *placement.Change
 	// reason is that of its downloads, and spareReason that of its spares, if it has any.
 	reason, spareReason pb.Reason
 	// replicaCount and footprint are what it adds to the sums of admission, and
@@ -40,7 +40,7 @@ type changeTask struct {
 	// retryAt is the end of its last postponement.
 	retryAt time.Duration
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
-	inheritedExtras map[*state.Version]int
+	inheritedExtras map[*placement.Version]int
 	// hadExtras means that an earlier start gave it some.
 	hadExtras bool
 
@@ -67,7 +67,7 @@ type changeSet = btree.Map[uint64, *changeTask]
 
 // admission tracks the pending changes and the disk space reserved for them.
 type admission struct {
-	changes     map[*state.Change]*changeTask
+	changes     map[*placement.Change]*changeTask
 	appendCount int64
 	started     changeSet
 	// waiting holds the unstarted changes to consider: corrections, appends and bulk
@@ -91,7 +91,7 @@ type admission struct {
 }
 
 func newAdmission() admission {
-	return admission{changes: map[*state.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals()}
+	return admission{changes: map[*placement.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals()}
 }
 
 // getUnplacedBytes returns the size of the replicas that pending changes have yet to be assigned.
@@ -129,7 +129,7 @@ func (a *admission) getWaiting(current *changeTask) waitingChanges {
 
 // findStarted returns the bookkeeping of the change if it is started. Otherwise
 // it releases what the version's task has counted toward a change.
-func (a *admission) findStarted(change *state.Change, task *task) *changeTask {
+func (a *admission) findStarted(change *placement.Change, task *task) *changeTask {
 	if current := a.changes[change]; current != nil && current.isStarted {
 		return current
 	}
@@ -155,7 +155,7 @@ func (p *Planner) reserveReplicas(task *task, replicaCount int) {
 }
 
 // observeChange brings the bookkeeping in line with the committed change.
-func (p *Planner) observeChange(change *state.Change) {
+func (p *Planner) observeChange(change *placement.Change) {
 	a := &p.admission
 	current := a.changes[change]
 	if !change.IsPending() {
@@ -210,7 +210,7 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 		a.started.Delete(change.ID)
 	}
 	// The largest go first, so that the small ones can even out the workers' finish times.
-	largestFirst := slices.SortedStableFunc(slices.Values(change.Adds), func(a, b *state.Version) int { return cmp.Compare(b.Size, a.Size) })
+	largestFirst := slices.SortedStableFunc(slices.Values(change.Adds), func(a, b *placement.Version) int { return cmp.Compare(b.Size, a.Size) })
 	for _, version := range largestFirst {
 		task := p.getTask(version)
 		p.markDirty(task)
@@ -243,14 +243,14 @@ func (p *Planner) resynchronizeChanges() {
 }
 
 func (p *Planner) failChange(task *task, message string) {
-	p.proposeOnChange(task.change, state.OpFailChange, message)
+	p.proposeOnChange(task.change, placement.OpFailChange, message)
 	p.markDirty(task)
 }
 
 // updateReadiness counts a pending version toward its change.
 func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	version, current := task.version, task.change
-	var confirmed []*state.Worker
+	var confirmed []*placement.Worker
 	for _, worker := range slices.Concat(c.holders, c.drainingHolders) {
 		if !p.fleet.getNode(worker).isHeard {
 			// It may have died while there was no leader.
@@ -306,7 +306,7 @@ func (p *Planner) publishChanges() {
 			deferred = append(deferred, current)
 			continue
 		}
-		p.proposeOnChange(current, state.OpPublishChange, "")
+		p.proposeOnChange(current, placement.OpPublishChange, "")
 	}
 	for _, current := range deferred {
 		a.publishable.Set(current.change.ID, current)
@@ -318,7 +318,7 @@ func (p *Planner) isAwaitingExtras(current *changeTask) bool {
 	for version := range current.inheritedExtras {
 		for i := range version.Replicas {
 			entry := p.findDownload(version, version.Replicas[i].Worker)
-			isRunning := entry != nil && p.getState(version, &version.Replicas[i]) == state.Assigned
+			isRunning := entry != nil && p.getState(version, &version.Replicas[i]) == placement.Assigned
 			if isRunning && p.fleet.isAboutToIdle(entry.finishAt-p.now.Seconds()) {
 				return true
 			}

@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,7 +17,7 @@ func TestCorrectionTakesOneTransferAndTheOldCopiesGoAfterTheRetention(t *testing
 	old := h.addChunks(1, h.AddWorkers(6, 10*chunkSize))[0]
 	assert.Equal(t, 11, h.runUntilVisible(20, h.Put(h.NewChunk(0, 10, chunkSize))))
 	h.runCycles(39)
-	assert.Len(t, listWorkers(old, state.Retired), 3)
+	assert.Len(t, listWorkers(old, placement.Retired), 3)
 	h.runCycles(4)
 	assert.Nil(t, h.Version(old.ID))
 	assert.Empty(t, h.planCycle().Operations)
@@ -39,10 +40,10 @@ func TestStalledAndLaggingDownloadsAreReplaced(t *testing.T) {
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	version := change.Adds[0]
 	h.runCycles(1)
-	first := listWorkers(version, state.Assigned)
+	first := listWorkers(version, placement.Assigned)
 	h.stalled[first[0]], h.stalled[first[1]], h.lagging[first[1]] = true, true, true
 	h.runUntilVisible(20, change)
-	assert.NotContains(t, listWorkers(version, state.Listed), first[0])
+	assert.NotContains(t, listWorkers(version, placement.Listed), first[0])
 	assert.Equal(t, 5, h.assignedCount[pb.Reason_REASON_CHANGE])
 }
 
@@ -55,7 +56,7 @@ func TestFaultyObjectFailsTheChange(t *testing.T) {
 	status, err := h.GetChange(change.ID)
 	require.NoError(t, err)
 	assert.Contains(t, status.GetError(), "origin answered 404")
-	assert.Equal(t, state.Visible, old.Phase)
+	assert.Equal(t, catalog.Visible, old.Phase)
 }
 
 func TestChangeThatCanNeverFitBlocksNothing(t *testing.T) {
@@ -73,7 +74,7 @@ func TestChangeThatCanNeverFitBlocksNothing(t *testing.T) {
 func TestChangesThatFitOnlyOneAtATimeAllFinish(t *testing.T) {
 	h := newHarness(t)
 	h.addChunks(6, h.AddWorkers(3, 9*chunkSize))
-	var changes []*state.Change
+	var changes []*placement.Change
 	for start := int64(0); start < 60; start += 20 {
 		changes = append(changes, h.Put(h.NewChunk(start, start+10, chunkSize), h.NewChunk(start+10, start+20, chunkSize)))
 	}
@@ -106,8 +107,8 @@ func TestCorrectionOvertakesABackfill(t *testing.T) {
 	h.runCycles(3)
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.Len(t, listWorkers(correction.Adds[0], state.Assigned), 3)
-	assert.Less(t, h.Totals().Count[state.Assigned], int64(10), "queues stay short")
+	assert.Len(t, listWorkers(correction.Adds[0], placement.Assigned), 3)
+	assert.Less(t, h.Totals().Count[placement.Assigned], int64(10), "queues stay short")
 }
 
 func TestOriginBudgetLimitsTheDownloadingWorkers(t *testing.T) {
@@ -116,7 +117,7 @@ func TestOriginBudgetLimitsTheDownloadingWorkers(t *testing.T) {
 	h.SetSetting("origin_budget", "200B/s")
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runUntil(30, func() bool {
-		require.LessOrEqual(t, h.Totals().Count[state.Assigned], int64(2))
+		require.LessOrEqual(t, h.Totals().Count[placement.Assigned], int64(2))
 		return !change.IsPending()
 	})
 }
@@ -130,12 +131,12 @@ func TestCorrectionOvertakesABurstOfAppends(t *testing.T) {
 	h.runCycles(3)
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.Len(t, listWorkers(correction.Adds[0], state.Assigned), 3)
+	assert.Len(t, listWorkers(correction.Adds[0], placement.Assigned), 3)
 }
 
 func TestWaitingReasonNamesUnusableWorkers(t *testing.T) {
 	h := newHarness(t)
-	h.SetLiveness(h.AddWorkers(3, 10*chunkSize)[0], state.Suspect)
+	h.SetLiveness(h.AddWorkers(3, 10*chunkSize)[0], placement.Suspect)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
 	assert.Contains(t, h.getWaitingReason(change), "1 of 3 workers take no downloads")
@@ -144,8 +145,8 @@ func TestWaitingReasonNamesUnusableWorkers(t *testing.T) {
 func TestCorrectionAvoidsAWorkerWhoseAssignmentsArriveLate(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(4, 10*chunkSize)
-	h.delays = map[*state.Worker]time.Duration{workers[0]: 5 * time.Second}
+	h.delays = map[*placement.Worker]time.Duration{workers[0]: 5 * time.Second}
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.ElementsMatch(t, workers[1:], listWorkers(change.Adds[0], state.Assigned))
+	assert.ElementsMatch(t, workers[1:], listWorkers(change.Adds[0], placement.Assigned))
 }

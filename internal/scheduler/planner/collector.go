@@ -1,7 +1,8 @@
 package planner
 
 import (
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -9,23 +10,23 @@ import (
 // versions once their retention has ended. It is independent of the placement
 // policy, and is called like a Planner.
 type Collector struct {
-	state *state.State
+	state *placement.State
 	// retired and replaced are keyed by the commit from which the retention counts.
 	retired  priorityQueue[uint64, retiredCopy]
-	replaced priorityQueue[uint64, *state.Version]
+	replaced priorityQueue[uint64, *placement.Version]
 	// retries and expiryRetries hold what was due, until it is seen to be done.
 	retries       timerQueue[retiredCopy]
-	expiryRetries []*state.Version
+	expiryRetries []*placement.Version
 }
 
 type retiredCopy struct {
-	version *state.Version
-	worker  *state.Worker
+	version *placement.Version
+	worker  *placement.Worker
 	since   uint64
 }
 
 // NewCollector scans the unsettled versions.
-func NewCollector(current *state.State) *Collector {
+func NewCollector(current *placement.State) *Collector {
 	c := &Collector{state: current}
 	for version := range current.UnsettledVersions() {
 		c.trackVersion(version, 0)
@@ -34,7 +35,7 @@ func NewCollector(current *state.State) *Collector {
 }
 
 // ObserveCommit tracks the copies that a command retired.
-func (c *Collector) ObserveCommit(result *state.Result) {
+func (c *Collector) ObserveCommit(result *placement.Result) {
 	if result.Delta == nil {
 		return
 	}
@@ -44,13 +45,13 @@ func (c *Collector) ObserveCommit(result *state.Result) {
 }
 
 // trackVersion tracks what was retired or replaced by commit first or later.
-func (c *Collector) trackVersion(version *state.Version, first uint64) {
+func (c *Collector) trackVersion(version *placement.Version, first uint64) {
 	for i := range version.Replicas {
-		if replica := &version.Replicas[i]; replica.State == state.Retired && replica.Since >= first {
+		if replica := &version.Replicas[i]; replica.State == placement.Retired && replica.Since >= first {
 			c.retired.push(replica.Since, retiredCopy{version, replica.Worker, replica.Since})
 		}
 	}
-	if version.Phase == state.Replaced && version.ReplacedAt >= first {
+	if version.Phase == catalog.Replaced && version.ReplacedAt >= first {
 		c.replaced.push(version.ReplacedAt, version)
 	}
 }
@@ -58,7 +59,7 @@ func (c *Collector) trackVersion(version *state.Version, first uint64) {
 // Plan adds the operations that are due to step.
 func (c *Collector) Plan(step *Step) {
 	if hold := c.state.RetentionHold(); hold != 0 && hold <= step.ExpiredNumber {
-		step.Add(&pb.Operation{Kind: state.OpEndRetentionHold})
+		step.Add(&pb.Operation{Kind: placement.OpEndRetentionHold})
 	}
 	c.expireVersions(step)
 	if c.state.Settings().AreDeletionsPaused() || c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
@@ -80,13 +81,13 @@ func (c *Collector) Plan(step *Step) {
 
 func (c *Collector) expireVersions(step *Step) {
 	for _, version := range c.expiryRetries {
-		if version.Phase == state.Replaced {
+		if version.Phase == catalog.Replaced {
 			c.replaced.push(version.ReplacedAt, version)
 		}
 	}
 	c.expiryRetries = nil
 	for version := range c.replaced.popDue(step.ExpiredNumber) {
-		step.Add(&pb.Operation{Kind: state.OpExpireVersion, Version: version.ID})
+		step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID})
 		c.expiryRetries = append(c.expiryRetries, version)
 		if step.IsFull() {
 			return
@@ -97,20 +98,20 @@ func (c *Collector) expireVersions(step *Step) {
 func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	version, worker := entry.version, entry.worker
 	replica := version.FindReplica(worker)
-	if replica == nil || replica.State != state.Retired || replica.Since != entry.since {
+	if replica == nil || replica.State != placement.Retired || replica.Since != entry.since {
 		return
 	}
 	c.retries.push(step.Now+c.state.Settings().SilenceTimeout(), entry)
 	operation := &pb.Operation{Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation}
 	switch {
-	case worker.Liveness == state.Dead && isRetained(version, replica):
-		operation.Kind = state.OpForget
+	case worker.Liveness == placement.Dead && isRetained(version, replica):
+		operation.Kind = placement.OpForget
 	case isNeededRoute(version, replica, step.ExpiredNumber):
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
-		operation.Kind = state.OpDrop
-	case version.Phase == state.Visible && worker.IsEligible() && needsRelisting(version, worker):
-		operation.Kind = state.OpList
+		operation.Kind = placement.OpDrop
+	case version.Phase == catalog.Visible && worker.IsEligible() && needsRelisting(version, worker):
+		operation.Kind = placement.OpList
 	default:
 		return
 	}
@@ -119,13 +120,13 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 
 // needsRelisting reports whether the worker's retired copy returns to a version below its floor. That restarts
 // its retention, so a draining worker's copy waits if silent holders and downloads would meet the floor.
-func needsRelisting(version *state.Version, worker *state.Worker) bool {
+func needsRelisting(version *placement.Version, worker *placement.Worker) bool {
 	expectedCount := 0
 	for _, replica := range version.Replicas {
-		isActive := replica.State == state.Assigned || replica.State == state.Confirmed || replica.State == state.Listed
+		isActive := replica.State == placement.Assigned || replica.State == placement.Confirmed || replica.State == placement.Listed
 		if isActive && replica.Worker.IsMember() {
 			expectedCount++
 		}
 	}
-	return version.CountEligible(state.Listed) < version.Floor() && (!worker.Draining || expectedCount < version.Floor())
+	return version.CountEligible(placement.Listed) < version.Floor() && (!worker.Draining || expectedCount < version.Floor())
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -59,8 +59,8 @@ func TestDrainEndsWhileCorrectionsSaturateEveryWorker(t *testing.T) {
 	for _, chunk := range h.newChunks(0, 200) {
 		h.Put(chunk)
 	}
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[4]))
-	h.runUntil(400, func() bool { return !slices.Contains(listWorkers(version, state.Listed), workers[4]) })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[4]))
+	h.runUntil(400, func() bool { return !slices.Contains(listWorkers(version, placement.Listed), workers[4]) })
 	assert.Greater(t, h.PendingChangeCount(), 100)
 }
 
@@ -70,9 +70,9 @@ func TestWorkerWithAgedDownloadsDelaysNoRepairOnOthers(t *testing.T) {
 	workers := h.AddWorkers(10, 200*chunkSize)
 	h.addChunks(300, workers)
 	h.AddWorkers(1, 200*chunkSize)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	h.runCycles(2)
-	h.SetLiveness(workers[5], state.Dead)
+	h.SetLiveness(workers[5], placement.Dead)
 	h.runUntil(200, func() bool { return len(workers[5].Versions) == 0 })
 }
 
@@ -90,11 +90,11 @@ func TestOnlyALargeCorrectionGoesToFastWorkersThatWouldShedIt(t *testing.T) {
 	h.SetSetting("pause_rebalance", "true")
 	fast, slow := h.addCurrentWorkers(3, "", 40*chunkSize, 150), h.addUnrelatedWorkers(3, 40*chunkSize)
 	h.addChunks(20, fast)
-	placeCorrection := func(size int64) []*state.Worker {
+	placeCorrection := func(size int64) []*placement.Worker {
 		change := h.Put(h.NewChunk(0, 10, size))
 		version := change.Adds[0]
 		h.runUntilVisible(20, change)
-		return listWorkers(version, state.Listed)
+		return listWorkers(version, placement.Listed)
 	}
 	assert.ElementsMatch(t, fast, placeCorrection(chunkSize))
 	assert.ElementsMatch(t, slow, placeCorrection(chunkSize/2))
@@ -106,7 +106,7 @@ func TestMassRepairLeavesFastWorkersSpaceForCorrectionsUntilItStalls(t *testing.
 	slow := h.addCurrentWorkers(4, "", 400*chunkSize, 50)
 	h.addChunks(200, slow)
 	fast := h.addCurrentWorkers(1, "", 50*chunkSize, 500)[0]
-	h.SetLiveness(slow[0], state.Dead)
+	h.SetLiveness(slow[0], placement.Dead)
 	h.runCycles(290)
 	assert.InDelta(t, 32*chunkSize, fast.Usage.UsedBytes, 7*chunkSize)
 	h.runUntil(100, func() bool { return fast.Usage.UsedBytes == 50*chunkSize })
@@ -119,10 +119,10 @@ func TestStalledRepairRepeatsAnOperatorUntilASlowOneHasItsCopies(t *testing.T) {
 	sibling := h.Connect(h.Register("sibling", workers[1].Operator, 100*chunkSize))
 	slow := h.registerWorker("slow", "", 100*chunkSize, 10)
 	h.SetSetting("pause_rebalance", "true")
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(290)
 	assert.Empty(t, sibling.Versions)
-	h.runUntil(400, func() bool { return sibling.Usage.Count[state.Listed]+slow.Usage.Count[state.Listed] == 20 })
+	h.runUntil(400, func() bool { return sibling.Usage.Count[placement.Listed]+slow.Usage.Count[placement.Listed] == 20 })
 	h.SetSetting("pause_rebalance", "false")
-	h.runUntil(2000, func() bool { return slow.Usage.Bytes[state.Listed] == 20*chunkSize })
+	h.runUntil(2000, func() bool { return slow.Usage.Bytes[placement.Listed] == 20*chunkSize })
 }

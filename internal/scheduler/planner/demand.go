@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -40,7 +41,7 @@ var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, large
 type demandQueue struct {
 	demands []demand
 	// counts holds the number of demands of each dataset that has any.
-	counts map[*state.Dataset]int
+	counts map[*placement.Dataset]int
 	// resumeIndex is where the next step continues behind the blocked demands, because
 	// those there may need other workers.
 	resumeIndex int
@@ -49,7 +50,7 @@ type demandQueue struct {
 // demand is obsolete unless its task's queuedAs names its queue.
 type demand struct {
 	task    *task
-	dataset *state.Dataset
+	dataset *placement.Dataset
 	// linkCheckAt is when serveLinks, having found no worker with its bytes, searches again.
 	linkCheckAt time.Duration
 	// readRate is the version's reported reads per second when it was queued.
@@ -67,7 +68,7 @@ func (q *demandQueue) insert(added demand) {
 	index := sort.Search(len(q.demands), func(i int) bool { return compareDemands(q.demands[i], added) > 0 })
 	q.demands = slices.Insert(q.demands, index, added)
 	if q.counts == nil {
-		q.counts = map[*state.Dataset]int{}
+		q.counts = map[*placement.Dataset]int{}
 	}
 	q.counts[added.dataset]++
 }
@@ -97,7 +98,7 @@ func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 }
 
 func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
-	if task.version.Phase != state.Pending {
+	if task.version.Phase != catalog.Pending {
 		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, p.now)
 	}
 	isSpare := p.needsOnlySpare(task, c)
@@ -128,7 +129,7 @@ func (p *Planner) isDeferred(reason pb.Reason) bool {
 func (p *Planner) serveQueue(reason pb.Reason) {
 	queue := &p.queues[reason]
 	var total, resumed blockedWork
-	byDataset := map[*state.Dataset]blockedWork{}
+	byDataset := map[*placement.Dataset]blockedWork{}
 	// The demands that stay are collected at the start of the queue.
 	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
 	for index < len(queue.demands) && p.canContinue() {
@@ -219,7 +220,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 		}
 		task.reviewedIn, task.planned = p.stepCount, nil
 	}
-	if version.Phase != state.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.awaitsAdoption(task, reason)) {
+	if version.Phase != catalog.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.awaitsAdoption(task, reason)) {
 		return demandEnded
 	}
 	c := p.classifyReplicas(task)

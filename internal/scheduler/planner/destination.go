@@ -4,15 +4,16 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // request describes one replica to place.
 type request struct {
-	version           *state.Version
+	version           *placement.Version
 	reason            pb.Reason
-	excludedWorkers   []*state.Worker
+	excludedWorkers   []*placement.Worker
 	excludedOperators []string
 	// partition, if not nil, excludes the workers that its gateways cannot reach.
 	partition       *sitePartition
@@ -26,7 +27,7 @@ type request struct {
 	// acceptsFailing, it goes to none of failedOn, and to no worker that has a penalty
 	// or has lost a copy of the version.
 	requiredOperator      string
-	failedOn              []*state.Worker
+	failedOn              []*placement.Worker
 	isHot, acceptsFailing bool
 	// acceptsDraining lets a draining holder build the replica locally.
 	acceptsDraining bool
@@ -44,7 +45,7 @@ type request struct {
 	// spread describes the sites of the version's other replicas.
 	spread siteSpread
 	// joiners holds the workers of those replicas whose cohort counts as a site.
-	joiners []*state.Worker
+	joiners []*placement.Worker
 	// freeSeconds of a transfer cost nothing, because the rest of its queue takes longer.
 	// So slow workers take part in a large job, but not in its end.
 	freeSeconds float64
@@ -72,7 +73,7 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	if r.isExtra && reason == hot {
 		p.restrictToPartition(&r, slices.Concat(c.holders, c.incoming))
 	}
-	if version.Phase == state.Pending && !r.isExtra {
+	if version.Phase == catalog.Pending && !r.isExtra {
 		r.requiredOperator = p.findRequiredOperator(&r)
 	}
 	return r
@@ -99,7 +100,7 @@ func (r *request) allowsWorker(candidate *node) bool {
 		return false
 	}
 	// A flapping worker's copy counts only until its change is visible.
-	if slices.Contains(r.excludedOperators, worker.Operator) || candidate.connection.isFlapping && r.version.Phase != state.Pending {
+	if slices.Contains(r.excludedOperators, worker.Operator) || candidate.connection.isFlapping && r.version.Phase != catalog.Pending {
 		return false
 	}
 	isFailing := candidate.health.penalty > 0 || candidate.connection.isFlapping || slices.Contains(r.failedOn, worker) || candidate.hasLost(r.version)
@@ -154,7 +155,7 @@ func (p *Planner) relaxPlacement(r *request) bool {
 }
 
 func (p *Planner) canRepeatOperator(r *request) bool {
-	if r.version.Phase == state.Pending {
+	if r.version.Phase == catalog.Pending {
 		// Its publication needs distinct operators, so that copy would release no draining holder.
 		return false
 	}
@@ -181,7 +182,7 @@ func (p *Planner) canAwaitOperator(r *request) bool {
 func (p *Planner) getDrainAge(r *request) float64 {
 	age := r.age
 	for _, replica := range r.version.Replicas {
-		if replica.State == state.Listed && replica.Worker.Draining {
+		if replica.State == placement.Listed && replica.Worker.Draining {
 			age = max(age, (p.state.Elapsed() - replica.Worker.DrainStartedAt).Seconds())
 		}
 	}
@@ -194,8 +195,8 @@ func (r *request) allowsAfterDrops(candidate *node) bool {
 	return getUnlistedSpace(worker) >= r.version.Size && !slices.Contains(r.excludedOperators, worker.Operator)
 }
 
-func getUnlistedSpace(worker *state.Worker) int64 {
-	return worker.Spec.GetCapacity() - worker.Usage.Bytes[state.Listed]
+func getUnlistedSpace(worker *placement.Worker) int64 {
+	return worker.Spec.GetCapacity() - worker.Usage.Bytes[placement.Listed]
 }
 
 func (p *Planner) containsNode(index nodeIndex, matches func(*node) bool) (isFound bool) {
@@ -212,8 +213,8 @@ func (p *Planner) isFeasible(r *request) (isFeasible bool) {
 		isFeasible = p.canHold(r, item.node)
 		return !isFeasible && item.key >= float64(r.version.Size)
 	})
-	return isFeasible || slices.ContainsFunc(p.listUsableLinkHolders(r.version), func(worker *state.Worker) bool {
-		return p.canBuildLocally(r, state.LocalSource{Worker: worker})
+	return isFeasible || slices.ContainsFunc(p.listUsableLinkHolders(r.version), func(worker *placement.Worker) bool {
+		return p.canBuildLocally(r, placement.LocalSource{Worker: worker})
 	})
 }
 
@@ -269,7 +270,7 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 
 // canBuildLocally accepts a lagging holder, whose delay is part of its cost. Without
 // acceptsDraining it refuses a draining one, because each new copy would prolong the drain by a retention.
-func (p *Planner) canBuildLocally(r *request, source state.LocalSource) bool {
+func (p *Planner) canBuildLocally(r *request, source placement.LocalSource) bool {
 	worker, holder := source.Worker, p.fleet.getNode(source.Worker)
 	// The worker stores the patch until it has built the copy.
 	hasSpace := holder.getFreeBytes() >= r.version.Size+source.TransferSize && p.canOperatorSpareSpace(r, worker.Operator) ||

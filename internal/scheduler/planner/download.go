@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // download is the planner's bookkeeping for one assigned replica.
 type download struct {
-	version *state.Version
+	version *placement.Version
 	// size repeats the version's, which spares each report a cache miss.
 	size        int64
 	destination *node
@@ -106,7 +106,7 @@ func comparePriorities(a, b *download) int {
 	}
 }
 
-func (n *node) findDownload(version *state.Version) *download {
+func (n *node) findDownload(version *placement.Version) *download {
 	for _, entry := range n.downloads {
 		if entry.version == version {
 			return entry
@@ -115,7 +115,7 @@ func (n *node) findDownload(version *state.Version) *download {
 	return nil
 }
 
-func (p *Planner) findDownload(version *state.Version, worker *state.Worker) *download {
+func (p *Planner) findDownload(version *placement.Version, worker *placement.Worker) *download {
 	if current := p.fleet.nodes[worker]; current != nil {
 		return current.findDownload(version)
 	}
@@ -129,7 +129,7 @@ func (n *node) hasOriginDownload() bool {
 }
 
 // addDownload queues the download that an offer describes.
-func (p *Planner) addDownload(version *state.Version, reason pb.Reason, accepted *offer, source *node) *download {
+func (p *Planner) addDownload(version *placement.Version, reason pb.Reason, accepted *offer, source *node) *download {
 	current := accepted.node
 	if len(current.downloads) == 0 {
 		current.health.completedAt = p.now
@@ -171,7 +171,7 @@ func (n *node) insertDownload(entry *download, model *costModel) {
 }
 
 // observeDownload brings the bookkeeping in line with an ASSIGNED record.
-func (p *Planner) observeDownload(version *state.Version, replica *state.Replica) {
+func (p *Planner) observeDownload(version *placement.Version, replica *placement.Replica) {
 	current := p.fleet.getNode(replica.Worker)
 	if entry := current.findDownload(version); entry != nil {
 		if entry.reason != replica.Reason {
@@ -212,10 +212,10 @@ func (p *Planner) setSource(entry *download, source *node) {
 func (p *Planner) pruneDownloads(current *node) {
 	current.downloads = slices.DeleteFunc(current.downloads, func(entry *download) bool {
 		replica := entry.version.FindReplica(current.worker)
-		if replica != nil && replica.State == state.Assigned {
+		if replica != nil && replica.State == placement.Assigned {
 			return false
 		}
-		if replica != nil && (replica.State == state.Confirmed || replica.State == state.Listed || replica.State == state.Retired) {
+		if replica != nil && (replica.State == placement.Confirmed || replica.State == placement.Listed || replica.State == placement.Retired) {
 			p.recordCompletion(entry)
 		}
 		p.setSource(entry, nil)

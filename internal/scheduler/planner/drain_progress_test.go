@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -23,7 +23,7 @@ func TestDrainEndsWhileAChangeIsPending(t *testing.T) {
 		holder = workers[1]
 	}
 	require.Len(t, holder.Versions, 1)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
 	h.runCycles(300)
 	require.True(t, change.IsPending())
 	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
@@ -36,7 +36,7 @@ func TestDrainEndsWithOneRemainingOperator(t *testing.T) {
 	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
 	holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
 	h.AddVisible(0, 10, chunkSize, workers[0], holder)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
 	h.runCycles(300)
 	require.Len(t, workers[1].Versions, 1)
 	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
@@ -50,14 +50,14 @@ func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
 			workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
 			holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
 			version := h.AddVisible(0, 10, chunkSize, workers[0], holder)
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
 			h.runCycles(400)
-			require.Contains(t, listWorkers(version, state.Listed), holder, "require_agreement needs two operators")
+			require.Contains(t, listWorkers(version, placement.Listed), holder, "require_agreement needs two operators")
 			assert.Contains(t, h.planner.ExplainVersion(version), "outside the operators [a]")
 			if event == "join" {
 				h.addWorkersOfOperator("c", 1, 10*chunkSize)
 			} else {
-				h.SetLiveness(holder, state.Dead)
+				h.SetLiveness(holder, placement.Dead)
 			}
 			h.runUntil(100, func() bool { return len(holder.Versions) == 0 })
 		})
@@ -66,7 +66,7 @@ func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
 
 // newStalledChange returns a change of floor 2 whose first chunk is confirmed on two
 // workers of distinct operators, and whose second chunk's downloads never end.
-func newStalledChange(t *testing.T, priority pb.ChangePriority) (*harness, *state.Change, []*state.Worker) {
+func newStalledChange(t *testing.T, priority pb.ChangePriority) (*harness, *placement.Change, []*placement.Worker) {
 	h := newHarness(t)
 	h.setFloor(2)
 	holders, stalled := h.AddWorkers(2, chunkSize), h.AddWorkers(2, 5*chunkSize)
@@ -85,9 +85,9 @@ func TestDrainReplacesACopyOfAPendingVersionThatHasItsFloor(t *testing.T) {
 		t.Run(priority.String(), func(t *testing.T) {
 			h, change, holders := newStalledChange(t, priority)
 			h.AddWorkers(1, chunkSize)
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
 			h.runUntil(100, func() bool {
-				require.GreaterOrEqual(t, change.Adds[0].CountEligible(state.Confirmed), 2)
+				require.GreaterOrEqual(t, change.Adds[0].CountEligible(placement.Confirmed), 2)
 				return len(holders[0].Versions) == 0
 			})
 			require.True(t, change.IsPending())
@@ -101,18 +101,18 @@ func TestDrainReplacesACopyOfAPendingVersionThatHasItsFloor(t *testing.T) {
 func TestChangeIsPublishedOnADrainingHolderWithoutAReplacement(t *testing.T) {
 	h, change, holders := newStalledChange(t, pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED)
 	h.addWorkersOfOperator(holders[1].Operator, 1, chunkSize)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
 	for range 400 {
 		h.runCycles(1)
 		require.True(t, change.Started)
-		require.ElementsMatch(t, holders, listWorkers(change.Adds[0], state.Confirmed))
+		require.ElementsMatch(t, holders, listWorkers(change.Adds[0], placement.Confirmed))
 	}
 	clear(h.stalled)
 	h.runUntilVisible(200, change)
 }
 
 // runUntilVisibleWithoutSuspension requires that the change is started in every cycle.
-func (h *harness) runUntilVisibleWithoutSuspension(maxCycles int, change *state.Change) {
+func (h *harness) runUntilVisibleWithoutSuspension(maxCycles int, change *placement.Change) {
 	h.runUntil(maxCycles, func() bool {
 		require.True(h.t, change.Started || !change.IsPending(), "the change is suspended")
 		return change.State == pb.ChangeState_CHANGE_STATE_VISIBLE
@@ -126,7 +126,7 @@ func TestDrainLeavesTheSpaceThatAPendingChangeHasReserved(t *testing.T) {
 	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 155), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 	require.NoError(t, err)
 	h.runCycles(350)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	h.runUntilVisibleWithoutSuspension(2000, h.PendingChange(status.GetId()))
 	assert.NotZero(t, h.assignedCount[pb.Reason_REASON_DRAIN], "the drain uses the spare space")
 }
@@ -143,7 +143,7 @@ func TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator(t *testing.T) {
 	for _, version := range change.Adds[:10] {
 		h.Place(version, large, draining)
 	}
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, draining))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, draining))
 	h.runUntilVisibleWithoutSuspension(2000, change)
 }
 
@@ -159,14 +159,14 @@ func TestDrainUsesAnOperatorThatThePendingChangeNoLongerNeeds(t *testing.T) {
 	for _, version := range change.Adds {
 		h.Place(version, workers[0])
 	}
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	h.runUntil(400, func() bool { return len(workers[0].Versions) == 0 })
 	assert.True(t, change.IsPending())
 }
 
 func TestChangeWithADrainingHolderIsNotSuspendedForAnExtraReplica(t *testing.T) {
 	h, change, holders := newStalledChange(t, pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED)
-	h.RunCycle(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: change.Adds[0].ID, Amount: 1}, h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: change.Adds[0].ID, Amount: 1}, h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
 	for range 400 {
 		h.runCycles(1)
 		require.True(t, change.Started, h.getWaitingReason(change))
@@ -177,15 +177,15 @@ func TestChangeWithADrainingHolderIsNotSuspendedForAnExtraReplica(t *testing.T) 
 }
 
 // newDrainDuringMigration drains the only holder of a chunk of an incomplete import.
-func newDrainDuringMigration(t *testing.T) (*harness, *state.Worker) {
+func newDrainDuringMigration(t *testing.T) (*harness, *placement.Worker) {
 	h := newHarness(t)
 	h.setFloor(1)
 	h.SetSetting("migrating", "true")
 	holder := h.AddWorkers(2, 10*chunkSize)[0]
 	version := h.putChunks(0, 2, chunkSize).Adds[0]
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, version, holder))
-	h.runUntil(30, func() bool { return version.CountEligible(state.Confirmed) == 1 })
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, version, holder))
+	h.runUntil(30, func() bool { return version.CountEligible(placement.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
 	h.runCycles(300)
 	return h, holder
 }
@@ -207,14 +207,14 @@ func TestDrainLeavesTheSpaceForLaterAdoptions(t *testing.T) {
 	h.SetSetting("migrating", "true")
 	workers := h.AddWorkers(2, chunkSize)
 	change := h.putChunks(0, 2, chunkSize)
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[0], workers[0]))
-	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(state.Confirmed) == 1 })
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[0], workers[0]))
+	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(placement.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	h.runCycles(100)
 	h.changeLeader()
 	h.runCycles(100)
 	require.Empty(t, h.assignedCount)
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[1], workers[1]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[1], workers[1]))
 	h.runUntilVisibleWithoutSuspension(30, change)
 }
 
@@ -230,13 +230,13 @@ func TestImportReadoptsADrainedCopyWhoseReplacementIsLost(t *testing.T) {
 	h.SetSetting("migrating", "true")
 	workers := h.AddWorkers(2, 10*chunkSize)
 	change := h.putChunks(0, 2, chunkSize)
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[0], workers[0]))
-	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(state.Confirmed) == 1 })
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[0], workers[0]))
+	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(placement.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	h.runUntil(60, func() bool { return workers[0].Usage.ActiveBytes() == 0 })
-	h.SetLiveness(workers[1], state.Dead)
+	h.SetLiveness(workers[1], placement.Dead)
 	h.runCycles(5)
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, change.Adds[1], h.AddWorkers(1, 10*chunkSize)[0]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[1], h.AddWorkers(1, 10*chunkSize)[0]))
 	h.runUntilVisible(60, change)
 	h.SetSetting("migrating", "false")
 	h.runUntil(100, func() bool { return len(workers[0].Versions) == 0 })

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func listDownloadReasons(version *state.Version) (reasons []pb.Reason) {
-	for _, worker := range listWorkers(version, state.Assigned) {
+func listDownloadReasons(version *placement.Version) (reasons []pb.Reason) {
+	for _, worker := range listWorkers(version, placement.Assigned) {
 		reasons = append(reasons, version.FindReplica(worker).Reason)
 	}
 	return reasons
@@ -26,7 +26,7 @@ func (h *harness) reportReads(reads ...*pb.VersionReads) {
 func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(7, 40*chunkSize)
-	var unavailable []*state.Version
+	var unavailable []*placement.Version
 	for index := range int64(23) {
 		if index < 20 {
 			h.AddVisible(index, index+1, chunkSize, workers[0], workers[1], workers[3])
@@ -35,7 +35,7 @@ func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
 		}
 	}
 	for _, worker := range workers[:3] {
-		h.SetLiveness(worker, state.Suspect)
+		h.SetLiveness(worker, placement.Suspect)
 	}
 	h.massFailure = true
 	h.runCycles(1)
@@ -43,7 +43,7 @@ func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
 		assert.Equal(t, []pb.Reason{pb.Reason_REASON_UNAVAILABLE}, listDownloadReasons(version))
 	}
 	h.runUntil(300, func() bool {
-		return unavailable[0].CountEligible(state.Listed) == 2
+		return unavailable[0].CountEligible(placement.Listed) == 2
 	})
 }
 
@@ -55,11 +55,11 @@ func TestMostReadUnavailableChunkIsRestoredFirst(t *testing.T) {
 	h.reportReads(&pb.VersionReads{Version: versions[10].ID, ReadCount: 1}, &pb.VersionReads{Version: versions[20].ID, ReadCount: 2})
 	h.runCycles(2)
 	for _, worker := range workers[:3] {
-		h.SetLiveness(worker, state.Suspect)
+		h.SetLiveness(worker, placement.Suspect)
 	}
-	h.runUntil(100, func() bool { return versions[20].CountEligible(state.Listed) == 1 })
+	h.runUntil(100, func() bool { return versions[20].CountEligible(placement.Listed) == 1 })
 	for _, version := range versions[:20] {
-		assert.Zero(t, version.CountEligible(state.Listed))
+		assert.Zero(t, version.CountEligible(placement.Listed))
 	}
 }
 
@@ -70,11 +70,11 @@ func TestDownloadsArePromotedOneByOneWhenTheLastCopyIsLost(t *testing.T) {
 	for _, worker := range workers[3:] {
 		h.stalled[worker] = true
 	}
-	h.SetLiveness(workers[0], state.Dead)
-	h.SetLiveness(workers[1], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
+	h.SetLiveness(workers[1], placement.Dead)
 	h.runCycles(3)
 	require.ElementsMatch(t, []pb.Reason{pb.Reason_REASON_LAST_COPY, pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
-	h.SetLiveness(workers[2], state.Suspect)
+	h.SetLiveness(workers[2], placement.Suspect)
 	h.runCycles(1)
 	assert.ElementsMatch(t, []pb.Reason{pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_LAST_COPY}, listDownloadReasons(version))
 }
@@ -86,12 +86,12 @@ func TestRepairDoesNotWaitForTheSweepOfOtherWorkers(t *testing.T) {
 	h.addChunks(100, workers[:3])
 	version := h.AddVisible(-10, 0, chunkSize, workers[3:]...)
 	h.runCycles(10)
-	for _, liveness := range []pb.Liveness{state.Suspect, state.Alive} {
+	for _, liveness := range []pb.Liveness{placement.Suspect, placement.Alive} {
 		for _, worker := range workers[:3] {
 			h.SetLiveness(worker, liveness)
 		}
 	}
-	h.SetLiveness(workers[3], state.Dead)
+	h.SetLiveness(workers[3], placement.Dead)
 	h.runCycles(1)
 	assert.Equal(t, []pb.Reason{pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
 }
@@ -103,10 +103,10 @@ func TestLastCopyPreemptsNoChangeWhileAWorkerIsIdle(t *testing.T) {
 	h.AddVisible(1, 2, 5*chunkSize, workers[3:6]...)
 	h.Put(h.NewChunk(2, 3, chunkSize))
 	h.runCycles(9)
-	h.SetLiveness(workers[0], state.Suspect)
-	h.SetLiveness(workers[1], state.Suspect)
+	h.SetLiveness(workers[0], placement.Suspect)
+	h.SetLiveness(workers[1], placement.Suspect)
 	h.runCycles(1)
-	destinations := listWorkers(version, state.Assigned)
+	destinations := listWorkers(version, placement.Assigned)
 	require.Len(t, destinations, 1)
 	assert.Contains(t, []uint32{workers[3].ID, workers[4].ID, workers[5].ID}, destinations[0].ID)
 }
@@ -121,7 +121,7 @@ func TestFirstCopiesOfSmallChunksAreSpreadEvenly(t *testing.T) {
 	h.setOverdue(true, workers[:3]...)
 	h.runCycles(1)
 	for _, worker := range workers[3:] {
-		assert.EqualValues(t, 5, worker.Usage.Count[state.Assigned], worker.Name)
+		assert.EqualValues(t, 5, worker.Usage.Count[placement.Assigned], worker.Name)
 	}
 }
 
@@ -131,7 +131,7 @@ func TestMostReadChunkIsRepairedFirst(t *testing.T) {
 	version := h.addChunks(30, workers[:3])[20]
 	h.reportReads(&pb.VersionReads{Version: version.ID, ReadCount: 1})
 	h.runCycles(2)
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(1)
 	assert.Equal(t, []pb.Reason{pb.Reason_REASON_REPAIR}, listDownloadReasons(version))
 }

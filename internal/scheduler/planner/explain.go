@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // This file tells operators what the planner knows and waits for.
@@ -19,25 +20,25 @@ func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 
 // ListEndangered returns up to limit of the chunks that CountEndangered counts,
 // those with the fewest replicas first.
-func (p *Planner) ListEndangered(limit int) []*state.Version {
-	var versions []*state.Version
+func (p *Planner) ListEndangered(limit int) []*placement.Version {
+	var versions []*placement.Version
 	for version, task := range p.tasks {
-		if task.isBelowFloor && version.Phase == state.Visible {
+		if task.isBelowFloor && version.Phase == catalog.Visible {
 			versions = append(versions, version)
 		}
 	}
-	slices.SortFunc(versions, func(a, b *state.Version) int {
-		return cmp.Or(cmp.Compare(a.CountEligible(state.Listed), b.CountEligible(state.Listed)), cmp.Compare(a.ID, b.ID))
+	slices.SortFunc(versions, func(a, b *placement.Version) int {
+		return cmp.Or(cmp.Compare(a.CountEligible(placement.Listed), b.CountEligible(placement.Listed)), cmp.Compare(a.ID, b.ID))
 	})
 	return versions[:min(limit, len(versions))]
 }
 
 // GetRemainingBytes returns the bytes that remain to be copied until a visible version has its floor.
-func (p *Planner) GetRemainingBytes(version *state.Version) int64 {
-	if version.Phase != state.Visible {
+func (p *Planner) GetRemainingBytes(version *placement.Version) int64 {
+	if version.Phase != catalog.Visible {
 		return 0
 	}
-	missingCount := max(version.Floor()-version.CountEligible(state.Listed)-version.CountEligible(state.Confirmed), 0)
+	missingCount := max(version.Floor()-version.CountEligible(placement.Listed)-version.CountEligible(placement.Confirmed), 0)
 	remainingBytes := int64(missingCount) * version.Size
 	for _, replica := range version.Replicas {
 		entry := p.findDownload(version, replica.Worker)
@@ -60,12 +61,12 @@ func (p *Planner) SumRemainingBytes() (remainingBytes int64) {
 }
 
 // ExplainWorker returns why the worker's start or downloads keep failing, or "". It takes constant time.
-func (p *Planner) ExplainWorker(worker *state.Worker) string {
+func (p *Planner) ExplainWorker(worker *placement.Worker) string {
 	if current := p.fleet.nodes[worker]; current != nil {
-		if current.hasStartTimedOut && worker.Liveness == state.Alive {
+		if current.hasStartTimedOut && worker.Liveness == placement.Alive {
 			return startTimeoutReason
 		}
-		if current.connection.isFlapping && worker.Liveness != state.Dead {
+		if current.connection.isFlapping && worker.Liveness != placement.Dead {
 			return flappingReason
 		}
 		return current.health.describeFailures()
@@ -74,7 +75,7 @@ func (p *Planner) ExplainWorker(worker *state.Worker) string {
 }
 
 // GetDownloadRate returns the worker's last observed bytes per second.
-func (p *Planner) GetDownloadRate(worker *state.Worker) (rate float64, isMeasured bool) {
+func (p *Planner) GetDownloadRate(worker *placement.Worker) (rate float64, isMeasured bool) {
 	if current := p.fleet.nodes[worker]; current != nil {
 		return current.throughput.rate, current.throughput.isMeasured
 	}
@@ -83,7 +84,7 @@ func (p *Planner) GetDownloadRate(worker *state.Worker) (rate float64, isMeasure
 
 // ExplainChange returns how many additions of a pending change have their floor,
 // and what the change waits for.
-func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason string) {
+func (p *Planner) ExplainChange(change *placement.Change) (readyCount int, reason string) {
 	current := p.admission.changes[change]
 	switch {
 	case p.state.IsRestoring():
@@ -109,8 +110,8 @@ func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason st
 }
 
 // ExplainVersion returns what a version waits for, or "" if it needs nothing.
-func (p *Planner) ExplainVersion(version *state.Version) string {
-	if version.Phase == state.Pending && !version.Change.Started {
+func (p *Planner) ExplainVersion(version *placement.Version) string {
+	if version.Phase == catalog.Pending && !version.Change.Started {
 		if current := p.admission.changes[version.Change]; current != nil && current.waitingReason != "" {
 			return current.waitingReason
 		}
@@ -118,7 +119,7 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 	}
 	task := p.tasks[version]
 	switch {
-	case task == nil || version.Phase == state.Expired:
+	case task == nil || version.Phase == catalog.Expired:
 		return ""
 	case task.queuedAs != noReason && p.settings.PauseDownloads:
 		return "downloads are paused"
@@ -135,7 +136,7 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 		return downloads
 	case task.failureMessage != "" && p.now < task.retryAt:
 		return task.describeFailure()
-	case version.Phase == state.Pending:
+	case version.Phase == catalog.Pending:
 		return cmp.Or(p.state.ExplainUnverified(version), p.state.ExplainUncheckedAdoption(version))
 	case task.isBelowFloor:
 		return "waiting for silent workers to return, or for repair_delay"
@@ -144,7 +145,7 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 }
 
 // describeDownloads describes one of the version's downloads, preferably one with an error.
-func (p *Planner) describeDownloads(version *state.Version) (text string) {
+func (p *Planner) describeDownloads(version *placement.Version) (text string) {
 	for _, replica := range version.Replicas {
 		entry := p.findDownload(version, replica.Worker)
 		if entry != nil && (text == "" || entry.lastError != "") {
@@ -155,7 +156,7 @@ func (p *Planner) describeDownloads(version *state.Version) (text string) {
 }
 
 // ExplainDownload describes the progress of an assigned replica.
-func (p *Planner) ExplainDownload(version *state.Version, worker *state.Worker) string {
+func (p *Planner) ExplainDownload(version *placement.Version, worker *placement.Worker) string {
 	entry := p.findDownload(version, worker)
 	if entry == nil {
 		return "downloading"

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // An operator takes one copy of a floor, so extra replicas can fill the only workers that a change or
@@ -45,7 +45,7 @@ func (p *Planner) countExtraBytes() map[*node]int64 {
 		version := tracked.version
 		var holders []*node
 		for _, replica := range version.Replicas {
-			if replica.State == state.Listed {
+			if replica.State == placement.Listed {
 				holders = append(holders, p.fleet.getNode(replica.Worker))
 			}
 		}
@@ -63,7 +63,7 @@ func (p *Planner) countExtraBytes() map[*node]int64 {
 }
 
 // claimWorkersForChange is called at each postponement of the change.
-func (p *Planner) claimWorkersForChange(change *state.Change) {
+func (p *Planner) claimWorkersForChange(change *placement.Change) {
 	if !p.canReduceExtras() || len(change.Adds) == 0 || !p.lacksCapacity(change) {
 		return
 	}

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -27,12 +28,12 @@ func (p *Planner) getSpaceAboveFloors() int64 {
 }
 
 // getClaimedBytes returns the part of spaceAboveFloors that the change needs.
-func (p *Planner) getClaimedBytes(change *state.Change) int64 {
+func (p *Planner) getClaimedBytes(change *placement.Change) int64 {
 	return getFootprint(change) + p.getHeadroom(change.IsBulk()) - p.getHeadroom(false)
 }
 
 // claimExtraSpace is called at each postponement of the change.
-func (p *Planner) claimExtraSpace(change *state.Change) {
+func (p *Planner) claimExtraSpace(change *placement.Change) {
 	h, byteCount := &p.hotspots, p.getClaimedBytes(change)
 	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || p.now >= h.claim.expiresAt) {
 		h.claim = spaceClaim{byteCount, p.now + 2*p.settings.SilenceTimeout() + 2*p.settings.Cycle}
@@ -51,10 +52,10 @@ func (p *Planner) limitExtraSpace() bool {
 		limit = min(limit, p.extraReduction.limitBytes)
 	}
 	limit = max(limit, 0)
-	var visible []*state.Version
+	var visible []*placement.Version
 	var usedBytes int64
 	for _, tracked := range h.tracked.Values() {
-		if version := tracked.version; version.Phase == state.Visible && version.ExtraReplicas > 0 {
+		if version := tracked.version; version.Phase == catalog.Visible && version.ExtraReplicas > 0 {
 			visible, usedBytes = append(visible, version), usedBytes+version.Size*int64(version.ExtraReplicas)
 		}
 	}
@@ -64,7 +65,7 @@ func (p *Planner) limitExtraSpace() bool {
 	}
 	for _, version := range visible {
 		extraCount := int64(float64(version.ExtraReplicas) * float64(limit) / float64(usedBytes))
-		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: extraCount})
+		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: extraCount})
 	}
 	return true
 }
@@ -73,20 +74,20 @@ func (p *Planner) limitExtraSpace() bool {
 // extra replicas without a destination. The current step must not have resized any extras.
 func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
 	h, replicaLoad := &p.hotspots, p.getReplicaLoad()
-	var unplaceable []*state.Version
+	var unplaceable []*placement.Version
 	var unplaceableBytes int64
 	for _, tracked := range h.tracked.Values() {
 		version, task := tracked.version, p.tasks[tracked.version]
-		if task == nil || !task.lacksReachableDestination || version.Phase != state.Visible {
+		if task == nil || !task.lacksReachableDestination || version.Phase != catalog.Visible {
 			continue
 		}
-		if target := getTarget(version); version.CountEligible(state.Listed) < target && h.rates[version.ID]/replicaLoad <= float64(target-1) {
+		if target := getTarget(version); version.CountEligible(placement.Listed) < target && h.rates[version.ID]/replicaLoad <= float64(target-1) {
 			unplaceable, unplaceableBytes = append(unplaceable, version), unplaceableBytes+version.Size
 		}
 	}
 	for _, id := range busyIDs {
 		version, needed := p.state.Version(id), h.rates[id]/replicaLoad
-		if version == nil || version.Phase != state.Visible || h.unusedBytes+unplaceableBytes < version.Size {
+		if version == nil || version.Phase != catalog.Visible || h.unusedBytes+unplaceableBytes < version.Size {
 			continue
 		}
 		if min(needed, float64(p.fleet.members.Len())) <= float64(getTarget(version)) || version.ExtraReplicas >= maxExtraReplicas {
@@ -95,7 +96,7 @@ func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
 		for ; h.unusedBytes < version.Size; unplaceable = unplaceable[1:] {
 			reduced := unplaceable[0]
 			h.unusedBytes, unplaceableBytes = h.unusedBytes+reduced.Size, unplaceableBytes-reduced.Size
-			p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: reduced.ID, Amount: int64(reduced.ExtraReplicas) - 1})
+			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: reduced.ID, Amount: int64(reduced.ExtraReplicas) - 1})
 		}
 		p.resizeExtras(version, needed)
 	}
@@ -105,14 +106,14 @@ func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
 // space must be reserved already. Pending extras never shrink, so it gets none if they need over half of
 // the spare space, or if an earlier start had some, which may have caused its suspension.
 func (p *Planner) inheritExtras(current *changeTask) {
-	change, extras := current.change, map[*state.Version]int{}
+	change, extras := current.change, map[*placement.Version]int{}
 	var extraBytes int64
 	for _, removed := range change.Removes {
 		extraCount := p.countInheritedExtras(removed)
 		if extraCount == 0 {
 			continue
 		}
-		successors := state.FindOverlapping(change.Adds, removed.Start, removed.End)
+		successors := placement.FindOverlapping(change.Adds, removed.Start, removed.End)
 		for _, added := range successors {
 			p.hotspots.trackSuccessor(added, removed)
 			count := (extraCount + len(successors) - 1) / len(successors)
@@ -120,14 +121,14 @@ func (p *Planner) inheritExtras(current *changeTask) {
 			extraBytes += int64(count) * added.Size
 		}
 	}
-	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds, func(added *state.Version) bool { return added.ExtraReplicas > 0 })
+	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds, func(added *placement.Version) bool { return added.ExtraReplicas > 0 })
 	if len(extras) == 0 || current.hadExtras || extraBytes > p.getSpareBytes(change.IsBulk())/2 {
 		extras = nil
 	}
 	current.inheritedExtras = extras
 	for _, added := range change.Adds {
 		if extras[added] != int(added.ExtraReplicas) {
-			p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: added.ID, Amount: int64(extras[added])})
+			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID, Amount: int64(extras[added])})
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -31,12 +31,12 @@ func TestExtraReplicasYieldTheirSpace(t *testing.T) {
 				}
 			}
 			runWithReads(100)
-			require.Greater(t, h.Totals().Count[state.Listed], int64(200))
+			require.Greater(t, h.Totals().Count[placement.Listed], int64(200))
 			if test.addedCount > 0 {
 				h.Put(h.newChunks(30, test.addedCount)...)
 			}
 			for index := range test.deadCount {
-				h.SetLiveness(workers[3*index], state.Dead)
+				h.SetLiveness(workers[3*index], placement.Dead)
 			}
 			runWithReads(test.cycleCount)
 			belowFloorCount, _ := h.planner.CountEndangered()
@@ -65,19 +65,19 @@ func TestExtraReplicasYieldSmallWorkersBesideALargeOne(t *testing.T) {
 				}
 			}
 			runWithReads()
-			require.EqualValues(t, 110, h.Totals().Count[state.Listed])
+			require.EqualValues(t, 110, h.Totals().Count[placement.Listed])
 			switch trigger {
 			case "correction":
 				h.Put(h.newChunks(29, 1)...)
 			case "large change":
 				h.Put(h.newChunks(30, 8)...)
 			case "repair":
-				h.SetLiveness(workers[0], state.Dead)
+				h.SetLiveness(workers[0], placement.Dead)
 			default:
 				clear(h.assignedCount)
 				h.Put(h.NewChunk(300, 310, 9*chunkSize))
 				runWithReads()
-				require.EqualValues(t, 110, h.Totals().Count[state.Listed])
+				require.EqualValues(t, 110, h.Totals().Count[placement.Listed])
 				require.Empty(t, h.assignedCount)
 				return
 			}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // A worker that returns within repair_delay is never dead, however briefly it runs. Once its
@@ -31,7 +31,7 @@ func (p *Planner) observeConnection(current *node) {
 	}
 	if h.isConnected = !h.isConnected; !h.isConnected {
 		uptime := p.now - h.changedAt
-		if current.worker.Liveness != state.Alive {
+		if current.worker.Liveness != placement.Alive {
 			uptime = max(uptime-p.settings.SilenceTimeout(), 0)
 		}
 		h.changedAt, h.excessDowntime = h.changedAt+uptime, max(h.excessDowntime-uptime, 0)
@@ -51,12 +51,12 @@ func (p *Planner) observeConnection(current *node) {
 }
 
 // isUnreliable reports whether the worker's copy of the task's version is to be replaced, although it serves.
-func (p *Planner) isUnreliable(task *task, worker *state.Worker) bool {
+func (p *Planner) isUnreliable(task *task, worker *placement.Worker) bool {
 	return p.fleet.getNode(worker).connection.isFlapping || worker == task.unreliableHolder && hasDrainingCopy(task.version)
 }
 
-func hasDrainingCopy(version *state.Version) bool {
-	return slices.ContainsFunc(version.Replicas, func(replica state.Replica) bool { return replica.Worker.Draining })
+func hasDrainingCopy(version *placement.Version) bool {
+	return slices.ContainsFunc(version.Replicas, func(replica placement.Replica) bool { return replica.Worker.Draining })
 }
 
 func (p *Planner) expireFlapping() {

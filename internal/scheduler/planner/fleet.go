@@ -3,16 +3,16 @@ package planner
 import (
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // fleet indexes the workers, so that a destination is found without a scan.
 type fleet struct {
-	nodes map[*state.Worker]*node
+	nodes map[*placement.Worker]*node
 	// stale holds the nodes whose index entries may be out of date.
 	stale []*node
 	// overdue holds the workers that have missed a report, until their next one.
-	overdue map[*state.Worker]bool
+	overdue map[*placement.Worker]bool
 	model   costModel
 
 	// members holds the workers whose replicas are expected to stay, by fill.
@@ -52,12 +52,12 @@ type indexEntry struct {
 
 func newFleet() fleet {
 	return fleet{
-		nodes: map[*state.Worker]*node{}, overdue: map[*state.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
+		nodes: map[*placement.Worker]*node{}, overdue: map[*placement.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
 		members: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex(), sites: newSiteTable(), operators: newOperatorTable(),
 	}
 }
 
-func (f *fleet) getNode(worker *state.Worker) *node {
+func (f *fleet) getNode(worker *placement.Worker) *node {
 	current := f.nodes[worker]
 	if current == nil {
 		current = &node{worker: worker, condition: getCondition(worker)}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -74,12 +74,12 @@ func TestQuarantinedWorkerLosesItsReplicasAndGetsNoDownload(t *testing.T) {
 	h := newHarness(t)
 	workers := h.addCurrentWorkers(5, "", 10*chunkSize, 100)
 	version := h.addChunks(1, workers)[0]
-	h.RunCycle(&pb.Operation{Kind: state.OpSetQuarantine, Worker: workers[0].ID, Message: "invalid proof"})
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: workers[0].ID, Message: "invalid proof"})
 	h.runCycles(3)
-	assert.Equal(t, []*state.Version{version}, h.planner.ListEndangered(10))
+	assert.Equal(t, []*placement.Version{version}, h.planner.ListEndangered(10))
 	assert.EqualValues(t, chunkSize-200, h.planner.SumRemainingBytes())
-	assert.NotEqual(t, workers[0].ID, version.FindReplica(listWorkers(version, state.Assigned)[0]).Source)
+	assert.NotEqual(t, workers[0].ID, version.FindReplica(listWorkers(version, placement.Assigned)[0]).Source)
 	h.runUntilVisible(40, h.Put(h.newChunks(1, 3)...))
-	assert.Equal(t, 3, version.CountEligible(state.Listed))
+	assert.Equal(t, 3, version.CountEligible(placement.Listed))
 	assert.Zero(t, workers[0].Usage.ActiveBytes())
 }

@@ -7,7 +7,8 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -64,7 +65,7 @@ type readRate struct {
 }
 
 type hotVersion struct {
-	version *state.Version
+	version *placement.Version
 	// neededAt is when the load last justified its extra replicas.
 	neededAt time.Duration
 	// shrunkAt is when they were last reduced to its load.
@@ -75,18 +76,18 @@ type hotVersion struct {
 
 // inheritNeed keeps a correction from restarting the time after which the extras shrink.
 func (v *hotVersion) inheritNeed(now time.Duration) {
-	if len(v.predecessors) == 0 && v.version.Phase == state.Pending {
+	if len(v.predecessors) == 0 && v.version.Phase == catalog.Pending {
 		v.neededAt = now
 	}
 	for _, predecessor := range v.predecessors {
 		v.neededAt = max(v.neededAt, predecessor.neededAt)
 	}
-	if v.version.Phase != state.Pending {
+	if v.version.Phase != catalog.Pending {
 		v.predecessors = nil
 	}
 }
 
-func (h *hotspots) trackSuccessor(added, removed *state.Version) {
+func (h *hotspots) trackSuccessor(added, removed *placement.Version) {
 	predecessor, found := h.tracked.Get(removed.ID)
 	if !found {
 		return
@@ -103,7 +104,7 @@ func newHotspots() hotspots {
 	return hotspots{rates: map[uint64]float64{}, unservedAt: map[uint64]time.Duration{}, readReplacedIDs: map[uint64]bool{}}
 }
 
-func (h *hotspots) track(version *state.Version, now time.Duration) {
+func (h *hotspots) track(version *placement.Version, now time.Duration) {
 	if version.ExtraReplicas == 0 {
 		return
 	}
@@ -140,7 +141,7 @@ func (p *Planner) getReplicaLoad() float64 {
 
 // countInheritedExtras returns the extra replicas that a correction of removed gets. It omits those for failed
 // links, which would go to any worker and count toward the limit of countNeededExtras.
-func (p *Planner) countInheritedExtras(removed *state.Version) int {
+func (p *Planner) countInheritedExtras(removed *placement.Version) int {
 	extraCount := int(removed.ExtraReplicas)
 	if extraCount == 0 || p.countPartitionExtras(removed) == 0 {
 		return extraCount
@@ -190,7 +191,7 @@ func (p *Planner) adjustExtraReplicas() {
 	operationCount := len(p.step.Operations)
 	for _, id := range busyIDs {
 		version := p.state.Version(id)
-		if version == nil || version.Phase != state.Visible {
+		if version == nil || version.Phase != catalog.Visible {
 			continue
 		}
 		p.addHotLoad(version, h.rates[id]/float64(getTarget(version)))
@@ -204,7 +205,7 @@ func (p *Planner) adjustExtraReplicas() {
 		switch needed := h.rates[version.ID] / replicaLoad; {
 		case !version.IsLive() || version.ExtraReplicas == 0:
 			h.tracked.Delete(version.ID)
-		case version.Phase == state.Pending:
+		case version.Phase == catalog.Pending:
 			p.addHotLoad(version, replicaLoad)
 		case needed >= shrinkShare*float64(getTarget(version)):
 			tracked.neededAt = p.now
@@ -237,9 +238,9 @@ func (p *Planner) sumReadRates() {
 	}
 }
 
-func (p *Planner) addHotLoad(version *state.Version, load float64) {
+func (p *Planner) addHotLoad(version *placement.Version, load float64) {
 	for _, replica := range version.Replicas {
-		if replica.State == state.Assigned || replica.State == state.Confirmed || replica.State == state.Listed {
+		if replica.State == placement.Assigned || replica.State == placement.Confirmed || replica.State == placement.Listed {
 			current := p.fleet.getNode(replica.Worker)
 			current.hotLoad += load
 			p.hotspots.loaded = append(p.hotspots.loaded, current)
@@ -248,12 +249,12 @@ func (p *Planner) addHotLoad(version *state.Version, load float64) {
 }
 
 // resizeExtras sets the extra replicas for a load that needs this many replicas in all.
-func (p *Planner) resizeExtras(version *state.Version, needed float64) {
+func (p *Planner) resizeExtras(version *placement.Version, needed float64) {
 	target := int(min(math.Ceil(needed*growthMargin), float64(p.fleet.members.Len())))
 	target = max(target, p.sumHotQuotas(version))
 	fittingCount := int64(version.ExtraReplicas) + p.hotspots.unusedBytes/max(version.Size, 1)
 	if extra := min(int64(max(target-version.Floor(), 0)), maxExtraReplicas, fittingCount); extra != int64(version.ExtraReplicas) {
 		p.hotspots.unusedBytes -= (extra - int64(version.ExtraReplicas)) * version.Size
-		p.step.Add(&pb.Operation{Kind: state.OpSetExtraReplicas, Version: version.ID, Amount: extra})
+		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: extra})
 	}
 }

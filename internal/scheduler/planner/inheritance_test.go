@@ -5,7 +5,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -20,9 +21,9 @@ func TestSuccessorPublishesTheAdditionsThatItInherits(t *testing.T) {
 			h.runCycles(cyclesBefore)
 			second := h.Put(unchanged, h.NewChunk(10, 20, chunkSize))
 			h.runCycles(cyclesAfter)
-			h.RunCycle(&pb.Operation{Kind: state.OpFailChange, Change: first.ID})
+			h.RunCycle(&pb.Operation{Kind: placement.OpFailChange, Change: first.ID})
 			h.runUntilVisible(15, second)
-			assert.Equal(t, state.Visible, inherited.Phase)
+			assert.Equal(t, catalog.Visible, inherited.Phase)
 		}
 	}
 }
@@ -33,11 +34,11 @@ func TestChangeThatCannotFitIsSupersededWhenItsReplacementIsVisible(t *testing.T
 	first, second := h.Put(h.NewChunk(0, 10, 11*chunkSize)), h.Put(h.NewChunk(0, 10, 12*chunkSize))
 	failing := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(3)
-	h.RunCycle(&pb.Operation{Kind: state.OpFailChange, Change: failing.ID})
+	h.RunCycle(&pb.Operation{Kind: placement.OpFailChange, Change: failing.ID})
 	assert.True(t, first.IsPending() && second.IsPending())
 
 	h.runUntilVisible(20, h.Put(h.NewChunk(0, 10, chunkSize)))
-	for _, change := range []*state.Change{first, second} {
+	for _, change := range []*placement.Change{first, second} {
 		assert.Equal(t, pb.ChangeState_CHANGE_STATE_SUPERSEDED, change.State)
 	}
 }
@@ -49,7 +50,7 @@ func TestChangeWithAnExpectationSupersedesOneThatCannotFit(t *testing.T) {
 	request := &pb.ChangeRequest{
 		Dataset: oversized.Dataset.Name, Add: []*pb.ChunkSpec{h.NewChunk(0, 10, chunkSize)}, ExpectedVersions: []uint64{oversized.Adds[0].ID}, AllowShrink: true,
 	}
-	h.MustRun(state.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0])
+	h.MustRun(placement.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1)[0])
 	h.runUntilVisible(20, h.PendingChange(oversized.ID+1))
 	assert.Equal(t, pb.ChangeState_CHANGE_STATE_SUPERSEDED, oversized.State)
 }

@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -10,7 +10,7 @@ const maxInterleavingWindow = 2048
 
 // canInterleave reports whether the version's next replica can wait without delaying
 // its change, because the rest of the queue takes longer than its transfer.
-func (p *Planner) canInterleave(version *state.Version, reason pb.Reason, freeSeconds float64) bool {
+func (p *Planner) canInterleave(version *placement.Version, reason pb.Reason, freeSeconds float64) bool {
 	meanRate := p.fleet.getTotalRate() / float64(max(p.fleet.members.Len(), 1))
 	return (reason == largeChange || reason == bulkChange) && float64(version.Size)/meanRate < freeSeconds
 }

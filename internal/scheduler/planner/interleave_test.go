@@ -6,14 +6,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // countSingleGroup returns the number of versions whose three replicas are all in one group.
-func countSingleGroup(t *testing.T, versions []*state.Version, getGroup func(*state.Worker) uint32) (count int) {
+func countSingleGroup(t *testing.T, versions []*placement.Version, getGroup func(*placement.Worker) uint32) (count int) {
 	for _, version := range versions {
-		holders := listWorkers(version, state.Listed)
+		holders := listWorkers(version, placement.Listed)
 		require.Len(t, holders, 3)
 		if getGroup(holders[0]) == getGroup(holders[1]) && getGroup(holders[1]) == getGroup(holders[2]) {
 			count++
@@ -27,8 +27,8 @@ func TestWorkersThatFinishTogetherGetDifferentChunks(t *testing.T) {
 	// With few chunks for each worker, the band makes the sites take turns.
 	for _, workerCount := range []int{120, 30} {
 		h := newHarness(t)
-		getSite := func(worker *state.Worker) uint32 { return worker.ID % 2 }
-		h.bytesPerCycle = map[*state.Worker]int64{}
+		getSite := func(worker *placement.Worker) uint32 { return worker.ID % 2 }
+		h.bytesPerCycle = map[*placement.Worker]int64{}
 		for _, worker := range h.AddWorkers(workerCount, 100*chunkSize) {
 			if getSite(worker) == 1 {
 				h.bytesPerCycle[worker] = remoteBytesPerCycle

@@ -3,7 +3,7 @@ package planner
 import (
 	"fmt"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // CheckSettled returns the first piece of bookkeeping that stands for unfinished
@@ -34,7 +34,7 @@ func (p *Planner) CheckSettled() error {
 		}
 		if worker.IsMember() {
 			capacity += worker.Spec.GetCapacity()
-			activeBytes += worker.Usage.Bytes[state.Listed]
+			activeBytes += worker.Usage.Bytes[placement.Listed]
 			freeBytes += max(worker.Spec.GetCapacity()-worker.Usage.UsedBytes, 0)
 		}
 	}

@@ -3,28 +3,29 @@ package planner
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // A worker that holds a version's bytes links them, which moves none. So such a change,
 // like a revert within the retention, proceeds while downloads are paused.
 
-func isLink(source state.LocalSource) bool { return source.TransferSize == 0 }
+func isLink(source placement.LocalSource) bool { return source.TransferSize == 0 }
 
-func (p *Planner) canLink(version *state.Version) bool {
+func (p *Planner) canLink(version *placement.Version) bool {
 	return slices.ContainsFunc(p.state.FindLocalSources(version), isLink)
 }
 
 // listUsableLinkHolders returns the usable workers that need no space for a copy of version.
-func (p *Planner) listUsableLinkHolders(version *state.Version) []*state.Worker {
-	return slices.DeleteFunc(p.state.ListLinkHolders(version), func(worker *state.Worker) bool { return !p.fleet.getNode(worker).entry.isUsable })
+func (p *Planner) listUsableLinkHolders(version *placement.Version) []*placement.Worker {
+	return slices.DeleteFunc(p.state.ListLinkHolders(version), func(worker *placement.Worker) bool { return !p.fleet.getNode(worker).entry.isUsable })
 }
 
 // fitsWithoutRetiredCopies reports whether the change fits beside the active and reserved replicas, each
 // at its full size. Links save only the wait for retired copies to be dropped. A change that grows
 // its dataset must leave the headroom too.
-func (p *Planner) fitsWithoutRetiredCopies(change *state.Change) bool {
+func (p *Planner) fitsWithoutRetiredCopies(change *placement.Change) bool {
 	space, growth := p.fleet.capacity-p.fleet.activeBytes-p.admission.reservedBytes, change.AddedBytes
 	for _, removed := range change.Removes {
 		growth -= removed.Size
@@ -78,6 +79,6 @@ func (p *Planner) placeLink(task *task, c *replicaSummary, r *request) demandOut
 }
 
 // dependsOnLinks reports whether only links can give a pending version its replicas.
-func (p *Planner) dependsOnLinks(version *state.Version) bool {
-	return p.settings.PauseDownloads && version.Phase == state.Pending && p.canLink(version)
+func (p *Planner) dependsOnLinks(version *placement.Version) bool {
+	return p.settings.PauseDownloads && version.Phase == catalog.Pending && p.canLink(version)
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -20,7 +21,7 @@ func TestPausedRevertLinksOnADrainingHolder(t *testing.T) {
 			h.runUntilVisible(15, correction)
 			h.SetSetting("pause_downloads", "true")
 			h.AddWorkers(1, 100*chunkSize)
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holders[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
 			// The link outlasts a review, which must not cancel it.
 			h.bytesPerCycle[holders[0]] = chunkSize / 3
 			clear(h.assignedCount)
@@ -29,7 +30,7 @@ func TestPausedRevertLinksOnADrainingHolder(t *testing.T) {
 			} else {
 				status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{original.ToSpec()}, Force: true, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 				require.NoError(t, err)
-				h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: h.PendingChange(status.GetId()).Adds[0].ID, ObjectState: state.ObjectPresent})
+				h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: h.PendingChange(status.GetId()).Adds[0].ID, ObjectState: catalog.ObjectPresent})
 			}
 			h.runUntil(10, func() bool { return h.PendingChangeCount() == 0 })
 			assert.Equal(t, map[pb.Reason]int{reason: 3}, h.assignedCount)
@@ -47,13 +48,13 @@ func TestPausedRevertLinksCopiesThatAreReportedLater(t *testing.T) {
 	h.runUntilVisible(15, correction)
 	h.SetSetting("pause_downloads", "true")
 	for _, worker := range workers {
-		h.RunCycle(h.NewOperation(state.OpRecordAbsent, original, worker))
+		h.RunCycle(h.NewOperation(placement.OpRecordAbsent, original, worker))
 	}
 	revert := h.revertChange(correction)
 	h.runCycles(3)
 	require.True(t, revert.Started)
 	for _, worker := range workers {
-		h.RunCycle(h.NewOperation(state.OpRecordUnknown, original, worker))
+		h.RunCycle(h.NewOperation(placement.OpRecordUnknown, original, worker))
 	}
 	h.runUntilVisible(10, revert)
 }
@@ -65,7 +66,7 @@ func TestLinkedChangesDoNotOvercommitTheFleet(t *testing.T) {
 		for _, original := range originals {
 			h.runUntilVisible(15, h.Put(h.NewChunk(original.Start, original.End, 1)))
 		}
-		var changes []*state.Change
+		var changes []*placement.Change
 		for _, offset := range []int64{100, 200} {
 			var chunks []*pb.ChunkSpec
 			for _, original := range originals {
@@ -75,7 +76,7 @@ func TestLinkedChangesDoNotOvercommitTheFleet(t *testing.T) {
 			}
 			changes = append(changes, h.Put(chunks...))
 			for _, version := range changes[len(changes)-1].Adds {
-				h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectPresent})
+				h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectPresent})
 			}
 			h.runCycles(intervalCycles)
 		}

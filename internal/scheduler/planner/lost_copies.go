@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // A worker that loses each copy after confirming it stays the emptiest, and would get the
@@ -16,12 +16,12 @@ type lostCopies struct {
 	expiresAt  time.Duration
 }
 
-func (n *node) hasLost(version *state.Version) bool { return n.health.lost.versionIDs[version.ID] }
+func (n *node) hasLost(version *placement.Version) bool { return n.health.lost.versionIDs[version.ID] }
 
 // collectLosses ignores an inventory, after which an empty disk may take its chunks back.
 func (p *Planner) collectLosses() {
 	for _, operation := range p.step.Operations {
-		if operation.GetKind() != state.OpRecordAbsent {
+		if operation.GetKind() != placement.OpRecordAbsent {
 			continue
 		}
 		version, worker := p.state.Version(operation.GetVersion()), p.state.Worker(operation.GetWorker())
@@ -31,9 +31,9 @@ func (p *Planner) collectLosses() {
 	}
 }
 
-func (p *Planner) recordAbsence(version *state.Version, worker *state.Worker) {
+func (p *Planner) recordAbsence(version *placement.Version, worker *placement.Worker) {
 	replica := version.FindReplica(worker)
-	if replica == nil || replica.State == state.Dropping || replica.State == state.Cancelling {
+	if replica == nil || replica.State == placement.Dropping || replica.State == placement.Cancelling {
 		return
 	}
 	lost := &p.fleet.getNode(worker).health.lost
@@ -45,8 +45,8 @@ func (p *Planner) recordAbsence(version *state.Version, worker *state.Worker) {
 
 // prefersDownload reports whether a copy that has reappeared after a loss stays retired. Its
 // reuse would cancel a working download, and the holder may lose it again at once.
-func (p *Planner) prefersDownload(version *state.Version, c *replicaSummary, holder *state.Worker) bool {
-	isWorking := func(worker *state.Worker) bool {
+func (p *Planner) prefersDownload(version *placement.Version, c *replicaSummary, holder *placement.Worker) bool {
+	isWorking := func(worker *placement.Worker) bool {
 		entry := p.findDownload(version, worker)
 		return entry != nil && entry.lastError == "" && entry.destination.health.penalty == 0
 	}

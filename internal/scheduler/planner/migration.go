@@ -3,7 +3,7 @@ package planner
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -24,8 +24,8 @@ func (p *Planner) awaitsAdoption(task *task, deficit pb.Reason) bool {
 }
 
 // hasRetiredCopy reports whether a connected worker has a copy that the change can adopt.
-func hasRetiredCopy(change *state.Change) bool {
-	return slices.ContainsFunc(change.Adds, func(version *state.Version) bool { return version.CountEligible(state.Retired) > 0 })
+func hasRetiredCopy(change *placement.Change) bool {
+	return slices.ContainsFunc(change.Adds, func(version *placement.Version) bool { return version.CountEligible(placement.Retired) > 0 })
 }
 
 // reviewStartedChanges follows the start or end of a migration, on which their demands and reservations depend.

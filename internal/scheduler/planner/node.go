@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -39,7 +39,7 @@ func isUrgent(reason pb.Reason) bool { return nodeprotocol.Precedes(reason, repa
 
 // node is the planner's bookkeeping for one worker.
 type node struct {
-	worker    *state.Worker
+	worker    *placement.Worker
 	condition condition
 	// isHeard means that the worker has reported to this leader.
 	isHeard, isLagging bool
@@ -98,13 +98,13 @@ type condition struct {
 	isEligible, isDraining, isQuarantined bool
 }
 
-func getCondition(worker *state.Worker) condition {
+func getCondition(worker *placement.Worker) condition {
 	return condition{worker.Liveness, worker.IsEligible(), worker.Draining, worker.IsQuarantined()}
 }
 
 // isLost reports whether the worker's replicas are replaced at once.
-func isLost(worker *state.Worker) bool {
-	return worker.Liveness == state.Dead || worker.IsQuarantined()
+func isLost(worker *placement.Worker) bool {
+	return worker.Liveness == placement.Dead || worker.IsQuarantined()
 }
 
 // getRate returns the expected download rate, in bytes per second.
@@ -199,7 +199,7 @@ func (n *node) getShare(size int64) float64 {
 	return float64(size) / float64(n.worker.Spec.GetCapacity())
 }
 
-func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
+func (p *Planner) observeAssignment(delta placement.WorkerAssignment) {
 	worker := delta.Worker
 	current := p.fleet.getNode(worker)
 	p.fleet.markStale(current)

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // The planner fails a change only if workers of several operators find its object's bytes
@@ -23,7 +23,7 @@ const (
 )
 
 // recordObjectFailure keeps repeated attempts of one worker only as far as they count.
-func (t *task) recordObjectFailure(worker *state.Worker, message string) {
+func (t *task) recordObjectFailure(worker *placement.Worker, message string) {
 	t.failureMessage = message
 	t.hasRefusal = strings.HasPrefix(message, nodeprotocol.RefusalPrefix) || t.hasRefusal && len(t.objectFailures) > 0
 	if len(t.objectFailures) < minObjectFailures || !slices.Contains(t.objectFailures, worker) {
@@ -54,10 +54,10 @@ func (p *Planner) getFailureQuorum(task *task) int {
 	return min(max(len(operators)/2+1, minObjectFailures), len(operators), maxFailureQuorum)
 }
 
-func (p *Planner) hasCompleteCopy(version *state.Version) bool {
+func (p *Planner) hasCompleteCopy(version *placement.Version) bool {
 	for i := range version.Replicas {
 		replicaState := p.getState(version, &version.Replicas[i])
-		isComplete := replicaState == state.Confirmed || replicaState == state.Listed
+		isComplete := replicaState == placement.Confirmed || replicaState == placement.Listed
 		if isComplete && !isLost(version.Replicas[i].Worker) {
 			return true
 		}

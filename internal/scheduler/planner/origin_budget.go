@@ -3,7 +3,7 @@ package planner
 import (
 	"math"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // getOriginRate returns the bytes per second that a worker takes from the origin: its
@@ -58,7 +58,7 @@ func (p *Planner) releaseOriginShares(task *task, c *replicaSummary) {
 		if entry.written > 0 {
 			task.shareReleaseCount++
 		}
-		p.emit(task, state.OpCancel, worker, noReason)
+		p.emit(task, placement.OpCancel, worker, noReason)
 		c.stragglers = removeWorker(c.stragglers, worker)
 	}
 }

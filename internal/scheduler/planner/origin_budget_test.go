@@ -5,15 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 func TestStragglersReleaseTheirShareOfTheOriginBudget(t *testing.T) {
-	for name, injectFault := range map[string]func(*harness, *state.Worker){
-		"stalled": func(h *harness, worker *state.Worker) { h.stalled[worker] = true },
-		"slow":    func(h *harness, worker *state.Worker) { h.bytesPerCycle[worker] = 3 },
-		"hung":    func(h *harness, worker *state.Worker) { h.hung[worker] = true },
-		"lagging": func(h *harness, worker *state.Worker) { h.stalled[worker], h.lagging[worker] = true, true },
+	for name, injectFault := range map[string]func(*harness, *placement.Worker){
+		"stalled": func(h *harness, worker *placement.Worker) { h.stalled[worker] = true },
+		"slow":    func(h *harness, worker *placement.Worker) { h.bytesPerCycle[worker] = 3 },
+		"hung":    func(h *harness, worker *placement.Worker) { h.hung[worker] = true },
+		"lagging": func(h *harness, worker *placement.Worker) { h.stalled[worker], h.lagging[worker] = true, true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
@@ -21,11 +21,11 @@ func TestStragglersReleaseTheirShareOfTheOriginBudget(t *testing.T) {
 			h.SetSetting("origin_budget", "200B/s")
 			change := h.Put(h.NewChunk(0, 10, chunkSize))
 			h.runCycles(1)
-			for _, worker := range listWorkers(change.Adds[0], state.Assigned) {
+			for _, worker := range listWorkers(change.Adds[0], placement.Assigned) {
 				injectFault(h, worker)
 			}
 			h.runUntil(70, func() bool {
-				require.LessOrEqual(t, h.Totals().Count[state.Assigned], int64(2))
+				require.LessOrEqual(t, h.Totals().Count[placement.Assigned], int64(2))
 				return !change.IsPending()
 			})
 		})

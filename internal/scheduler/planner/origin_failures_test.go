@@ -6,8 +6,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -53,11 +54,11 @@ func TestRepairOfAWrongObjectUsesTheSlowestHolder(t *testing.T) {
 	holders := h.addCurrentWorkers(3, "", 10*chunkSize, 10)
 	version := h.addChunks(1, holders)[0]
 	h.addCurrentWorkers(1, "", 10*chunkSize, 1000)
-	h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: version.ID, ObjectState: state.ObjectWrong})
-	h.SetLiveness(holders[0], state.Dead)
-	h.SetLiveness(holders[1], state.Dead)
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectWrong})
+	h.SetLiveness(holders[0], placement.Dead)
+	h.SetLiveness(holders[1], placement.Dead)
 	h.runCycles(1)
-	assert.Equal(t, map[uint32]int{holders[2].ID: 1}, countSources([]*state.Version{version}))
+	assert.Equal(t, map[uint32]int{holders[2].ID: 1}, countSources([]*placement.Version{version}))
 }
 
 func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
@@ -66,19 +67,19 @@ func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
 	workers := h.AddWorkers(8, 10*chunkSize)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
 	falseRoot, trueRoot := [32]byte{1}, [32]byte{2}
-	h.RunCycle(&pb.Operation{Kind: state.OpSetRoot, Version: version.ID, Root: falseRoot[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES})
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: falseRoot[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES})
 	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "invalid object: its root differs"}
 	for _, worker := range workers[:3] {
-		h.SetLiveness(worker, state.Dead)
+		h.SetLiveness(worker, placement.Dead)
 	}
 	h.runCycles(60)
 	h.failure = nil
 	h.runCycles(15)
-	require.Zero(t, version.CountEligible(state.Listed), "the repair must be postponed")
+	require.Zero(t, version.CountEligible(placement.Listed), "the repair must be postponed")
 
 	step := &planner.Step{Now: h.now}
-	step.Add(&pb.Operation{Kind: state.OpReplaceRoot, Version: version.ID, Root: trueRoot[:]})
+	step.Add(&pb.Operation{Kind: placement.OpReplaceRoot, Version: version.ID, Root: trueRoot[:]})
 	h.planner.Plan(step)
 	h.TryCycle(step.Operations...)
-	h.runUntil(15, func() bool { return version.CountEligible(state.Listed) > 0 })
+	h.runUntil(15, func() bool { return version.CountEligible(placement.Listed) > 0 })
 }

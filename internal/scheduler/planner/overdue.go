@@ -3,7 +3,7 @@ package planner
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // An overdue worker has missed a report, and may not yet be suspect. The planner then
@@ -14,7 +14,7 @@ import (
 const maxOverdueChecksPerStep = 4 * maxReviewsPerStep
 
 // ObserveOverdue takes each change of whether the worker's report is overdue.
-func (p *Planner) ObserveOverdue(worker *state.Worker, isOverdue bool) {
+func (p *Planner) ObserveOverdue(worker *placement.Worker, isOverdue bool) {
 	current := p.fleet.getNode(worker)
 	if isOverdue {
 		p.fleet.overdue[worker] = true
@@ -27,17 +27,17 @@ func (p *Planner) ObserveOverdue(worker *state.Worker, isOverdue bool) {
 }
 
 // isReporting reports whether the worker is neither overdue, suspect nor dead.
-func (f *fleet) isReporting(worker *state.Worker) bool {
-	return worker.Liveness == state.Alive && !f.overdue[worker]
+func (f *fleet) isReporting(worker *placement.Worker) bool {
+	return worker.Liveness == placement.Alive && !f.overdue[worker]
 }
 
 // markOverdueVersions marks the versions whose review can depend on overdueChanges.
 // The sweep would take several steps to find them.
 func (p *Planner) markOverdueVersions() {
-	isReporting := func(replica state.Replica) bool { return p.fleet.isReporting(replica.Worker) }
+	isReporting := func(replica placement.Replica) bool { return p.fleet.isReporting(replica.Worker) }
 	for checkCount := 0; checkCount < maxOverdueChecksPerStep && len(p.overdueChanges) > 0; p.overdueChanges = p.overdueChanges[1:] {
 		worker := p.overdueChanges[0]
-		if worker.Liveness != state.Alive {
+		if worker.Liveness != placement.Alive {
 			// The commit that changes its liveness sweeps its versions.
 			continue
 		}

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func (h *harness) setOverdue(isOverdue bool, workers ...*state.Worker) {
+func (h *harness) setOverdue(isOverdue bool, workers ...*placement.Worker) {
 	for _, worker := range workers {
 		h.overdue[worker] = isOverdue
 		h.planner.ObserveOverdue(worker, isOverdue)
@@ -17,11 +17,11 @@ func (h *harness) setOverdue(isOverdue bool, workers ...*state.Worker) {
 }
 
 // startHalfOfAChange returns a change that needs five more cycles, and one of its workers.
-func (h *harness) startHalfOfAChange() (*state.Change, *state.Worker) {
+func (h *harness) startHalfOfAChange() (*placement.Change, *placement.Worker) {
 	h.AddWorkers(6, 10*chunkSize)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(6)
-	return change, listWorkers(change.Adds[0], state.Assigned)[0]
+	return change, listWorkers(change.Adds[0], placement.Assigned)[0]
 }
 
 func TestOnlyAChunkWithoutAResponsiveHolderIsCopiedUntilOneReturns(t *testing.T) {
@@ -47,10 +47,10 @@ func TestNoReplicaIsRetiredWhileAHolderIsOverdue(t *testing.T) {
 	version := h.AddVisible(0, 1, chunkSize, workers[:3]...)
 	h.setOverdue(true, workers[:3]...)
 	h.runCycles(15)
-	assert.Len(t, listWorkers(version, state.Listed), 4)
+	assert.Len(t, listWorkers(version, placement.Listed), 4)
 	h.setOverdue(false, workers[:3]...)
 	h.runCycles(1)
-	assert.Len(t, listWorkers(version, state.Listed), 3)
+	assert.Len(t, listWorkers(version, placement.Listed), 3)
 }
 
 func TestChangeDownloadOnAnOverdueWorkerIsReplacedAtOnce(t *testing.T) {
@@ -60,7 +60,7 @@ func TestChangeDownloadOnAnOverdueWorkerIsReplacedAtOnce(t *testing.T) {
 	h.setOverdue(true, worker)
 	assert.Equal(t, 11, h.runUntilVisible(20, change))
 	h.runCycles(1)
-	assert.Equal(t, []*state.Worker{worker}, listWorkers(version, state.Cancelling))
+	assert.Equal(t, []*placement.Worker{worker}, listWorkers(version, placement.Cancelling))
 }
 
 func TestOverdueWorkerGetsNoDownload(t *testing.T) {
@@ -70,14 +70,16 @@ func TestOverdueWorkerGetsNoDownload(t *testing.T) {
 	h.setOverdue(true, workers[3:]...)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.ElementsMatch(t, workers[:3], listWorkers(change.Adds[0], state.Assigned))
+	assert.ElementsMatch(t, workers[:3], listWorkers(change.Adds[0], placement.Assigned))
 }
 
 func TestChangeDownloadThatCanStillFinishFirstIsKept(t *testing.T) {
-	for name, injectFault := range map[string]func(*harness, *state.Worker){
-		"lagging":  func(h *harness, worker *state.Worker) { h.lagging[worker] = true },
-		"draining": func(h *harness, worker *state.Worker) { h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, worker)) },
-		"briefly overdue": func(h *harness, worker *state.Worker) {
+	for name, injectFault := range map[string]func(*harness, *placement.Worker){
+		"lagging": func(h *harness, worker *placement.Worker) { h.lagging[worker] = true },
+		"draining": func(h *harness, worker *placement.Worker) {
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, worker))
+		},
+		"briefly overdue": func(h *harness, worker *placement.Worker) {
 			h.setOverdue(true, worker)
 			h.runCycles(3)
 			h.setOverdue(false, worker)

@@ -3,7 +3,8 @@ package planner
 import (
 	"math"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,9 +22,9 @@ func (n *node) getUploadRate() float64 {
 	return max(min(n.worker.Spec.GetUploadLimit(), n.getRate()), n.getRate()*stalledShare/2)
 }
 
-func (p *Planner) canUpload(replica *state.Replica) bool {
+func (p *Planner) canUpload(replica *placement.Replica) bool {
 	worker := replica.Worker
-	isComplete := replica.State == state.Listed || replica.State == state.Confirmed
+	isComplete := replica.State == placement.Listed || replica.State == placement.Confirmed
 	return isComplete && worker.Spec.GetUploadLimit() > 0 && worker.IsEligible() && !p.fleet.overdue[worker]
 }
 
@@ -42,7 +43,7 @@ func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds f
 
 // selectSource returns the nearest holder that is free when the offer starts. Without
 // one, isWorthWaiting means that a holder is only busy; otherwise the source is the origin.
-func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
+func (p *Planner) selectSource(version *placement.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
 	destination, model := accepted.node, &p.fleet.model
 	needsPeer := p.isObjectSuspect(version)
 	if p.settings.PreferOrigin && !needsPeer && !p.isHostStalled(version) || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
@@ -79,9 +80,9 @@ func (p *Planner) selectSource(version *state.Version, reason pb.Reason, accepte
 }
 
 // isObjectSuspect reports whether the slowest holder is a better source than the origin.
-func (p *Planner) isObjectSuspect(version *state.Version) bool {
+func (p *Planner) isObjectSuspect(version *placement.Version) bool {
 	task := p.tasks[version]
-	return version.Object == state.ObjectWrong || task != nil && len(task.objectFailures) > 0
+	return version.Object == catalog.ObjectWrong || task != nil && len(task.objectFailures) > 0
 }
 
 // findSource returns the peer for a demand, or nil for the origin, unless the demand must wait.
@@ -103,4 +104,4 @@ func (p *Planner) arePeersSaturated(reason pb.Reason) bool {
 }
 
 // hasCurrentFeatures reports whether the worker's release follows a source and builds locally.
-func hasCurrentFeatures(worker *state.Worker) bool { return worker.Spec.GetFeatureLevel() >= 1 }
+func hasCurrentFeatures(worker *placement.Worker) bool { return worker.Spec.GetFeatureLevel() >= 1 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -103,7 +103,7 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 		task.unreliableHolder = nil
 	}
 	p.addDownload(version, reason, accepted, source)
-	operation := p.emit(task, state.OpAssign, destination.worker, reason)
+	operation := p.emit(task, placement.OpAssign, destination.worker, reason)
 	if source != nil {
 		operation.SourceWorker = source.worker.ID
 		p.fleet.reindex(source)
@@ -135,8 +135,8 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		p.backOff(task, "")
 		return
 	}
-	isCancelling := func(replica state.Replica) bool {
-		return slices.Contains(task.failedOn, replica.Worker) && (replica.State == state.Assigned || replica.State == state.Cancelling)
+	isCancelling := func(replica placement.Replica) bool {
+		return slices.Contains(task.failedOn, replica.Worker) && (replica.State == placement.Assigned || replica.State == placement.Cancelling)
 	}
 	if slices.ContainsFunc(task.version.Replicas, isCancelling) {
 		// That worker can try again once its record is gone.

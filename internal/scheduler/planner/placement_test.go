@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -17,20 +17,20 @@ func TestSuspectWorkerIsNotReplacedUntilALastCopyRemains(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(6, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
-	h.SetLiveness(workers[0], state.Suspect)
+	h.SetLiveness(workers[0], placement.Suspect)
 	h.runCycles(5)
 	assert.Empty(t, h.assignedCount)
 	belowFloor, _ := h.planner.CountEndangered()
 	assert.EqualValues(t, 1, belowFloor)
 
-	h.SetLiveness(workers[1], state.Suspect)
+	h.SetLiveness(workers[1], placement.Suspect)
 	h.massFailure = true
 	h.runCycles(2)
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_LAST_COPY: 1}, h.assignedCount)
 
-	h.SetLiveness(workers[1], state.Alive)
+	h.SetLiveness(workers[1], placement.Alive)
 	h.runCycles(3)
-	assert.Empty(t, listWorkers(version, state.Assigned), "the download is no longer needed")
+	assert.Empty(t, listWorkers(version, placement.Assigned), "the download is no longer needed")
 }
 
 func TestRepairsGoToTheJoinerAndTheDeadReplicaStaysListedMeanwhile(t *testing.T) {
@@ -39,10 +39,10 @@ func TestRepairsGoToTheJoinerAndTheDeadReplicaStaysListedMeanwhile(t *testing.T)
 	versions := h.addChunks(4, workers)
 	h.SetSetting("pause_rebalance", "true")
 	joiner := h.AddWorkers(1, 10*chunkSize)[0]
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runUntil(30, func() bool {
 		for _, version := range versions {
-			require.GreaterOrEqual(t, len(listWorkers(version, state.Listed)), 3)
+			require.GreaterOrEqual(t, len(listWorkers(version, placement.Listed)), 3)
 		}
 		return len(workers[0].Versions) == 0
 	})
@@ -55,14 +55,14 @@ func TestRepairRepeatsAnOperatorOnlyUntilAnotherHasSpace(t *testing.T) {
 	workers := h.AddWorkers(3, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
 	twin := h.Connect(h.Register("twin", workers[1].Operator, 10*chunkSize))
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(20)
-	assert.ElementsMatch(t, []*state.Worker{workers[1], workers[2], twin}, listWorkers(version, state.Listed))
+	assert.ElementsMatch(t, []*placement.Worker{workers[1], workers[2], twin}, listWorkers(version, placement.Listed))
 
 	newcomer := h.AddWorkers(1, 10*chunkSize)[0]
 	h.runCycles(40)
-	assert.Subset(t, listWorkers(version, state.Listed), []*state.Worker{workers[2], newcomer})
-	assert.Len(t, listWorkers(version, state.Listed), 3)
+	assert.Subset(t, listWorkers(version, placement.Listed), []*placement.Worker{workers[2], newcomer})
+	assert.Len(t, listWorkers(version, placement.Listed), 3)
 }
 
 func TestDrainNeverReleasesTheSourceWhileDestinationsStall(t *testing.T) {
@@ -70,23 +70,23 @@ func TestDrainNeverReleasesTheSourceWhileDestinationsStall(t *testing.T) {
 	workers := h.AddWorkers(5, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
 	h.stalled[workers[3]], h.stalled[workers[4]] = true, true
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	h.runCycles(300)
-	assert.Equal(t, workers[:3], listWorkers(version, state.Listed))
+	assert.Equal(t, workers[:3], listWorkers(version, placement.Listed))
 
 	clear(h.stalled)
 	h.runUntil(100, func() bool { return len(workers[0].Versions) == 0 })
-	assert.Equal(t, 3, version.CountEligible(state.Listed))
+	assert.Equal(t, 3, version.CountEligible(placement.Listed))
 }
 
 func TestRetiredCopyIsListedAgainInsteadOfADownload(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(5, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, version, workers[3]))
-	h.SetLiveness(workers[0], state.Dead)
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, version, workers[3]))
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(4)
-	assert.ElementsMatch(t, workers[1:4], listWorkers(version, state.Listed))
+	assert.ElementsMatch(t, workers[1:4], listWorkers(version, placement.Listed))
 	assert.Empty(t, h.assignedCount)
 }
 
@@ -96,9 +96,9 @@ func TestJoinerOfAQuietFleetGetsItsShareAndNothingElseMoves(t *testing.T) {
 	joiner := h.AddWorkers(1, 40*chunkSize)[0]
 	h.runUntil(400, func() bool {
 		for _, version := range versions {
-			require.GreaterOrEqual(t, version.CountEligible(state.Listed), 3)
+			require.GreaterOrEqual(t, version.CountEligible(placement.Listed), 3)
 		}
-		return joiner.Usage.Count[state.Listed] == 18
+		return joiner.Usage.Count[placement.Listed] == 18
 	})
 	h.runCycles(100)
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_BALANCE: 18}, h.assignedCount)
@@ -114,16 +114,16 @@ func TestHotChunkGetsExtraReplicasThatItsCorrectionInheritsUntilItCools(t *testi
 		h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", HotVersions: reads, HotWindow: durationpb.New(time.Second)}, h.now)
 		h.runCycles(1)
 	}
-	hotCount := version.CountEligible(state.Listed)
+	hotCount := version.CountEligible(placement.Listed)
 	assert.GreaterOrEqual(t, hotCount, 7)
 
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
 	successor := correction.Adds[0]
 	h.runUntilVisible(12, correction)
-	assert.Equal(t, hotCount, successor.CountEligible(state.Listed))
+	assert.Equal(t, hotCount, successor.CountEligible(placement.Listed))
 	h.runCycles(40)
-	assert.Equal(t, hotCount, successor.CountEligible(state.Listed), "hysteresis")
-	h.runUntil(40, func() bool { return successor.CountEligible(state.Listed) == 3 })
+	assert.Equal(t, hotCount, successor.CountEligible(placement.Listed), "hysteresis")
+	h.runUntil(40, func() bool { return successor.CountEligible(placement.Listed) == 3 })
 }
 
 func TestReplicasDoNotFollowTheOrderOfRegistration(t *testing.T) {
@@ -140,9 +140,9 @@ func TestReplicasDoNotFollowTheOrderOfRegistration(t *testing.T) {
 	h.runUntilVisible(100, change)
 	singleSiteCount := 0
 	for _, version := range versions {
-		require.Len(t, listWorkers(version, state.Listed), 3)
+		require.Len(t, listWorkers(version, placement.Listed), 3)
 		sites := map[bool]bool{}
-		for _, worker := range listWorkers(version, state.Listed) {
+		for _, worker := range listWorkers(version, placement.Listed) {
 			sites[worker.ID < workers[siteSize].ID] = true
 		}
 		if len(sites) == 1 {
@@ -160,7 +160,7 @@ func TestRepairsOfALargeWorkerStartWithinThreeCycles(t *testing.T) {
 	h.SetSetting("pause_rebalance", "true")
 	h.AddWorkers(chunkCount, 2*chunkCount*chunkSize)
 	h.runCycles(3)
-	h.SetLiveness(holders[0], state.Dead)
+	h.SetLiveness(holders[0], placement.Dead)
 	h.runCycles(1)
 	assert.Equal(t, chunkCount/2, h.assignedCount[pb.Reason_REASON_REPAIR])
 	h.runCycles(2)

@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -29,7 +30,7 @@ const (
 // Planner plans for one term of one leader. The caller passes every commit to
 // ObserveCommit, and calls Plan only once the previous step is applied or rejected.
 type Planner struct {
-	state    *state.State
+	state    *placement.State
 	settings settings.Settings
 	now      time.Duration
 	step     *Step
@@ -46,7 +47,7 @@ type Planner struct {
 	reclaimer reclaimer
 
 	// tasks has an entry for each version that is not settled.
-	tasks map[*state.Version]*task
+	tasks map[*placement.Version]*task
 	// dirty holds the tasks to review. sweep holds versions to review after those:
 	// all versions of a worker or dataset whose condition changed.
 	dirty  []*task
@@ -63,7 +64,7 @@ type Planner struct {
 	// massFailureAt is the last step with MassFailure, or zero.
 	massFailureAt time.Duration
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
-	overdueChanges []*state.Worker
+	overdueChanges []*placement.Worker
 	// confirming holds the replicas that the current step confirms, and adopting the
 	// retired ones that it assigns.
 	confirming, adopting map[replicaKey]bool
@@ -94,12 +95,12 @@ type replicaKey struct {
 
 // task is the planner's bookkeeping for one unsettled version.
 type task struct {
-	version *state.Version
+	version *placement.Version
 	isDirty bool
 	// reviewedIn is the last step that reviewed the version, and planned holds
 	// the workers to which that step adds it.
 	reviewedIn uint64
-	planned    []*state.Worker
+	planned    []*placement.Worker
 
 	// queuedAs is the queue in which it waits for a destination, if any.
 	queuedAs, lastQueuedAs pb.Reason
@@ -116,14 +117,14 @@ type task struct {
 	drainReviewAt time.Duration
 
 	// unreliableHolder was silent when a draining worker's copy had to be listed again; see flapping.go.
-	unreliableHolder *state.Worker
+	unreliableHolder *placement.Worker
 
 	// firstQueuedAt is when it was first queued as a visible version, or zero.
 	firstQueuedAt time.Duration
 
 	// failedOn holds the workers whose download failed. objectFailures holds those that
 	// found the object at fault, one for each attempt.
-	failedOn, objectFailures []*state.Worker
+	failedOn, objectFailures []*placement.Worker
 	// hasRefusal means that one of objectFailures got no bytes, and wasWidelyRefused
 	// that such failures have reached their quorum.
 	hasRefusal, wasWidelyRefused bool
@@ -157,11 +158,11 @@ type task struct {
 }
 
 // New scans the unsettled versions, for work that an earlier leader left.
-func New(current *state.State, now time.Duration) *Planner {
+func New(current *placement.State, now time.Duration) *Planner {
 	p := &Planner{
 		state: current, settings: current.Settings(), now: now,
 		fleet: newFleet(), admission: newAdmission(), hotspots: newHotspots(), balancer: balancer{startedAt: now, inflowAt: now},
-		tasks: map[*state.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
+		tasks: map[*placement.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
 		commonOverruns: map[time.Duration]float64{}, originStalls: originStalls{hostDeadlines: map[string]time.Duration{}},
 	}
 	for worker := range current.Workers() {
@@ -179,7 +180,7 @@ func New(current *state.State, now time.Duration) *Planner {
 		p.sweep.addVersions(version)
 		p.hotspots.track(version, now)
 		for i := range version.Replicas {
-			if replica := &version.Replicas[i]; replica.State == state.Assigned {
+			if replica := &version.Replicas[i]; replica.State == placement.Assigned {
 				p.observeDownload(version, replica)
 			}
 		}
@@ -188,18 +189,18 @@ func New(current *state.State, now time.Duration) *Planner {
 }
 
 // isSettled is a fast, sufficient test that a version needs no review.
-func isSettled(version *state.Version) bool {
-	if version.Phase != state.Visible || version.ExtraReplicas > 0 || len(version.Replicas) != version.Floor() {
+func isSettled(version *placement.Version) bool {
+	if version.Phase != catalog.Visible || version.ExtraReplicas > 0 || len(version.Replicas) != version.Floor() {
 		return false
 	}
-	isHealthy := func(replica *state.Replica) bool {
-		return replica.State == state.Listed && replica.Worker.IsEligible() && !replica.Worker.Draining
+	isHealthy := func(replica *placement.Replica) bool {
+		return replica.State == placement.Listed && replica.Worker.IsEligible() && !replica.Worker.Draining
 	}
 	return version.CountOperators(isHealthy) == version.Floor()
 }
 
 // ObserveCommit marks what a command changed for review.
-func (p *Planner) ObserveCommit(result *state.Result, now time.Duration) {
+func (p *Planner) ObserveCommit(result *placement.Result, now time.Duration) {
 	if p.settings.Migrating != p.state.Settings().Migrating {
 		p.reviewStartedChanges()
 	}
@@ -292,18 +293,18 @@ func (p *Planner) collectConfirmations() {
 	}
 	for _, operation := range p.step.Operations {
 		kind := operation.GetKind()
-		if kind != state.OpRecordComplete && kind != state.OpSetRoot && kind != state.OpSetObjectState && kind != state.OpReplaceRoot {
+		if kind != placement.OpRecordComplete && kind != placement.OpSetRoot && kind != placement.OpSetObjectState && kind != placement.OpReplaceRoot {
 			continue
 		}
 		version := p.state.Version(operation.GetVersion())
 		switch {
 		case version == nil:
-		case kind == state.OpReplaceRoot:
+		case kind == placement.OpReplaceRoot:
 			p.resetObjectFailures(p.getTask(version))
-		case kind == state.OpRecordComplete:
+		case kind == placement.OpRecordComplete:
 			p.confirming[replicaKey{version.ID, operation.GetWorker()}] = true
 			p.markDirty(p.getTask(version))
-		case version.Phase == state.Pending:
+		case version.Phase == catalog.Pending:
 			p.getTask(version).verifiedIn = p.stepCount
 			p.markDirty(p.getTask(version))
 		}
@@ -338,7 +339,7 @@ func (p *Planner) reviewVersions() {
 	}
 }
 
-func (p *Planner) getTask(version *state.Version) *task {
+func (p *Planner) getTask(version *placement.Version) *task {
 	current := p.tasks[version]
 	if current == nil {
 		current = &task{version: version}
@@ -356,7 +357,7 @@ func (p *Planner) markDirty(task *task) {
 
 // emit adds an operation on one of the task's replicas. The task is reviewed
 // again in the next step, whether or not the operation took effect.
-func (p *Planner) emit(task *task, kind pb.OperationKind, worker *state.Worker, reason pb.Reason) *pb.Operation {
+func (p *Planner) emit(task *task, kind pb.OperationKind, worker *placement.Worker, reason pb.Reason) *pb.Operation {
 	operation := &pb.Operation{Kind: kind, Version: task.version.ID, Worker: worker.ID, Reason: reason}
 	p.step.Add(operation)
 	p.markDirty(task)

@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // These tests are about work that cannot progress, which must not delay work that can.
 
-func (h *harness) restartWithoutInventory(worker *state.Worker) {
+func (h *harness) restartWithoutInventory(worker *placement.Worker) {
 	h.Register(worker.Name, worker.Operator, worker.Spec.GetCapacity())
 }
 
@@ -27,18 +28,18 @@ func (h *harness) putInOtherDataset(floor uint32, count int64) {
 	for _, chunk := range h.newChunks(0, count) {
 		requests = append(requests, &pb.ChangeRequest{Dataset: "other", Add: []*pb.ChunkSpec{chunk}})
 	}
-	for _, command := range state.BuildSubmitCommands(requests, 1) {
+	for _, command := range placement.BuildSubmitCommands(requests, 1) {
 		h.MustRun(command)
 	}
 	require.EqualValues(h.t, count, h.PendingChangeCount())
 }
 
 // revertChange submits the revert of a change of one chunk, and commits the check of its object.
-func (h *harness) revertChange(change *state.Change) *state.Change {
+func (h *harness) revertChange(change *placement.Change) *placement.Change {
 	status, err := h.Submit(&pb.ChangeRequest{RevertChange: change.ID})
 	require.NoError(h.t, err)
 	revert := h.PendingChange(status.GetId())
-	h.RunCycle(&pb.Operation{Kind: state.OpSetObjectState, Version: revert.Adds[0].ID, ObjectState: state.ObjectVerified})
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: revert.Adds[0].ID, ObjectState: catalog.ObjectVerified})
 	return revert
 }
 
@@ -49,14 +50,14 @@ func TestHolderThatNeverCompletesItsInventoryIsReplaced(t *testing.T) {
 	h.restartWithoutInventory(workers[0])
 	h.runCycles(8)
 	require.Empty(t, h.assignedCount, "downloads before repair_delay")
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[1]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[1]))
 	for range 15 {
 		h.restartWithoutInventory(workers[0])
 		h.runCycles(5)
 	}
 	assert.Empty(t, workers[1].Versions)
-	assert.Equal(t, 3, version.CountEligible(state.Listed))
-	assert.NotContains(t, listWorkers(version, state.Listed), workers[0])
+	assert.Equal(t, 3, version.CountEligible(placement.Listed))
+	assert.NotContains(t, listWorkers(version, placement.Listed), workers[0])
 	assert.Contains(t, h.planner.ExplainWorker(workers[0]), "has not completed its start")
 	h.Connect(workers[0])
 	assert.Empty(t, h.planner.ExplainWorker(workers[0]))
@@ -79,7 +80,7 @@ func TestDrainEndsWhileItsChunkIsEdited(t *testing.T) {
 			h := newHarness(t)
 			workers := h.addCurrentWorkers(6, "", 100*chunkSize, 100)
 			version := h.addChunks(1, workers)[0]
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 			for range 100 / interval {
 				_, version = h.putEdit(version)
 				h.runCycles(interval)
@@ -90,19 +91,19 @@ func TestDrainEndsWhileItsChunkIsEdited(t *testing.T) {
 }
 
 func TestDrainWaitsForABrieflySilentOperator(t *testing.T) {
-	for liveness, operatorCount := range map[pb.Liveness]int{state.Alive: 3, state.Dead: 2} {
+	for liveness, operatorCount := range map[pb.Liveness]int{placement.Alive: 3, placement.Dead: 2} {
 		t.Run(liveness.String(), func(t *testing.T) {
 			h := newHarness(t)
 			workers := h.AddWorkers(4, 10*chunkSize)
 			h.Connect(h.Register("sibling", workers[1].Operator, 10*chunkSize))
 			version := h.addChunks(1, workers)[0]
-			h.SetLiveness(workers[3], state.Suspect)
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+			h.SetLiveness(workers[3], placement.Suspect)
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 			h.runCycles(9)
 			require.Empty(t, h.assignedCount)
 			h.SetLiveness(workers[3], liveness)
 			h.runUntil(80, func() bool { return len(workers[0].Versions) == 0 })
-			assert.Equal(t, operatorCount, version.CountOperators(func(replica *state.Replica) bool { return replica.State == state.Listed }))
+			assert.Equal(t, operatorCount, version.CountOperators(func(replica *placement.Replica) bool { return replica.State == placement.Listed }))
 		})
 	}
 }
@@ -123,10 +124,10 @@ func TestDemandsForAStalledWorkerDelayNoOtherDataset(t *testing.T) {
 			h.stalled[h.AddWorkers(1, 10_000*chunkSize)[0]] = true
 			h.putInOtherDataset(4, count)
 			// The other workers have their copies, so every demand is for the stalled one.
-			for _, kind := range []pb.OperationKind{state.OpAssign, state.OpRecordComplete} {
+			for _, kind := range []pb.OperationKind{placement.OpAssign, placement.OpRecordComplete} {
 				var operations []*pb.Operation
 				for change := range h.PendingChanges() {
-					operations = append(operations, &pb.Operation{Kind: state.OpStartChange, Change: change.ID})
+					operations = append(operations, &pb.Operation{Kind: placement.OpStartChange, Change: change.ID})
 					for worker := range h.Workers() {
 						if !h.stalled[worker] {
 							operations = append(operations, h.NewOperation(kind, change.Adds[0], worker))
@@ -148,8 +149,8 @@ func TestRepairsForASlowOperatorDelayNoOtherRepair(t *testing.T) {
 	h.addChunks(40, append(fast, lost))
 	last := h.AddVisible(1000, 1010, chunkSize, fast[0], slow, lost)
 	h.runCycles(1)
-	h.SetLiveness(lost, state.Dead)
-	h.runUntil(10, func() bool { return last.CountEligible(state.Listed) == 3 })
+	h.SetLiveness(lost, placement.Dead)
+	h.runUntil(10, func() bool { return last.CountEligible(placement.Listed) == 3 })
 }
 
 func TestChangeThatWaitsForALaggingWorkerClaimsNoDiskSpace(t *testing.T) {
@@ -194,7 +195,7 @@ func TestRevertFromRetainedCopiesProceedsWhileDownloadsArePaused(t *testing.T) {
 			h.putInOtherDataset(3, queuedCount)
 			h.runCycles(3)
 			h.runUntilVisible(10, h.revertChange(correction))
-			assert.Zero(t, h.Totals().Count[state.Assigned])
+			assert.Zero(t, h.Totals().Count[placement.Assigned])
 		})
 	}
 }
@@ -207,7 +208,7 @@ func TestExtraReplicasFollowTheReadsOfACorrectedChunk(t *testing.T) {
 		for range 4 {
 			successor := h.Put(h.NewChunk(0, 10, chunkSize)).Adds[0]
 			for range 25 {
-				if successor.Phase == state.Visible {
+				if successor.Phase == catalog.Visible {
 					version = successor
 				}
 				h.reportReads(&pb.VersionReads{Version: version.ID, ReadCount: readCount})
@@ -216,9 +217,9 @@ func TestExtraReplicasFollowTheReadsOfACorrectedChunk(t *testing.T) {
 		}
 	}
 	correctRepeatedly(200)
-	require.GreaterOrEqual(t, version.CountEligible(state.Listed), 7)
+	require.GreaterOrEqual(t, version.CountEligible(placement.Listed), 7)
 	correctRepeatedly(0)
-	assert.Equal(t, 3, version.CountEligible(state.Listed))
+	assert.Equal(t, 3, version.CountEligible(placement.Listed))
 }
 
 func TestDownloadsThatAreAllLateAreNotReplaced(t *testing.T) {
@@ -263,7 +264,7 @@ func TestDrainWaitsOneRepairDelayForALaggingOperator(t *testing.T) {
 			version := h.addChunks(1, workers)[0]
 			h.lagging[workers[3]] = true
 			h.commitElapsedTime(time.Hour)
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 			cycleCount := h.runUntil(20, func() bool {
 				if changesLeader {
 					h.changeLeader()
@@ -286,7 +287,7 @@ func TestBalanceMoveEndsUnderAStreamOfCorrections(t *testing.T) {
 		h.putChunks(1000+index, 1, chunkSize)
 		h.runCycles(5)
 	}
-	assert.Contains(t, listWorkers(moved, state.Listed), joiner)
+	assert.Contains(t, listWorkers(moved, placement.Listed), joiner)
 }
 
 func TestWorkerThatIsMostlyDownIsReplaced(t *testing.T) {
@@ -305,7 +306,7 @@ func TestWorkerThatIsMostlyDownIsReplaced(t *testing.T) {
 			workers := h.AddWorkers(4, 10*chunkSize)
 			version, restarting := h.addChunks(1, workers)[0], workers[0]
 			for range test.outageCount {
-				h.SetLiveness(restarting, state.Suspect)
+				h.SetLiveness(restarting, placement.Suspect)
 				h.massFailure = test.isMassFailure
 				h.runCycles(6)
 				h.massFailure = false
@@ -318,7 +319,7 @@ func TestWorkerThatIsMostlyDownIsReplaced(t *testing.T) {
 				return
 			}
 			require.Equal(t, map[pb.Reason]int{pb.Reason_REASON_REPAIR: 1}, h.assignedCount)
-			assert.ElementsMatch(t, workers[1:], listWorkers(version, state.Listed))
+			assert.ElementsMatch(t, workers[1:], listWorkers(version, placement.Listed))
 			assert.Contains(t, h.planner.ExplainWorker(restarting), "keeps restarting")
 			h.runCycles(20)
 			assert.Empty(t, h.planner.ExplainWorker(restarting))
@@ -333,15 +334,15 @@ func TestDrainEndsAlthoughOtherHoldersAreOftenSilent(t *testing.T) {
 			h.SetSetting("repair_delay", "1h")
 			workers := h.AddWorkers(8, 10*chunkSize)
 			version, leaving := h.addChunks(1, workers)[0], workers[0]
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, leaving))
-			h.runUntil(20, func() bool { return leaving.Usage.Count[state.Retired] == 1 })
-			holders := listWorkers(version, state.Listed)[:silentCount]
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, leaving))
+			h.runUntil(20, func() bool { return leaving.Usage.Count[placement.Retired] == 1 })
+			holders := listWorkers(version, placement.Listed)[:silentCount]
 			for elapsed := 0; elapsed < 60; elapsed += silentCycles + 15 {
-				for _, liveness := range []pb.Liveness{state.Suspect, state.Alive} {
+				for _, liveness := range []pb.Liveness{placement.Suspect, placement.Alive} {
 					for _, worker := range holders {
 						h.SetLiveness(worker, liveness)
 					}
-					h.runCycles(map[pb.Liveness]int{state.Suspect: silentCycles, state.Alive: 15}[liveness])
+					h.runCycles(map[pb.Liveness]int{placement.Suspect: silentCycles, placement.Alive: 15}[liveness])
 				}
 			}
 			assert.Zero(t, leaving.Usage.UsedBytes)
@@ -360,21 +361,21 @@ func TestDrainEndsAlthoughAllOtherHoldersAreOftenSilentTogether(t *testing.T) {
 			version := change.Adds[0]
 			h.runUntilVisible(15, change)
 			h.runCycles(60)
-			leaving := listWorkers(version, state.Listed)[0]
-			h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, leaving))
-			h.runUntil(20, func() bool { return leaving.Usage.Count[state.Retired] == 1 })
-			holders := listWorkers(version, state.Listed)
+			leaving := listWorkers(version, placement.Listed)[0]
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, leaving))
+			h.runUntil(20, func() bool { return leaving.Usage.Count[placement.Retired] == 1 })
+			holders := listWorkers(version, placement.Listed)
 			for range 5 {
-				for _, liveness := range []pb.Liveness{state.Suspect, state.Alive} {
+				for _, liveness := range []pb.Liveness{placement.Suspect, placement.Alive} {
 					for _, worker := range holders {
 						h.SetLiveness(worker, liveness)
 					}
-					h.runCycles(map[pb.Liveness]int{state.Suspect: 5, state.Alive: 15}[liveness])
-					require.NotZero(t, version.CountEligible(state.Listed))
+					h.runCycles(map[pb.Liveness]int{placement.Suspect: 5, placement.Alive: 15}[liveness])
+					require.NotZero(t, version.CountEligible(placement.Listed))
 				}
 			}
 			assert.Zero(t, leaving.Usage.UsedBytes)
-			assert.Len(t, listWorkers(version, state.Listed), floor)
+			assert.Len(t, listWorkers(version, placement.Listed), floor)
 			assert.Len(t, version.Replicas, floor)
 		})
 	}

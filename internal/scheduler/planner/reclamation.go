@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -43,14 +44,14 @@ type reclaimer struct {
 type plannedDrops struct {
 	replicas map[replicaKey]bool
 	// lastCopyBytes is the size of each worker's copies with riskLastCopy.
-	lastCopyBytes map[*state.Worker]int64
+	lastCopyBytes map[*placement.Worker]int64
 }
 
 // discardedCopies is one worker's part of one search.
 type discardedCopies struct {
 	node *node
 	// versions[nextIndex:] have yet to be tried at the current dropRisk.
-	versions  []*state.Version
+	versions  []*placement.Version
 	nextIndex int
 	// freeBytes counts the search's deletions and requests, and heldBytes the remaining copies.
 	freeBytes, heldBytes int64
@@ -58,7 +59,7 @@ type discardedCopies struct {
 
 func (p *Planner) reclaimSpace() {
 	// The space of the last deletions may suffice.
-	isDropping := p.state.Totals().Count[state.Dropping] > 0 && p.now-p.reclaimer.droppedAt < p.settings.RepairDelay
+	isDropping := p.state.Totals().Count[placement.Dropping] > 0 && p.now-p.reclaimer.droppedAt < p.settings.RepairDelay
 	if !p.state.HasVersion3() || isDropping || p.now-p.reclaimer.plannedAt < p.settings.SilenceTimeout() {
 		return
 	}
@@ -67,7 +68,7 @@ func (p *Planner) reclaimSpace() {
 	if len(requests) == 0 {
 		return
 	}
-	dropped := &plannedDrops{replicas: map[replicaKey]bool{}, lastCopyBytes: map[*state.Worker]int64{}}
+	dropped := &plannedDrops{replicas: map[replicaKey]bool{}, lastCopyBytes: map[*placement.Worker]int64{}}
 	holders := p.listDiscardedCopies(dropped)
 	requests = slices.DeleteFunc(requests, func(r *request) bool { return !slices.ContainsFunc(holders, r.fitsAfterReclamation) })
 	if p.reclaimer.isNeeded = len(requests) > 0; p.step.MassFailure || !p.canMostHoldersDrop(holders) {
@@ -87,12 +88,12 @@ func (p *Planner) reclaimSpace() {
 func (p *Planner) listRequestsWithoutSpace() (requests []*request) {
 	for version := range p.state.UnsettledVersions() {
 		task := p.tasks[version]
-		if task == nil || version.Phase != state.Visible || task.retryCount == 0 {
+		if task == nil || version.Phase != catalog.Visible || task.retryCount == 0 {
 			continue
 		}
 		c := p.classifyReplicas(task)
 		reason := p.getDeficit(task, &c, slices.Concat(c.incoming, c.stragglers))
-		if !isEmergency(reason) && reason != repair || version.Object == state.ObjectWrong && c.aliveCount == 0 {
+		if !isEmergency(reason) && reason != repair || version.Object == catalog.ObjectWrong && c.aliveCount == 0 {
 			continue
 		}
 		if r := p.newRequest(task, &c, reason); !p.isFeasible(&r) {
@@ -120,7 +121,7 @@ func (p *Planner) listDiscardedCopies(dropped *plannedDrops) (holders []*discard
 				dropped.lastCopyBytes[worker] += version.Size
 			}
 		}
-		if item.node.entry.isDestination && holder.heldBytes > 0 && worker.Usage.Count[state.Dropping] == 0 {
+		if item.node.entry.isDestination && holder.heldBytes > 0 && worker.Usage.Count[placement.Dropping] == 0 {
 			holders = append(holders, holder)
 		}
 		return true
@@ -133,7 +134,7 @@ func (p *Planner) listDiscardedCopies(dropped *plannedDrops) (holders []*discard
 func (p *Planner) canMostHoldersDrop(holders []*discardedCopies) bool {
 	waitingCount := 0
 	for _, holder := range holders {
-		canDrop := func(version *state.Version) bool {
+		canDrop := func(version *placement.Version) bool {
 			return p.state.CanDrop(version, version.FindReplica(holder.node.worker), p.step.ExpiredNumber)
 		}
 		if !slices.ContainsFunc(holder.versions, canDrop) {
@@ -169,7 +170,7 @@ func (p *Planner) reclaimForRequest(r *request, queue *[]*discardedCopies, maxRi
 	return false
 }
 
-func (p *Planner) dropDiscardedCopy(holder *discardedCopies, version *state.Version, maxRisk dropRisk, dropped *plannedDrops) {
+func (p *Planner) dropDiscardedCopy(holder *discardedCopies, version *placement.Version, maxRisk dropRisk, dropped *plannedDrops) {
 	worker := holder.node.worker
 	key, replica := replicaKey{version.ID, worker.ID}, version.FindReplica(worker)
 	if !p.state.CanDrop(version, replica, p.step.ExpiredNumber) || dropped.replicas[key] {
@@ -179,7 +180,7 @@ func (p *Planner) dropDiscardedCopy(holder *discardedCopies, version *state.Vers
 	if risk > maxRisk {
 		return
 	}
-	p.step.Add(&pb.Operation{Kind: state.OpDrop, Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation})
+	p.step.Add(&pb.Operation{Kind: placement.OpDrop, Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation})
 	dropped.replicas[key], p.reclaimer.droppedAt = true, p.now
 	if lastHolder != nil {
 		dropped.lastCopyBytes[lastHolder] += version.Size
@@ -189,27 +190,27 @@ func (p *Planner) dropDiscardedCopy(holder *discardedCopies, version *state.Vers
 }
 
 // getDropRisk also returns the worker that would hold the last copy, if that is a retired one.
-func (p *Planner) getDropRisk(version *state.Version, replica *state.Replica, dropped *plannedDrops) (risk dropRisk, lastHolder *state.Worker) {
+func (p *Planner) getDropRisk(version *placement.Version, replica *placement.Replica, dropped *plannedDrops) (risk dropRisk, lastHolder *placement.Worker) {
 	listedCount, unknownCount := 0, 0
 	for _, other := range version.Replicas {
 		worker := other.Worker
-		isComplete := other.State == state.Retired || other.State == state.Confirmed || other.State == state.Listed
-		if worker == replica.Worker || !isComplete || other.FormerState == state.Retired || dropped.replicas[replicaKey{version.ID, worker.ID}] ||
+		isComplete := other.State == placement.Retired || other.State == placement.Confirmed || other.State == placement.Listed
+		if worker == replica.Worker || !isComplete || other.FormerState == placement.Retired || dropped.replicas[replicaKey{version.ID, worker.ID}] ||
 			!worker.IsEligible() || !p.fleet.isReporting(worker) {
 			continue
 		}
-		if other.FormerState == state.Listed {
+		if other.FormerState == placement.Listed {
 			listedCount++
 		} else {
 			unknownCount++
 		}
-		if other.State == state.Retired {
+		if other.State == placement.Retired {
 			lastHolder = worker
 		}
 	}
 	exceedsShare := lastHolder != nil && p.fleet.getNode(lastHolder).getShare(dropped.lastCopyBytes[lastHolder]+version.Size) > maxLastCopyShare
 	switch {
-	case replica.FormerState == state.Retired:
+	case replica.FormerState == placement.Retired:
 		return riskUnlisted, nil
 	case listedCount > 1:
 		return riskTwoListedRemain, nil

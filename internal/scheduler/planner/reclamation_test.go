@@ -9,17 +9,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // restoreOnEmptyWorkers restores a backup of the current state, and returns its workers, which have no copies.
-func (h *harness) restoreOnEmptyWorkers(capacity int64) []*state.Worker {
+func (h *harness) restoreOnEmptyWorkers(capacity int64) []*placement.Worker {
 	var backup bytes.Buffer
 	checkpoint := h.BeginCheckpoint()
 	require.NoError(h.t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
 	checkpoint.Release()
-	restored, err := state.DecodeBackupWithOptions(&backup, h.State, nil)
+	restored, err := placement.DecodeBackupWithOptions(&backup, h.State, nil)
 	require.NoError(h.t, err)
 	h.State = restored
 	h.changeLeader()
@@ -38,8 +38,8 @@ func TestRestoreDropsTheCopiesThatGatewaysNeedLeast(t *testing.T) {
 		formerStates  [3]pb.ReplicaState
 		expectedIndex int
 	}{
-		"an unlisted copy":                {[3]uint64{101, 102, 101}, [3]pb.ReplicaState{state.Listed, state.Retired, state.Listed}, 1},
-		"an unknown copy of a listed one": {[3]uint64{101, 101, 102}, [3]pb.ReplicaState{unknown, state.Listed, unknown}, 0},
+		"an unlisted copy":                {[3]uint64{101, 102, 101}, [3]pb.ReplicaState{placement.Listed, placement.Retired, placement.Listed}, 1},
+		"an unknown copy of a listed one": {[3]uint64{101, 101, 102}, [3]pb.ReplicaState{unknown, placement.Listed, unknown}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
@@ -47,20 +47,20 @@ func TestRestoreDropsTheCopiesThatGatewaysNeedLeast(t *testing.T) {
 			h.AddVisible(0, 10, chunkSize, h.AddWorkers(3, chunkSize)[0])
 			workers := h.restoreOnEmptyWorkers(chunkSize)
 			for index, worker := range workers {
-				operation := h.NewOperation(state.OpRecordUnknown, nil, worker)
+				operation := h.NewOperation(placement.OpRecordUnknown, nil, worker)
 				operation.Version, operation.Amount, operation.FormerState = test.versionIDs[index], chunkSize, test.formerStates[index]
 				h.RunCycle(operation)
 			}
 			h.SetSetting("pause_deletions", "false")
 			h.runCycles(100)
-			assert.Equal(t, []*state.Worker{workers[test.expectedIndex]}, listWorkers(h.Version(1), state.Listed))
-			assert.EqualValues(t, 2, h.Totals().Count[state.Retired])
+			assert.Equal(t, []*placement.Worker{workers[test.expectedIndex]}, listWorkers(h.Version(1), placement.Listed))
+			assert.EqualValues(t, 2, h.Totals().Count[placement.Retired])
 		})
 	}
 }
 
-func (h *harness) recordCopy(worker *state.Worker, versionID uint64, formerState pb.ReplicaState) {
-	operation := h.NewOperation(state.OpRecordUnknown, nil, worker)
+func (h *harness) recordCopy(worker *placement.Worker, versionID uint64, formerState pb.ReplicaState) {
+	operation := h.NewOperation(placement.OpRecordUnknown, nil, worker)
 	operation.Version, operation.Amount, operation.FormerState = versionID, chunkSize, formerState
 	h.RunCycle(operation)
 }
@@ -71,7 +71,7 @@ func TestRestoreAtThreeQuartersFillKeepsACopyOfEachDiscardedVersion(t *testing.T
 		h := newHarness(t)
 		versions := h.addChunks(chunkCount, h.AddWorkers(3, capacity))
 		for index, worker := range h.restoreOnEmptyWorkers(capacity) {
-			formerState := state.Listed
+			formerState := placement.Listed
 			if index < restartedCount {
 				formerState = pb.ReplicaState_REPLICA_STATE_UNSPECIFIED
 			}
@@ -82,7 +82,7 @@ func TestRestoreAtThreeQuartersFillKeepsACopyOfEachDiscardedVersion(t *testing.T
 		h.SetSetting("pause_deletions", "false")
 		h.runCycles(400)
 		for offset, version := range versions {
-			assert.Len(t, listWorkers(h.Version(version.ID), state.Listed), 3, "%d restarted workers", restartedCount)
+			assert.Len(t, listWorkers(h.Version(version.ID), placement.Listed), 3, "%d restarted workers", restartedCount)
 			assert.NotNil(t, h.Version(firstDiscardedID+uint64(offset)), "%d restarted workers", restartedCount)
 		}
 	}
@@ -97,13 +97,13 @@ func TestRestoreReclaimsSurplusCopiesOfVisibleVersions(t *testing.T) {
 			versions := h.addChunks(3*workerCount, h.AddWorkers(workerCount, capacity))
 			for _, worker := range h.restoreOnEmptyWorkers(capacity) {
 				for _, version := range versions[:keptCount] {
-					h.recordCopy(worker, version.ID, state.Listed)
+					h.recordCopy(worker, version.ID, placement.Listed)
 				}
 			}
 			h.SetSetting("pause_deletions", "false")
 			h.runCycles(400)
 			for _, version := range versions {
-				assert.Len(t, listWorkers(h.Version(version.ID), state.Listed), 3, "%d workers, pause_rebalance=%s", workerCount, isRebalancePaused)
+				assert.Len(t, listWorkers(h.Version(version.ID), placement.Listed), 3, "%d workers, pause_rebalance=%s", workerCount, isRebalancePaused)
 			}
 		}
 	}

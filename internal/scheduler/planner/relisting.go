@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/fathom-archive/chunksched/internal/scheduler/state"
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+)
 
 // A worker that returns after its replicas were replaced holds only retired copies. Dropping
 // them would leave it empty and the others too full, until balance moves had downloaded as
@@ -10,13 +13,13 @@ import "github.com/fathom-archive/chunksched/internal/scheduler/state"
 func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 	version := task.version
 	// A dirty task has operations in this step, which c does not show.
-	isStable := version.Phase == state.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
+	isStable := version.Phase == catalog.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
 	// During a drain, a retired copy may be that of a task.unreliableHolder.
 	if !isStable || !p.canRebalance() || hasDrainingCopy(version) {
 		return
 	}
 	for _, replica := range version.Replicas {
-		if replica.State != state.Retired {
+		if replica.State != placement.Retired {
 			continue
 		}
 		destination := p.fleet.getNode(replica.Worker)
@@ -24,7 +27,7 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 		if source == nil {
 			continue
 		}
-		p.emit(task, state.OpList, replica.Worker, noReason)
+		p.emit(task, placement.OpList, replica.Worker, noReason)
 		destination.relistedBytes += version.Size
 		p.fleet.reindex(destination)
 		p.fleet.markStale(destination)
@@ -35,7 +38,7 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 }
 
 // findRelistingSource returns the fullest holder that the destination's copy can replace, or nil.
-func (p *Planner) findRelistingSource(version *state.Version, holders []*state.Worker, destination *node) (source *node) {
+func (p *Planner) findRelistingSource(version *placement.Version, holders []*placement.Worker, destination *node) (source *node) {
 	// The copies of a worker that was quarantined for wrong answers may be damaged.
 	isTrusted := destination.entry.isDestination && destination.worker.QuarantineCount == 0 && !destination.hasLost(version)
 	if !isTrusted || destination.connection.isFlapping || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -48,7 +48,7 @@ type Lag struct {
 }
 
 // ObserveReport takes an accepted report of the worker's current incarnation.
-func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
+func (p *Planner) ObserveReport(worker *placement.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
 	p.now = now
 	current := p.fleet.getNode(worker)
 	if !current.isHeard {

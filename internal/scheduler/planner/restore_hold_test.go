@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -25,14 +25,14 @@ func TestHeldChangeIsPublishedOnceItIsReleased(t *testing.T) {
 			checkpoint := h.BeginCheckpoint()
 			require.NoError(t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
 			checkpoint.Release()
-			restored, err := state.DecodeBackup(&backup, statetest.New(t, nil).State)
+			restored, err := placement.DecodeBackup(&backup, placementtest.New(t, nil).State)
 			require.NoError(t, err)
 			h.State = restored
 			h.changeLeader()
 			for _, worker := range workers {
 				h.Connect(h.Register(worker.Name, worker.Operator, 10*chunkSize))
 			}
-			h.RunCycle(&pb.Operation{Kind: state.OpEndRestore})
+			h.RunCycle(&pb.Operation{Kind: placement.OpEndRestore})
 			change := h.PendingChange(changeID)
 			h.runCycles(100)
 			require.True(t, change.IsPending(), "the change is published before its cancellation can be repeated")

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -17,20 +18,20 @@ import (
 // isRetained reports whether a dead worker keeps the record until the Collector finds its
 // retention ended: it is a route, or the end of a drain waits for it. Gateways can still
 // reach a worker that has lost only the schedulers.
-func isRetained(version *state.Version, replica *state.Replica) bool {
-	return replica.State == state.Retired && (version.Phase == state.Replaced || version.Phase == state.Visible && replica.Worker.Draining)
+func isRetained(version *placement.Version, replica *placement.Replica) bool {
+	return replica.State == placement.Retired && (version.Phase == catalog.Replaced || version.Phase == catalog.Visible && replica.Worker.Draining)
 }
 
 // isRepairable reports whether the version is a replaced one that can get a copy.
-func (p *Planner) isRepairable(version *state.Version) bool {
-	return version.Phase == state.Replaced && version.Object != state.ObjectWrong && p.state.HasVersion3()
+func (p *Planner) isRepairable(version *placement.Version) bool {
+	return version.Phase == catalog.Replaced && version.Object != catalog.ObjectWrong && p.state.HasVersion3()
 }
 
 // getReplacedDeficit leaves an unread version without a copy, because that copy would
 // occupy, for a retention, disk space that a visible version may need.
-func (p *Planner) getReplacedDeficit(version *state.Version, copyCount int) pb.Reason {
+func (p *Planner) getReplacedDeficit(version *placement.Version, copyCount int) pb.Reason {
 	// A download, which an earlier leader may have ordered, outlasts the reads that caused it.
-	isAssigned := slices.ContainsFunc(version.Replicas, func(replica state.Replica) bool { return replica.State == state.Assigned })
+	isAssigned := slices.ContainsFunc(version.Replicas, func(replica placement.Replica) bool { return replica.State == placement.Assigned })
 	switch {
 	case copyCount > 0 || !isAssigned && !p.hotspots.readReplacedIDs[version.ID]:
 		return noReason
@@ -44,7 +45,7 @@ func (p *Planner) getReplacedDeficit(version *state.Version, copyCount int) pb.R
 // observeUnservedVersions takes the replaced versions whose reads have tried every replica.
 func (p *Planner) observeUnservedVersions(versionIDs []uint64, now time.Duration) {
 	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
-		if version := p.state.Version(id); version != nil && version.Phase == state.Replaced {
+		if version := p.state.Version(id); version != nil && version.Phase == catalog.Replaced {
 			p.hotspots.unservedAt[id] = now
 		}
 	}
@@ -60,13 +61,13 @@ func (p *Planner) reviewReadReplacedVersions() {
 	clear(h.readReplacedIDs)
 	for _, versionIDs := range []iter.Seq[uint64]{maps.Keys(h.rates), maps.Keys(h.unservedAt)} {
 		for id := range versionIDs {
-			if version := p.state.Version(id); version != nil && version.Phase == state.Replaced {
+			if version := p.state.Version(id); version != nil && version.Phase == catalog.Replaced {
 				h.readReplacedIDs[id] = true
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(h.readReplacedIDs)) {
-		if version := p.state.Version(id); version.CountEligible(state.Retired) == 0 {
+		if version := p.state.Version(id); version.CountEligible(placement.Retired) == 0 {
 			p.markDirty(p.getTask(version))
 		}
 	}
@@ -74,9 +75,9 @@ func (p *Planner) reviewReadReplacedVersions() {
 
 // isNeededRoute reports whether the copy, although its own retention has ended, serves a replaced
 // version that has no eligible holder with a running retention.
-func isNeededRoute(version *state.Version, replica *state.Replica, expiredNumber uint64) bool {
-	isServing := func(other state.Replica) bool {
-		return other.State == state.Retired && other.Since > expiredNumber && other.Worker.IsEligible()
+func isNeededRoute(version *placement.Version, replica *placement.Replica, expiredNumber uint64) bool {
+	isServing := func(other placement.Replica) bool {
+		return other.State == placement.Retired && other.Since > expiredNumber && other.Worker.IsEligible()
 	}
-	return version.Phase == state.Replaced && version.ReplacedAt > expiredNumber && replica.Worker.IsEligible() && !slices.ContainsFunc(version.Replicas, isServing)
+	return version.Phase == catalog.Replaced && version.ReplacedAt > expiredNumber && replica.Worker.IsEligible() && !slices.ContainsFunc(version.Replicas, isServing)
 }

@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // newReplacedVersion returns a version whose retention of 40 cycles has just begun, and its holders.
-func newReplacedVersion(t *testing.T) (*harness, *state.Version, []*state.Worker) {
+func newReplacedVersion(t *testing.T) (*harness, *placement.Version, []*placement.Worker) {
 	h := newHarness(t)
 	workers := h.AddWorkers(9, 10*chunkSize)
 	replaced := h.AddVisible(0, 10, chunkSize, workers[:3]...)
@@ -20,7 +20,7 @@ func newReplacedVersion(t *testing.T) (*harness, *state.Version, []*state.Worker
 	return h, replaced, workers[:3]
 }
 
-func (h *harness) setLivenesses(workers []*state.Worker, liveness pb.Liveness) {
+func (h *harness) setLivenesses(workers []*placement.Worker, liveness pb.Liveness) {
 	for _, worker := range workers {
 		h.SetLiveness(worker, liveness)
 	}
@@ -28,11 +28,11 @@ func (h *harness) setLivenesses(workers []*state.Worker, liveness pb.Liveness) {
 
 func TestDeadHoldersStayRoutedDuringTheRetention(t *testing.T) {
 	h, replaced, holders := newReplacedVersion(t)
-	h.setLivenesses(holders, state.Dead)
+	h.setLivenesses(holders, placement.Dead)
 	h.runCycles(15)
 	h.changeLeader()
 	h.runCycles(15)
-	assert.Subset(t, listWorkers(replaced, state.Retired), holders)
+	assert.Subset(t, listWorkers(replaced, placement.Retired), holders)
 	h.runUntil(60, func() bool { return h.Version(replaced.ID) == nil })
 }
 
@@ -40,26 +40,26 @@ func TestDrainOfADeadWorkerEndsAfterTheRetention(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(4, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
-	h.SetLiveness(workers[0], state.Dead)
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(40)
-	assert.Equal(t, workers[:1], listWorkers(version, state.Retired))
+	assert.Equal(t, workers[:1], listWorkers(version, placement.Retired))
 	h.runUntil(30, func() bool { return len(workers[0].Versions) == 0 })
 }
 
 func TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy(t *testing.T) {
 	h, replaced, holders := newReplacedVersion(t)
-	h.setLivenesses(holders[:2], state.Suspect)
+	h.setLivenesses(holders[:2], placement.Suspect)
 	h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{replaced.ID}}, h.now)
 	h.runCycles(3)
 	require.Empty(t, h.assignedCount)
-	h.SetLiveness(holders[2], state.Suspect)
+	h.SetLiveness(holders[2], placement.Suspect)
 	h.runCycles(3)
 	h.changeLeader()
 	h.runCycles(12)
-	assert.Equal(t, 1, replaced.CountEligible(state.Retired))
+	assert.Equal(t, 1, replaced.CountEligible(placement.Retired))
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_UNAVAILABLE: 1}, h.assignedCount)
-	h.setLivenesses(holders, state.Alive)
+	h.setLivenesses(holders, placement.Alive)
 	h.runCycles(60)
 	assert.Nil(t, h.Version(replaced.ID))
 	assert.NoError(t, h.planner.CheckSettled())
@@ -68,11 +68,11 @@ func TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy(t *testing.T) {
 func TestMassFailureRepairsAReplacedVersionOnlyIfItIsRead(t *testing.T) {
 	h, replaced, holders := newReplacedVersion(t)
 	h.massFailure = true
-	h.setLivenesses(holders, state.Suspect)
+	h.setLivenesses(holders, placement.Suspect)
 	h.runCycles(3)
 	require.Empty(t, h.assignedCount)
 	h.reportReads(&pb.VersionReads{Version: replaced.ID, ReadCount: 1})
-	h.runUntil(15, func() bool { return replaced.CountEligible(state.Retired) == 1 })
+	h.runUntil(15, func() bool { return replaced.CountEligible(placement.Retired) == 1 })
 }
 
 func TestRepairOfAReplacedVersionEndsWithItsNeed(t *testing.T) {
@@ -82,12 +82,12 @@ func TestRepairOfAReplacedVersionEndsWithItsNeed(t *testing.T) {
 			if !isReturning {
 				h.runCycles(34)
 			}
-			h.setLivenesses(holders, state.Suspect)
+			h.setLivenesses(holders, placement.Suspect)
 			h.reportReads(&pb.VersionReads{Version: replaced.ID, ReadCount: 1})
 			h.runCycles(2)
-			require.Equal(t, 1, replaced.CountEligible(state.Assigned))
+			require.Equal(t, 1, replaced.CountEligible(placement.Assigned))
 			if isReturning {
-				h.SetLiveness(holders[0], state.Alive)
+				h.SetLiveness(holders[0], placement.Alive)
 			}
 			h.runUntil(8, func() bool { return len(replaced.Replicas) == len(holders) })
 		})
@@ -99,22 +99,22 @@ func TestUnreadReplacedVersionLeavesTheSpaceToVisibleOnes(t *testing.T) {
 	workers := h.AddWorkers(7, chunkSize)
 	h.AddVisible(0, 10, chunkSize, workers[:3]...)
 	visible := h.AddVisible(0, 10, chunkSize, workers[3:6]...)
-	h.setLivenesses(workers[:3], state.Suspect)
+	h.setLivenesses(workers[:3], placement.Suspect)
 	h.runCycles(13)
-	h.setLivenesses(workers[:3], state.Alive)
-	h.setLivenesses(workers[3:6], state.Suspect)
-	h.runUntil(15, func() bool { return visible.CountEligible(state.Listed) == 1 })
+	h.setLivenesses(workers[:3], placement.Alive)
+	h.setLivenesses(workers[3:6], placement.Suspect)
+	h.runUntil(15, func() bool { return visible.CountEligible(placement.Listed) == 1 })
 }
 
 func TestOlderRetiredCopiesStayWhileNoOtherHolderIsAlive(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(8, 10*chunkSize)
 	replaced := h.AddVisible(0, 10, chunkSize, workers[:3]...)
-	h.RunCycle(h.NewOperation(state.OpRecordUnknown, replaced, workers[6]), h.NewOperation(state.OpRecordUnknown, replaced, workers[7]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, replaced, workers[6]), h.NewOperation(placement.OpRecordUnknown, replaced, workers[7]))
 	h.runCycles(30)
 	h.AddVisible(0, 10, chunkSize, workers[3:6]...)
-	h.setLivenesses(workers[:3], state.Suspect)
+	h.setLivenesses(workers[:3], placement.Suspect)
 	h.runCycles(35)
-	assert.Equal(t, 2, replaced.CountEligible(state.Retired))
-	h.runUntil(30, func() bool { return replaced.CountEligible(state.Retired) == 0 })
+	assert.Equal(t, 2, replaced.CountEligible(placement.Retired))
+	h.runUntil(30, func() bool { return replaced.CountEligible(placement.Retired) == 0 })
 }

@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -26,13 +27,13 @@ func (p *Planner) review(task *task) {
 	p.releaseUselessRecords(task)
 	p.updateAvailability(task)
 	task.change = p.admission.findStarted(version.Change, task)
-	if version.Phase != state.Visible && task.change == nil && !p.isRepairable(version) {
+	if version.Phase != catalog.Visible && task.change == nil && !p.isRepairable(version) {
 		p.finishTask(task)
 		return
 	}
 
 	c := p.classifyReplicas(task)
-	if version.Phase == state.Visible {
+	if version.Phase == catalog.Visible {
 		p.updateListing(task, &c)
 	} else if task.change != nil {
 		p.retireDrainingCopies(task, &c)
@@ -79,7 +80,7 @@ func (p *Planner) finishTask(task *task) {
 		return
 	}
 	p.setMoveSource(task, nil)
-	if p.fleet.hasSites() && task.version.Phase == state.Visible && !task.isBelowFloor {
+	if p.fleet.hasSites() && task.version.Phase == catalog.Visible && !task.isBelowFloor {
 		p.siteMover.addCandidate(task.version)
 	}
 	if !task.isBelowFloor {
@@ -91,13 +92,13 @@ func (p *Planner) releaseUselessRecords(task *task) {
 	version := task.version
 	for i := range version.Replicas {
 		worker, replicaState := version.Replicas[i].Worker, p.getState(version, &version.Replicas[i])
-		if worker.Liveness == state.Dead && replicaState != state.Listed {
+		if worker.Liveness == placement.Dead && replicaState != placement.Listed {
 			if !isRetained(version, &version.Replicas[i]) || p.state.IsRevoked(worker.Name) {
-				p.emit(task, state.OpForget, worker, noReason)
+				p.emit(task, placement.OpForget, worker, noReason)
 			}
-		} else if replicaState == state.Assigned {
+		} else if replicaState == placement.Assigned {
 			if entry := p.findDownload(version, worker); entry != nil && p.isAbandoned(entry) {
-				p.emit(task, state.OpCancel, worker, noReason)
+				p.emit(task, placement.OpCancel, worker, noReason)
 			}
 		}
 	}
@@ -105,7 +106,7 @@ func (p *Planner) releaseUselessRecords(task *task) {
 
 func (p *Planner) updateAvailability(task *task) {
 	version := task.version
-	isVisible, listedCount := version.Phase == state.Visible, version.CountEligible(state.Listed)
+	isVisible, listedCount := version.Phase == catalog.Visible, version.CountEligible(placement.Listed)
 	setCountedFlag(&task.isBelowFloor, &p.belowFloorCount, isVisible && listedCount < version.Floor())
 	setCountedFlag(&task.isUnavailable, &p.unavailableCount, isVisible && listedCount == 0)
 }
@@ -129,8 +130,8 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	version := task.version
 	isListing := false
 	for i := range version.Replicas {
-		if replica := &version.Replicas[i]; p.getState(version, replica) == state.Confirmed && replica.Worker.IsEligible() {
-			p.emit(task, state.OpList, replica.Worker, noReason)
+		if replica := &version.Replicas[i]; p.getState(version, replica) == placement.Confirmed && replica.Worker.IsEligible() {
+			p.emit(task, placement.OpList, replica.Worker, noReason)
 			isListing = true
 		}
 	}
@@ -140,13 +141,13 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	}
 	for _, replica := range version.Replicas {
 		// Its worker was not eligible at the publication. A retired copy can still be listed.
-		isUnlistable := replica.State == state.Confirmed && replica.Worker.IsQuarantined() && replica.Worker.Liveness != state.Dead
-		if isUnlistable && version.CountEligible(state.Listed) >= version.Floor() {
-			p.emit(task, state.OpRetire, replica.Worker, noReason)
+		isUnlistable := replica.State == placement.Confirmed && replica.Worker.IsQuarantined() && replica.Worker.Liveness != placement.Dead
+		if isUnlistable && version.CountEligible(placement.Listed) >= version.Floor() {
+			p.emit(task, placement.OpRetire, replica.Worker, noReason)
 		}
 	}
 	if surplus := p.selectSurplusReplica(task, c); surplus != nil {
-		p.emit(task, state.OpRetire, surplus, noReason)
+		p.emit(task, placement.OpRetire, surplus, noReason)
 	}
 }
 
@@ -157,29 +158,29 @@ func (p *Planner) retireDrainingCopies(task *task, c *replicaSummary) {
 	if !hasDrainingCopy(version) {
 		return
 	}
-	isHolder := func(replica *state.Replica) bool {
-		return replica.State == state.Confirmed && slices.Contains(c.holders, replica.Worker)
+	isHolder := func(replica *placement.Replica) bool {
+		return replica.State == placement.Confirmed && slices.Contains(c.holders, replica.Worker)
 	}
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Confirmed || !worker.Draining || worker.Liveness == state.Dead {
+		if replica.State != placement.Confirmed || !worker.Draining || worker.Liveness == placement.Dead {
 			continue
 		}
-		operatorCount := version.CountOperators(func(other *state.Replica) bool { return other.Worker == worker || isHolder(other) })
+		operatorCount := version.CountOperators(func(other *placement.Replica) bool { return other.Worker == worker || isHolder(other) })
 		if version.CountOperators(isHolder) >= min(version.Floor(), operatorCount) {
-			p.emit(task, state.OpRetire, worker, noReason)
+			p.emit(task, placement.OpRetire, worker, noReason)
 			c.drainingHolders = removeWorker(c.drainingHolders, worker)
 		}
 	}
 }
 
-func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Worker {
+func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *placement.Worker {
 	version := task.version
-	var selected *state.Worker
+	var selected *placement.Worker
 	var selectedScore []float64
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Listed || !state.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
+		if replica.State != placement.Listed || !placement.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
 		if p.awaitsReachableReplacement(task, c, worker) {
@@ -199,7 +200,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *state.Wor
 }
 
 // getSurplusScore orders replicas lexicographically. The highest is retired first.
-func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker *state.Worker) []float64 {
+func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker *placement.Worker) []float64 {
 	current := p.fleet.getNode(worker)
 	spread := p.getSiteSpread(task.version, removeWorker(c.holders, worker))
 	toScore := func(applies bool) float64 {
@@ -215,7 +216,7 @@ func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker *state.W
 }
 
 // isSurplusHolder reports whether the other holders meet the target, with no fewer operators.
-func isSurplusHolder(version *state.Version, c *replicaSummary, worker *state.Worker) bool {
+func isSurplusHolder(version *placement.Version, c *replicaSummary, worker *placement.Worker) bool {
 	if len(c.holders) <= getTarget(version) {
 		return false
 	}
@@ -229,11 +230,11 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 	version := task.version
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
-		if replica.State != state.Retired || worker.Draining != isDraining || !worker.IsEligible() || p.fleet.overdue[worker] {
+		if replica.State != placement.Retired || worker.Draining != isDraining || !worker.IsEligible() || p.fleet.overdue[worker] {
 			continue
 		}
 		counted := task.planned
-		if version.Phase == state.Pending {
+		if version.Phase == catalog.Pending {
 			// An adoption looks like a download until it is confirmed.
 			counted = c.incoming
 		}
@@ -246,14 +247,14 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 		case worker.Draining && reason != unavailable && !p.awaitsAdoption(task, reason):
 			// A listing would restart its retention. It is not dropped while the version is below its floor.
 			continue
-		case !isEmergency(reason) && (!addsOperator || version.Phase == state.Visible && p.isUnreliable(task, worker)):
+		case !isEmergency(reason) && (!addsOperator || version.Phase == catalog.Visible && p.isUnreliable(task, worker)):
 			continue
 		case reason != unavailable && p.prefersDownload(version, c, worker):
 			continue
 		case reason == hot && !p.canRelistAsExtra(version, slices.Concat(c.holders, counted), worker):
 			continue
-		case version.Phase == state.Visible:
-			p.emit(task, state.OpList, worker, noReason)
+		case version.Phase == catalog.Visible:
+			p.emit(task, placement.OpList, worker, noReason)
 			if isDraining && task.unreliableHolder == nil && len(c.holders) > 0 {
 				// The same holders could otherwise restart the drain's retention forever.
 				task.unreliableHolder = c.holders[0]
@@ -270,7 +271,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 
 // adoptCopy assigns a retired copy, which its worker only has to confirm.
 func (p *Planner) adoptCopy(task *task, holder *node, reason pb.Reason) {
-	p.emit(task, state.OpAssign, holder.worker, reason)
+	p.emit(task, placement.OpAssign, holder.worker, reason)
 	p.adopting[replicaKey{task.version.ID, holder.worker.ID}] = true
 }
 
@@ -280,20 +281,20 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	if len(c.incoming) == len(task.planned) {
 		return
 	}
-	var downloads []*state.Replica
+	var downloads []*placement.Replica
 	for _, worker := range c.incoming {
-		if replica := version.FindReplica(worker); replica.State == state.Assigned && worker.IsEligible() {
+		if replica := version.FindReplica(worker); replica.State == placement.Assigned && worker.IsEligible() {
 			downloads = append(downloads, replica)
 		}
 	}
-	slices.SortStableFunc(downloads, func(a, b *state.Replica) int {
+	slices.SortStableFunc(downloads, func(a, b *placement.Replica) int {
 		return nodeprotocol.ComparePriority(a.Reason, b.Reason)
 	})
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
 		if urgency := getDownloadReason(p.getDeficit(task, c, counted), c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason) {
-			p.emit(task, state.OpAssign, replica.Worker, urgency).SourceWorker = replica.Source
+			p.emit(task, placement.OpAssign, replica.Worker, urgency).SourceWorker = replica.Source
 		}
 		counted = append(counted, replica.Worker)
 	}
@@ -310,25 +311,25 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 		return
 	}
 	p.cancelStragglers(task, c)
-	getWritten := func(worker *state.Worker) int64 {
+	getWritten := func(worker *placement.Worker) int64 {
 		if entry := p.fleet.getNode(worker).findDownload(version); entry != nil {
 			return entry.written
 		}
 		return version.Size
 	}
-	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b *state.Worker) int {
+	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b *placement.Worker) int {
 		return cmp.Compare(getWritten(a), getWritten(b))
 	})
 	for _, worker := range leastAdvancedFirst {
 		replica := version.FindReplica(worker)
-		if replica.State != state.Assigned || (replica.Reason == balance && !p.settings.IsRebalancePaused()) {
+		if replica.State != placement.Assigned || (replica.Reason == balance && !p.settings.IsRebalancePaused()) {
 			continue
 		}
 		others := removeWorker(c.incoming, worker)
 		// A site that lacks the chunk would need the same download again.
 		isNeededAtSite := version.IsLive() && slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
 		if p.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason == balance) {
-			p.emit(task, state.OpCancel, worker, noReason)
+			p.emit(task, placement.OpCancel, worker, noReason)
 			c.incoming = others
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,7 +21,7 @@ func TestFurtherExtraReplicasDoNotAllCrossAFailedLink(t *testing.T) {
 	// East reaches the holders, three other workers and the first extra replica. West reaches the rest.
 	eastWorkers := slices.Clone(workers[:6])
 	for range 200 {
-		holders := listWorkers(version, state.Listed)
+		holders := listWorkers(version, placement.Listed)
 		if len(holders) == 4 {
 			eastWorkers = slices.Concat(workers[:6], holders)
 		}
@@ -38,8 +38,8 @@ func TestFurtherExtraReplicasDoNotAllCrossAFailedLink(t *testing.T) {
 		h.planner.ObserveReads(west, h.now)
 		h.runCycles(1)
 	}
-	isReachable := func(worker *state.Worker) bool { return !slices.Contains(eastWorkers, worker) }
-	require.True(t, slices.ContainsFunc(listWorkers(version, state.Listed), isReachable), "the site reaches no holder")
+	isReachable := func(worker *placement.Worker) bool { return !slices.Contains(eastWorkers, worker) }
+	require.True(t, slices.ContainsFunc(listWorkers(version, placement.Listed), isReachable), "the site reaches no holder")
 }
 
 func TestWorkersThatServedASiteBeforeAFaultGetNoExtraReplicas(t *testing.T) {
@@ -58,7 +58,7 @@ func TestWorkersThatServedASiteBeforeAFaultGetNoExtraReplicas(t *testing.T) {
 		} else if cycle%10 == 8 && cycle > 40 {
 			west.ServingWorkers = east.GetServingWorkers()
 		}
-		holders := listWorkers(version, state.Listed)
+		holders := listWorkers(version, placement.Listed)
 		for _, worker := range workers {
 			if worker == reachable {
 				continue
@@ -72,5 +72,5 @@ func TestWorkersThatServedASiteBeforeAFaultGetNoExtraReplicas(t *testing.T) {
 		h.planner.ObserveReads(west, h.now)
 		h.runCycles(1)
 	}
-	require.True(t, slices.Contains(listWorkers(version, state.Listed), reachable), "the site reaches no holder")
+	require.True(t, slices.Contains(listWorkers(version, placement.Listed), reachable), "the site reaches no holder")
 }

@@ -6,7 +6,8 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // the replicas until one whole scan finds none.
 type siteMover struct {
 	// candidates holds the versions whose replicas or quotas have changed. They go first.
-	candidates btree.Map[uint64, *state.Version]
+	candidates btree.Map[uint64, *placement.Version]
 	// unscanned holds the rest of the current scan, which has reached the replica
 	// nextIndex of its first worker.
 	unscanned []indexItem
@@ -35,7 +36,7 @@ type siteMover struct {
 }
 
 // addCandidate leaves the version to a scan if too many wait, as while moves are paused.
-func (m *siteMover) addCandidate(version *state.Version) {
+func (m *siteMover) addCandidate(version *placement.Version) {
 	const maxCandidates = 1 << 16
 	if m.candidates.Len() >= maxCandidates {
 		m.hasMisplaced = true
@@ -67,7 +68,7 @@ func (p *Planner) moveBetweenSites() {
 }
 
 // popVersion returns nil at the end of a scan.
-func (m *siteMover) popVersion() *state.Version {
+func (m *siteMover) popVersion() *placement.Version {
 	if _, version, found := m.candidates.PopMin(); found {
 		return version
 	}
@@ -83,8 +84,8 @@ func (m *siteMover) popVersion() *state.Version {
 }
 
 // improveSites starts a move of one misplaced replica of the version, if a worker is idle.
-func (p *Planner) improveSites(version *state.Version) {
-	if version.Phase != state.Visible {
+func (p *Planner) improveSites(version *placement.Version) {
+	if version.Phase != catalog.Visible {
 		return
 	}
 	holders := listHolders(version)
@@ -112,7 +113,7 @@ func (p *Planner) improveSites(version *state.Version) {
 		if candidate == nil || p.isAboveBand(candidate) {
 			continue
 		}
-		isImprovement := p.getSiteSpread(version, others, []*state.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
+		isImprovement := p.getSiteSpread(version, others, []*placement.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
 		if isImprovement && (destination == nil || candidate.entry.fill < destination.entry.fill) {
 			destination = candidate
 		}
@@ -123,7 +124,7 @@ func (p *Planner) improveSites(version *state.Version) {
 }
 
 // selectMisplacedHolder returns the holder without which the others are best placed, and the fullest of those.
-func (p *Planner) selectMisplacedHolder(version *state.Version, holders []*state.Worker) (selected *node) {
+func (p *Planner) selectMisplacedHolder(version *placement.Version, holders []*placement.Worker) (selected *node) {
 	lowestCount := 0
 	for _, worker := range holders {
 		current := p.fleet.getNode(worker)
@@ -136,10 +137,10 @@ func (p *Planner) selectMisplacedHolder(version *state.Version, holders []*state
 }
 
 // listHolders returns the workers of the listed replicas.
-func listHolders(version *state.Version) []*state.Worker {
-	holders := make([]*state.Worker, 0, len(version.Replicas))
+func listHolders(version *placement.Version) []*placement.Worker {
+	holders := make([]*placement.Worker, 0, len(version.Replicas))
 	for _, replica := range version.Replicas {
-		if replica.State == state.Listed {
+		if replica.State == placement.Listed {
 			holders = append(holders, replica.Worker)
 		}
 	}

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // reportReachableWorkers sends the report of a gateway at site that reads version, and that only reachable serve.
-func (h *harness) reportReachableWorkers(site string, version *state.Version, reachable ...*state.Worker) {
+func (h *harness) reportReachableWorkers(site string, version *placement.Version, reachable ...*placement.Worker) {
 	report := &pb.GatewayReport{Name: "gateway", Site: site, UnservedVersions: []uint64{version.ID}, ServingWorkers: &pb.ServingWorkers{}}
 	for worker := range h.Workers() {
 		if !slices.Contains(reachable, worker) {
@@ -22,7 +22,7 @@ func (h *harness) reportReachableWorkers(site string, version *state.Version, re
 			continue
 		}
 		report.ServingWorkers.Workers = append(report.ServingWorkers.Workers, worker.ID)
-		if slices.Contains(listWorkers(version, state.Listed), worker) {
+		if slices.Contains(listWorkers(version, placement.Listed), worker) {
 			report.UnservedVersions = nil
 		}
 	}
@@ -40,7 +40,7 @@ func TestSitesWithoutWorkersGetTheirOwnExtraReplicas(t *testing.T) {
 		h.reportReachableWorkers("unconfirmed", version, workers[5])
 		h.runCycles(1)
 	}
-	assert.ElementsMatch(t, workers[:5], listWorkers(version, state.Listed))
+	assert.ElementsMatch(t, workers[:5], listWorkers(version, placement.Listed))
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_HOT: 2}, h.assignedCount)
 	h.partitionedSites = nil
 	h.runCycles(200)
@@ -57,7 +57,7 @@ func TestPartitionedGatewayGetsAReplicaAfterEachCorrection(t *testing.T) {
 			h.reportReachableWorkers("", version, reachable)
 			h.runCycles(1)
 		}
-		require.True(t, slices.Contains(listWorkers(version, state.Listed), reachable), "after %d corrections", correctionCount)
+		require.True(t, slices.Contains(listWorkers(version, placement.Listed), reachable), "after %d corrections", correctionCount)
 		change := h.Put(h.NewChunk(0, 10, chunkSize))
 		version = change.Adds[0]
 		h.runUntilVisible(40, change)
@@ -100,7 +100,7 @@ func TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother(t *testing.T) {
 			h.areProbeRequestsConfirmed = true
 			h.SetSetting("pause_rebalance", "true")
 			versions := h.addChunks(20, h.addSites(1, 1, 1))
-			budgets, localWorkers := map[string]float64{fastSite: 500, slowSite: 2}, map[string][]*state.Worker{}
+			budgets, localWorkers := map[string]float64{fastSite: 500, slowSite: 2}, map[string][]*placement.Worker{}
 			for _, site := range []string{"d", "e"} {
 				localWorkers[site] = h.addCurrentWorkers(1, site, 60*chunkSize, budgets[site])
 			}
@@ -111,7 +111,7 @@ func TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother(t *testing.T) {
 				}
 				h.runCycles(1)
 			}
-			assert.EqualValues(t, len(versions)*chunkSize, localWorkers[fastSite][0].Usage.Bytes[state.Listed])
+			assert.EqualValues(t, len(versions)*chunkSize, localWorkers[fastSite][0].Usage.Bytes[placement.Listed])
 		})
 	}
 }
@@ -124,14 +124,14 @@ func TestOnlyAReachableRetiredCopyBecomesTheExtraReplicaOfAPartition(t *testing.
 		workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
 		version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
 		for _, worker := range workers[3:6] {
-			h.RunCycle(h.NewOperation(state.OpRecordUnknown, version, worker))
+			h.RunCycle(h.NewOperation(placement.OpRecordUnknown, version, worker))
 		}
 		for range 100 {
 			h.reportReachableWorkers("", version, workers[reachableIndex])
 			h.runCycles(1)
 		}
-		assert.True(t, slices.Contains(listWorkers(version, state.Listed), workers[reachableIndex]))
-		assert.Equal(t, 4, version.CountEligible(state.Listed))
+		assert.True(t, slices.Contains(listWorkers(version, placement.Listed), workers[reachableIndex]))
+		assert.Equal(t, 4, version.CountEligible(placement.Listed))
 		assert.Equal(t, expectedDownloadCount, h.assignedCount[pb.Reason_REASON_HOT])
 	}
 }
@@ -144,11 +144,13 @@ func TestDrainKeepsAPartitionsReplicaUntilItsReplacementIsListed(t *testing.T) {
 		version, reachable := h.AddVisible(0, 10, chunkSize, workers[:3]...), workers[3:3+reachableCount]
 		findHolderIndex := func() int {
 			h.reportReachableWorkers("", version, reachable...)
-			return slices.IndexFunc(reachable, func(worker *state.Worker) bool { return slices.Contains(listWorkers(version, state.Listed), worker) })
+			return slices.IndexFunc(reachable, func(worker *placement.Worker) bool {
+				return slices.Contains(listWorkers(version, placement.Listed), worker)
+			})
 		}
 		h.runUntil(40, func() bool { return findHolderIndex() >= 0 })
 		holder := reachable[findHolderIndex()]
-		h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+		h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
 		h.runUntil(100, func() bool {
 			require.True(t, findHolderIndex() >= 0 || reachableCount == 1, "the gateway reaches no replica")
 			return len(holder.Versions) == 0
@@ -167,10 +169,10 @@ func TestDrainAwaitsNoStalledReplacementWithinAPartition(t *testing.T) {
 			h.reportReachableWorkers("", version, reachable...)
 		}
 	}
-	h.runUntil(200, func() bool { sendReports(); return holder.Usage.Bytes[state.Listed] == 10*chunkSize })
+	h.runUntil(200, func() bool { sendReports(); return holder.Usage.Bytes[placement.Listed] == 10*chunkSize })
 	reachable = append(reachable, h.addCurrentWorkers(1, "", 100*chunkSize, 100)...)
 	h.stalled[reachable[1]] = true
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, holder))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
 	h.runUntil(100, func() bool { sendReports(); return len(holder.Versions) == 0 })
 }
 
@@ -190,7 +192,7 @@ func TestUnplaceableExtrasOfAPartitionYieldToAHotChunk(t *testing.T) {
 		}
 		h.runCycles(1)
 	}
-	assert.GreaterOrEqual(t, hotVersion.CountEligible(state.Listed), 9)
+	assert.GreaterOrEqual(t, hotVersion.CountEligible(placement.Listed), 9)
 }
 
 func TestMajoritySiteWithoutWorkersHasItsOwnPartition(t *testing.T) {
@@ -203,7 +205,7 @@ func TestMajoritySiteWithoutWorkersHasItsOwnPartition(t *testing.T) {
 		h.reportReachableWorkers("west", version, workers[4:]...)
 		h.runCycles(1)
 	}
-	assert.True(t, slices.ContainsFunc(listWorkers(version, state.Listed), func(worker *state.Worker) bool { return slices.Contains(workers[:4], worker) }))
+	assert.True(t, slices.ContainsFunc(listWorkers(version, placement.Listed), func(worker *placement.Worker) bool { return slices.Contains(workers[:4], worker) }))
 	assert.Equal(t, 1, h.assignedCount[pb.Reason_REASON_HOT])
 }
 
@@ -220,7 +222,7 @@ func TestSiteThatHasTriedFewWorkersGetsAReachableExtraReplica(t *testing.T) {
 			if !isWestServed {
 				west.ServingWorkers = nil
 			}
-			holders := listWorkers(version, state.Listed)
+			holders := listWorkers(version, placement.Listed)
 			for _, worker := range workers {
 				if worker == reachable {
 					continue

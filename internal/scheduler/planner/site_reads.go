@@ -7,7 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -21,11 +22,13 @@ const (
 
 // chunkKey identifies a chunk across its corrections.
 type chunkKey struct {
-	dataset *state.Dataset
+	dataset *placement.Dataset
 	start   int64
 }
 
-func getChunkKey(version *state.Version) chunkKey { return chunkKey{version.Dataset, version.Start} }
+func getChunkKey(version *placement.Version) chunkKey {
+	return chunkKey{version.Dataset, version.Start}
+}
 
 // siteReads holds what the gateways of one site read.
 type siteReads struct {
@@ -49,7 +52,7 @@ type hotQuota struct {
 }
 
 // getQuota returns the number of replicas of the version that the site should have.
-func (f *fleet) getQuota(current *site, version *state.Version) int {
+func (f *fleet) getQuota(current *site, version *placement.Version) int {
 	if quota, isHot := current.reads.hotQuotas[getChunkKey(version)]; isHot {
 		return quota.count
 	}
@@ -61,11 +64,11 @@ func (f *fleet) getQuota(current *site, version *state.Version) int {
 
 // isPopular needs fewer reads of a chunk that the site has, so that one near the
 // threshold is not moved in and out.
-func (s *site) isPopular(version *state.Version) bool {
+func (s *site) isPopular(version *placement.Version) bool {
 	const heldWeight = 2
 	key, weight := getChunkKey(version), uint32(1)
-	isHeld := func(replica state.Replica) bool {
-		return replica.State == state.Listed && replica.Worker.Spec.GetSite() == s.name
+	isHeld := func(replica placement.Replica) bool {
+		return replica.State == placement.Listed && replica.Worker.Spec.GetSite() == s.name
 	}
 	if slices.ContainsFunc(version.Replicas, isHeld) {
 		weight = heldWeight
@@ -117,14 +120,14 @@ func (p *Planner) countSiteReads(name string, reads []*pb.VersionReads) {
 	}
 	for _, entry := range reads {
 		version := p.state.Version(entry.GetVersion())
-		if version == nil || version.Phase != state.Visible {
+		if version == nil || version.Phase != catalog.Visible {
 			continue
 		}
 		coverage := f.getCoverage(current, version.Floor())
 		if coverage == 1 {
 			continue
 		}
-		s.updateThreshold(float64(p.state.Totals().Count[state.Listed])/float64(version.Floor()), coverage)
+		s.updateThreshold(float64(p.state.Totals().Count[placement.Listed])/float64(version.Floor()), coverage)
 		if s.addReads(getChunkKey(version), entry.GetReadCount()) {
 			p.siteMover.addCandidate(version)
 		}
@@ -143,7 +146,7 @@ func (p *Planner) updateHotQuotas(busyIDs []uint64) {
 			return p.now-quota.neededAt > coolingDelays*p.settings.RepairDelay
 		})
 		for index, rate := range p.sumSiteRates(current, busyIDs) {
-			if version := p.state.Version(busyIDs[index]); version != nil && version.Phase == state.Visible {
+			if version := p.state.Version(busyIDs[index]); version != nil && version.Phase == catalog.Visible {
 				p.updateHotQuota(current, version, rate/replicaLoad)
 			}
 		}
@@ -168,7 +171,7 @@ func (p *Planner) sumSiteRates(current *site, versionIDs []uint64) []float64 {
 }
 
 // updateHotQuota takes a load at the site that needs this many replicas.
-func (p *Planner) updateHotQuota(current *site, version *state.Version, needed float64) {
+func (p *Planner) updateHotQuota(current *site, version *placement.Version, needed float64) {
 	s, key := &current.reads, getChunkKey(version)
 	count := s.hotQuotas[key].count
 	if needed < shrinkShare*float64(max(count-1, 1)) {
@@ -185,7 +188,7 @@ func (p *Planner) updateHotQuota(current *site, version *state.Version, needed f
 }
 
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
-func (p *Planner) sumHotQuotas(version *state.Version) int {
+func (p *Planner) sumHotQuotas(version *placement.Version) int {
 	f, sum, isHot := &p.fleet, 0, false
 	for _, current := range f.sites.labelled {
 		sum += f.getQuota(current, version)
@@ -198,7 +201,7 @@ func (p *Planner) sumHotQuotas(version *state.Version) int {
 }
 
 // countPartitionExtras returns the extra replicas that the gateways beyond failed links need.
-func (p *Planner) countPartitionExtras(version *state.Version) int {
+func (p *Planner) countPartitionExtras(version *placement.Version) int {
 	cutOffCount := 0
 	for _, partition := range p.hotspots.workerlessPartitions.Scan {
 		cutOffCount = max(cutOffCount, partition.countNeededExtras(version))

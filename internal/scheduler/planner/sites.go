@@ -3,7 +3,7 @@ package planner
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // Operators and sites are both failure domains. Distinct operators are a rule, and
@@ -82,7 +82,7 @@ type siteSpread struct {
 	misplacedCount int
 }
 
-func (p *Planner) getSiteSpread(version *state.Version, groups ...[]*state.Worker) siteSpread {
+func (p *Planner) getSiteSpread(version *placement.Version, groups ...[]*placement.Worker) siteSpread {
 	f := &p.fleet
 	var spread siteSpread
 	if !f.hasSites() {

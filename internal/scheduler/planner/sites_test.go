@@ -10,26 +10,26 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func listSites(version *state.Version) (sites []string) {
-	for _, worker := range listWorkers(version, state.Listed) {
+func listSites(version *placement.Version) (sites []string) {
+	for _, worker := range listWorkers(version, placement.Listed) {
 		sites = append(sites, worker.Spec.GetSite())
 	}
 	slices.Sort(sites)
 	return sites
 }
 
-func (h *harness) addSites(workerCounts ...int) (workers []*state.Worker) {
+func (h *harness) addSites(workerCounts ...int) (workers []*placement.Worker) {
 	for index, count := range workerCounts {
 		workers = append(workers, h.addCurrentWorkers(count, string(rune('a'+index)), 40*chunkSize, 100)...)
 	}
 	return workers
 }
 
-func (h *harness) runWithReads(cycleCount int, site string, readCount uint32, versions ...*state.Version) {
+func (h *harness) runWithReads(cycleCount int, site string, readCount uint32, versions ...*placement.Version) {
 	report := &pb.GatewayReport{Name: "gateway", Site: site, HotWindow: durationpb.New(time.Second)}
 	for _, version := range versions {
 		report.HotVersions = append(report.HotVersions, &pb.VersionReads{Version: version.ID, ReadCount: readCount})
@@ -76,7 +76,7 @@ func TestFleetThatGetsLabelsConvergesAndThenMovesNothing(t *testing.T) {
 func TestSmallSiteGetsTheChunksThatItReadsMostButNoneForAUniformLoad(t *testing.T) {
 	h := newHarness(t)
 	workers := h.addSites(4, 4, 1)
-	var versions []*state.Version
+	var versions []*placement.Version
 	for index := range 60 {
 		third := workers[index/20%2*4+(index+1)%4]
 		if index >= 40 {
@@ -90,7 +90,7 @@ func TestSmallSiteGetsTheChunksThatItReadsMostButNoneForAUniformLoad(t *testing.
 	for _, version := range versions[:6] {
 		assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
 	}
-	assert.LessOrEqual(t, workers[8].Usage.Count[state.Listed], int64(22), "the band ends two chunks above the mean of 20")
+	assert.LessOrEqual(t, workers[8].Usage.Count[placement.Listed], int64(22), "the band ends two chunks above the mean of 20")
 }
 
 func TestExtraReplicasGoToTheSiteOfTheReads(t *testing.T) {
@@ -107,7 +107,7 @@ func TestDownloadAtALackingSiteContinuesAfterASpareHasOvertakenIt(t *testing.T) 
 	h.SetSetting("pause_rebalance", "true")
 	workers := h.addSites(4, 3, 3)
 	h.addChunks(70, workers)
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(200)
 	for _, worker := range workers[7:] {
 		h.bytesPerCycle[worker] = 85
@@ -126,7 +126,7 @@ func TestBurstOfAppendsReachesASiteThatIsSomewhatSlower(t *testing.T) {
 	for _, worker := range h.addSites(12, 12, 12)[24:] {
 		h.bytesPerCycle[worker] = 80
 	}
-	var versions []*state.Version
+	var versions []*placement.Version
 	for index, chunk := range h.newChunks(0, 30) {
 		versions = append(versions, h.Put(chunk).Adds[0])
 		h.runCycles(index % 2)
@@ -179,7 +179,7 @@ func TestExtraReplicaForGatewaysWithoutASiteIsReachableAndTemporary(t *testing.T
 	workers := h.addCurrentWorkers(12, "", 40*chunkSize, 100)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
 	report := &pb.GatewayReport{Name: "gateway", Site: "without-workers", UnservedVersions: []uint64{version.ID}}
-	runWithUnreachable := func(unreachable []*state.Worker, cycleCount int) {
+	runWithUnreachable := func(unreachable []*placement.Worker, cycleCount int) {
 		report.UnreachableWorkers, h.hasGatewayPartition = nil, len(unreachable) > 0
 		for _, worker := range unreachable {
 			report.UnreachableWorkers = append(report.UnreachableWorkers, worker.ID)
@@ -215,7 +215,7 @@ func TestChunkGetsAReplicaAfterAFloorOfUnreachableExtras(t *testing.T) {
 	for range 200 {
 		// The gateway tries only holders, of which the first six are unreachable.
 		for _, replica := range version.Replicas {
-			if id := replica.Worker.ID; replica.State == state.Listed && len(report.ProbeRequests) < 6 && !slices.Contains(report.ProbeRequests, id) {
+			if id := replica.Worker.ID; replica.State == placement.Listed && len(report.ProbeRequests) < 6 && !slices.Contains(report.ProbeRequests, id) {
 				report.ProbeRequests = append(report.ProbeRequests, id)
 			}
 		}
@@ -249,7 +249,7 @@ func TestExtraReplicaForASiteIsReachableAndTemporary(t *testing.T) {
 			workers := h.addSites(4, 4, 4)
 			version := h.AddVisible(0, 10, chunkSize, workers[0], workers[4], workers[8])
 			report := &pb.GatewayReport{Name: "gateway", Site: "a", UnservedVersions: []uint64{version.ID}}
-			runWithUnreachable := func(unreachable []*state.Worker) {
+			runWithUnreachable := func(unreachable []*placement.Worker) {
 				report.ProbeRequests, h.areProbeRequestsConfirmed = nil, len(unreachable) > 0
 				for _, worker := range unreachable {
 					report.ProbeRequests = append(report.ProbeRequests, worker.ID)
@@ -260,11 +260,11 @@ func TestExtraReplicaForASiteIsReachableAndTemporary(t *testing.T) {
 				}
 			}
 			runWithUnreachable(slices.Delete(slices.Clone(workers), reachableIndex, reachableIndex+1))
-			require.Contains(t, listWorkers(version, state.Listed), workers[reachableIndex])
+			require.Contains(t, listWorkers(version, placement.Listed), workers[reachableIndex])
 			require.Len(t, listSites(version), 4)
 
 			runWithUnreachable(slices.Delete(slices.Clone(workers), 6, 7))
-			require.Contains(t, listWorkers(version, state.Listed), workers[6])
+			require.Contains(t, listWorkers(version, placement.Listed), workers[6])
 			require.Len(t, listSites(version), 5)
 			runWithUnreachable(nil)
 			assert.Len(t, listSites(version), 3)
@@ -273,7 +273,7 @@ func TestExtraReplicaForASiteIsReachableAndTemporary(t *testing.T) {
 }
 
 // runWithPartitionedSites reports that the gateways of sites reach only their own site's workers, and fail to read version.
-func (h *harness) runWithPartitionedSites(cycleCount int, version *state.Version, workers []*state.Worker, sites ...string) {
+func (h *harness) runWithPartitionedSites(cycleCount int, version *placement.Version, workers []*placement.Worker, sites ...string) {
 	for range cycleCount {
 		for _, site := range sites {
 			report := &pb.GatewayReport{Name: site, Site: site, UnservedVersions: []uint64{version.ID}}

@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -73,7 +73,7 @@ func getSpareReason(task *task) pb.Reason {
 }
 
 // isSpareUseful refuses a correction's spare that would queue, or finish long after the floor.
-func (p *Planner) isSpareUseful(r *request, incoming []*state.Worker, cheapest *offer) bool {
+func (p *Planner) isSpareUseful(r *request, incoming []*placement.Worker, cheapest *offer) bool {
 	if r.reason != smallChange {
 		return true
 	}

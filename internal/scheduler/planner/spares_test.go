@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -17,11 +17,11 @@ func TestCorrectionHasASpareOnlyAfterADeparture(t *testing.T) {
 	h.runUntilVisible(12, h.Put(h.NewChunk(0, 10, chunkSize)))
 	assert.Equal(t, 3, h.assignedCount[pb.Reason_REASON_CHANGE])
 
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(200)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(8)
-	destinations := listWorkers(change.Adds[0], state.Assigned)
+	destinations := listWorkers(change.Adds[0], placement.Assigned)
 	require.Len(t, destinations, 4)
 	h.setOverdue(true, destinations[0])
 	assert.Equal(t, 3, h.runUntilVisible(20, change))
@@ -32,8 +32,8 @@ func TestAtomicChangeEndsAlthoughItLosesAReplicaInEveryTransferTime(t *testing.T
 	h.AddWorkers(40, 100*chunkSize)
 	change := h.Put(h.newChunks(0, 40)...)
 	for index := 0; index < 25 && change.IsPending(); index++ {
-		if holders := listWorkers(change.Adds[index], state.Confirmed); len(holders) > 0 {
-			h.SetLiveness(holders[0], state.Dead)
+		if holders := listWorkers(change.Adds[index], placement.Confirmed); len(holders) > 0 {
+			h.SetLiveness(holders[0], placement.Dead)
 			h.AddWorkers(1, 100*chunkSize)
 		}
 		h.runCycles(6)

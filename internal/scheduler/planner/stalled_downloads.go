@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // A download whose origin is down is retried without limit, and no replacement is faster. Its worker
@@ -30,7 +30,7 @@ const (
 	versionStall
 )
 
-func getOriginHost(version *state.Version) string { return nodeprotocol.GetOriginHost(version.URL) }
+func getOriginHost(version *placement.Version) string { return nodeprotocol.GetOriginHost(version.URL) }
 
 func (d *download) isStalled() bool { return d.stalledSince != 0 }
 
@@ -80,7 +80,7 @@ func (p *Planner) isQueueFullFor(r *request, current *node) bool {
 	return f.exceedsQueueLimit(&queued, r.reason)
 }
 
-func (p *Planner) isHostStalled(version *state.Version) bool {
+func (p *Planner) isHostStalled(version *placement.Version) bool {
 	deadlines := p.originStalls.hostDeadlines
 	return len(deadlines) > 0 && p.now < deadlines[getOriginHost(version)]
 }
@@ -129,7 +129,7 @@ func (p *Planner) releaseStalledShares(task *task, c *replicaSummary) {
 	if p.settings.OriginBudget == 0 || task.change == nil || len(c.incoming) == 0 {
 		return
 	}
-	if slices.ContainsFunc(c.incoming, func(worker *state.Worker) bool {
+	if slices.ContainsFunc(c.incoming, func(worker *placement.Worker) bool {
 		entry := p.findDownload(task.version, worker)
 		return entry == nil || !p.hasStallTimedOut(entry)
 	}) {
@@ -145,7 +145,7 @@ func (p *Planner) releaseStalledShares(task *task, c *replicaSummary) {
 		if message := p.findDownload(task.version, worker).lastError; message != "" && len(task.objectFailures) == 0 {
 			task.failureMessage = message
 		}
-		p.emit(task, state.OpCancel, worker, noReason)
+		p.emit(task, placement.OpCancel, worker, noReason)
 	}
 	c.incoming = nil
 }

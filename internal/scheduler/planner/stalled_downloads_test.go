@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // runWithUnreachableObjects completes each download at once, except those of unreachable, which get no byte.
-func (h *harness) runWithUnreachableObjects(cycleCount int, unreachable *state.Change) {
+func (h *harness) runWithUnreachableObjects(cycleCount int, unreachable *placement.Change) {
 	for worker := range h.Workers() {
 		h.stalled[worker] = true
 	}
@@ -22,9 +22,9 @@ func (h *harness) runWithUnreachableObjects(cycleCount int, unreachable *state.C
 		h.runCycles(1)
 		var completions []*pb.Operation
 		for version := range h.Versions() {
-			for _, worker := range listWorkers(version, state.Assigned) {
+			for _, worker := range listWorkers(version, placement.Assigned) {
 				if version.Change != unreachable {
-					completions = append(completions, h.NewOperation(state.OpRecordComplete, version, worker))
+					completions = append(completions, h.NewOperation(placement.OpRecordComplete, version, worker))
 				}
 			}
 		}
@@ -57,14 +57,14 @@ func TestDrainCancelsAStalledUrgentDownload(t *testing.T) {
 	h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
 	unreachable := h.Put(h.newChunks(100, 8)...)
 	h.runWithUnreachableObjects(25, unreachable)
-	worker := listWorkers(unreachable.Adds[0], state.Assigned)[0]
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, worker))
+	worker := listWorkers(unreachable.Adds[0], placement.Assigned)[0]
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, worker))
 	h.runWithUnreachableObjects(400, unreachable)
 	require.Zero(t, len(worker.Versions))
 }
 
 // putUnreachableChunks submits chunks of a second origin, whose downloads report errors.
-func (h *harness) putUnreachableChunks(firstIndex, count int64) *state.Change {
+func (h *harness) putUnreachableChunks(firstIndex, count int64) *placement.Change {
 	chunks := h.newChunks(firstIndex, count)
 	for _, chunk := range chunks {
 		chunk.Url = strings.Replace(chunk.GetUrl(), "origin.test", "archive.test", 1)
@@ -76,7 +76,7 @@ func (h *harness) putUnreachableChunks(firstIndex, count int64) *state.Change {
 
 func (h *harness) countDownloadingWorkers() (count int) {
 	for worker := range h.Workers() {
-		if worker.Usage.Bytes[state.Assigned] > 0 {
+		if worker.Usage.Bytes[placement.Assigned] > 0 {
 			count++
 		}
 	}
@@ -91,17 +91,17 @@ func TestOutageOfOneOriginBlocksNoChangeFromAnother(t *testing.T) {
 			h := newHarness(t)
 			h.SetSetting("origin_budget", fmt.Sprintf("%dB/s", 100*testCase.shareCount))
 			h.addChunks(60, h.AddWorkers(testCase.workerCount, 1000*chunkSize))
-			var appends []*state.Change
+			var appends []*placement.Change
 			for index := range int64(testCase.appendCount) {
 				appends = append(appends, h.putUnreachableChunks(100+index, 1))
 				h.runCycles(5)
 			}
-			waitUntilVisible := func(cycleLimit int, changes ...*state.Change) {
+			waitUntilVisible := func(cycleLimit int, changes ...*placement.Change) {
 				h.runUntil(cycleLimit, func() bool {
 					if testCase.shareCount > 0 {
 						require.LessOrEqual(t, h.countDownloadingWorkers(), testCase.shareCount)
 					}
-					return !slices.ContainsFunc(changes, func(change *state.Change) bool { return change.State != pb.ChangeState_CHANGE_STATE_VISIBLE })
+					return !slices.ContainsFunc(changes, func(change *placement.Change) bool { return change.State != pb.ChangeState_CHANGE_STATE_VISIBLE })
 				})
 			}
 			waitUntilVisible(100, h.Put(h.newChunks(0, 1)...))
@@ -122,9 +122,9 @@ func TestOriginOutageBlocksNoRepairUnderPreferOrigin(t *testing.T) {
 	versions := h.addChunks(20, workers)
 	h.retrying = h.Put(h.newChunks(100, 8)...).Adds
 	h.runCycles(25)
-	h.SetLiveness(workers[0], state.Dead)
+	h.SetLiveness(workers[0], placement.Dead)
 	h.runUntil(200, func() bool {
-		return !slices.ContainsFunc(versions, func(version *state.Version) bool { return version.CountEligible(state.Listed) < 3 })
+		return !slices.ContainsFunc(versions, func(version *placement.Version) bool { return version.CountEligible(placement.Listed) < 3 })
 	})
 }
 
@@ -196,7 +196,7 @@ func TestPeerCopiesDelayNoCorrectionAfterAnOriginOutage(t *testing.T) {
 	workers := h.addCurrentWorkers(3, "", 1000*chunkSize, 1000)
 	h.addChunks(40, workers)
 	h.addCurrentWorkers(1, "", 1000*chunkSize, chunkSize/4)
-	h.RunCycle(h.NewOperation(state.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 	change := h.Put(h.newChunks(100, 1)...)
 	h.retrying = change.Adds
 	h.runCycles(30)

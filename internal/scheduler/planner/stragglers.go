@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // Each download has a due time. Once it is expected to miss that, because its worker is
@@ -75,7 +76,7 @@ func (p *Planner) restoreCompletionTime(current *node) {
 	}
 	// No copy was completed after the last transition of its record.
 	for _, version := range worker.Versions {
-		if replica := version.FindReplica(worker); replica.State == state.Confirmed || replica.State == state.Listed {
+		if replica := version.FindReplica(worker); replica.State == placement.Confirmed || replica.State == placement.Listed {
 			since = max(since, replica.Since)
 		}
 	}
@@ -108,7 +109,7 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 	if !hasMarked {
 		return
 	}
-	if task.version.Phase == state.Visible || len(c.holders)+len(c.drainingHolders) == 0 {
+	if task.version.Phase == catalog.Visible || len(c.holders)+len(c.drainingHolders) == 0 {
 		// When the origin is slow for everyone, a replacement gains nothing.
 		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
 		task.replacementCount++
@@ -201,11 +202,11 @@ func (p *Planner) cancelStragglers(task *task, c *replicaSummary) {
 			keptCount++
 			continue
 		}
-		p.emit(task, state.OpCancel, entry.destination.worker, noReason)
+		p.emit(task, placement.OpCancel, entry.destination.worker, noReason)
 	}
 }
 
 func (p *Planner) canFinishFirst(entry *download) bool {
 	worker := entry.destination.worker
-	return worker.Liveness == state.Alive && (entry.written > 0 || entry.isLocal || p.fleet.overdue[worker])
+	return worker.Liveness == placement.Alive && (entry.written > 0 || entry.isLocal || p.fleet.overdue[worker])
 }

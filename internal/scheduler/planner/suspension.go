@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // This file decides which started change releases its disk space when there is not enough for all.
@@ -100,7 +100,7 @@ func (a *admission) endBackoffs() {
 }
 
 func (p *Planner) suspendChange(current *changeTask, reason string) {
-	p.proposeOnChange(current, state.OpSuspendChange, "")
+	p.proposeOnChange(current, placement.OpSuspendChange, "")
 	p.setStarted(current, false)
 	p.admission.releaseClaim(current)
 	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))

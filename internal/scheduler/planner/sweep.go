@@ -1,18 +1,20 @@
 package planner
 
-import "github.com/fathom-archive/chunksched/internal/scheduler/state"
+import "github.com/fathom-archive/chunksched/internal/scheduler/placement"
 
 // sweepQueue holds versions that may need a review. Those of lost and of suspect
 // workers come first, because a restart of many workers queues millions that need nothing.
-type sweepQueue struct{ lost, suspect, other []*state.Version }
+type sweepQueue struct{ lost, suspect, other []*placement.Version }
 
-func (q *sweepQueue) addVersions(versions ...*state.Version) { q.other = append(q.other, versions...) }
+func (q *sweepQueue) addVersions(versions ...*placement.Version) {
+	q.other = append(q.other, versions...)
+}
 
-func (q *sweepQueue) addWorker(worker *state.Worker) {
+func (q *sweepQueue) addWorker(worker *placement.Worker) {
 	switch {
 	case isLost(worker):
 		q.lost = append(q.lost, worker.Versions...)
-	case worker.Liveness == state.Suspect:
+	case worker.Liveness == placement.Suspect:
 		q.suspect = append(q.suspect, worker.Versions...)
 	default:
 		q.addVersions(worker.Versions...)
@@ -22,8 +24,8 @@ func (q *sweepQueue) addWorker(worker *state.Worker) {
 func (q *sweepQueue) getLength() int { return len(q.lost) + len(q.suspect) + len(q.other) }
 
 // popVersion returns nil if the queue is empty.
-func (q *sweepQueue) popVersion() (version *state.Version) {
-	for _, queue := range [...]*[]*state.Version{&q.lost, &q.suspect, &q.other} {
+func (q *sweepQueue) popVersion() (version *placement.Version) {
+	for _, queue := range [...]*[]*placement.Version{&q.lost, &q.suspect, &q.other} {
 		if versions := *queue; len(versions) > 0 {
 			version, versions[0], *queue = versions[0], nil, versions[1:]
 			break

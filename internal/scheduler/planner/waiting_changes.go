@@ -3,11 +3,11 @@ package planner
 import (
 	"iter"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // waitingChanges holds unstarted changes by dataset. It has no empty set.
-type waitingChanges map[*state.Dataset]*changeSet
+type waitingChanges map[*placement.Dataset]*changeSet
 
 func (w waitingChanges) addChange(current *changeTask) {
 	dataset := current.change.Dataset
@@ -17,7 +17,7 @@ func (w waitingChanges) addChange(current *changeTask) {
 	w[dataset].Set(current.change.ID, current)
 }
 
-func (w waitingChanges) removeChange(change *state.Change) {
+func (w waitingChanges) removeChange(change *placement.Change) {
 	if changes := w[change.Dataset]; changes != nil {
 		if changes.Delete(change.ID); changes.Len() == 0 {
 			delete(w, change.Dataset)
@@ -27,10 +27,10 @@ func (w waitingChanges) removeChange(change *state.Change) {
 
 // popOldest removes and yields changes in the order of submission. It leaves
 // the rest of a dataset once isSkipped is true of it.
-func (w waitingChanges) popOldest(isSkipped func(*state.Dataset) bool) iter.Seq[*changeTask] {
+func (w waitingChanges) popOldest(isSkipped func(*placement.Dataset) bool) iter.Seq[*changeTask] {
 	return func(yield func(*changeTask) bool) {
 		var heads changeSet
-		addHead := func(dataset *state.Dataset) {
+		addHead := func(dataset *placement.Dataset) {
 			if changes := w[dataset]; changes != nil && !isSkipped(dataset) {
 				id, oldest, _ := changes.Min()
 				heads.Set(id, oldest)

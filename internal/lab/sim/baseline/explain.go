@@ -3,14 +3,15 @@ package baseline
 import (
 	"fmt"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // CountEndangered returns the visible chunks with fewer listed replicas on
 // connected workers than their floor, and those with none. It scans the catalog.
 func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 	for version := range p.state.Versions() {
-		if count := version.CountEligible(state.Listed); version.Phase == state.Visible && count < version.Floor() {
+		if count := version.CountEligible(placement.Listed); version.Phase == catalog.Visible && count < version.Floor() {
 			belowFloor++
 			if count == 0 {
 				unavailable++
@@ -21,10 +22,10 @@ func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 }
 
 // ListEndangered returns nil: only the operator API asks for it, which no baseline serves.
-func (p *Planner) ListEndangered(int) []*state.Version { return nil }
+func (p *Planner) ListEndangered(int) []*placement.Version { return nil }
 
 // GetRemainingBytes reports no rate: a baseline tracks no progress.
-func (p *Planner) GetRemainingBytes(*state.Version) int64 { return 0 }
+func (p *Planner) GetRemainingBytes(*placement.Version) int64 { return 0 }
 
 // SumRemainingBytes returns zero, as GetRemainingBytes does.
 func (p *Planner) SumRemainingBytes() int64 { return 0 }
@@ -33,14 +34,14 @@ func (p *Planner) SumRemainingBytes() int64 { return 0 }
 func (p *Planner) ExplainOrigin() string { return "" }
 
 // ExplainWorker returns "": a baseline counts no failures by worker.
-func (p *Planner) ExplainWorker(*state.Worker) string { return "" }
+func (p *Planner) ExplainWorker(*placement.Worker) string { return "" }
 
 // GetDownloadRate returns zero, for unknown: a baseline measures no throughput.
-func (p *Planner) GetDownloadRate(*state.Worker) (rate float64, isMeasured bool) { return 0, false }
+func (p *Planner) GetDownloadRate(*placement.Worker) (rate float64, isMeasured bool) { return 0, false }
 
 // ExplainChange returns how many additions of a pending change have their floor,
 // and what the change waits for.
-func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason string) {
+func (p *Planner) ExplainChange(change *placement.Change) (readyCount int, reason string) {
 	for _, version := range change.Adds {
 		if !p.lacksConfirmations(version) {
 			readyCount++
@@ -53,13 +54,13 @@ func (p *Planner) ExplainChange(change *state.Change) (readyCount int, reason st
 }
 
 // ExplainVersion names an ideal holder that lacks the version, or returns "".
-func (p *Planner) ExplainVersion(version *state.Version) string {
+func (p *Planner) ExplainVersion(version *placement.Version) string {
 	if !version.IsLive() {
 		return ""
 	}
 	for _, memberIndex := range p.ideal.FindHolders(version) {
 		worker := p.members[memberIndex]
-		if replicaState := p.getState(version, worker); replicaState != state.Confirmed && replicaState != state.Listed {
+		if replicaState := p.getState(version, worker); replicaState != placement.Confirmed && replicaState != placement.Listed {
 			return "waiting for worker " + worker.Name
 		}
 	}
@@ -67,4 +68,4 @@ func (p *Planner) ExplainVersion(version *state.Version) string {
 }
 
 // ExplainDownload describes an assigned replica.
-func (p *Planner) ExplainDownload(*state.Version, *state.Worker) string { return "downloading" }
+func (p *Planner) ExplainDownload(*placement.Version, *placement.Worker) string { return "downloading" }

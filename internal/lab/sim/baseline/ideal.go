@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // Ideal is the placement that consistent hashing with bounded loads gives to the
@@ -29,11 +29,11 @@ type slot struct {
 	holdersStart, holdersEnd int32
 }
 
-func hashVersion(version *state.Version) uint64 {
+func hashVersion(version *placement.Version) uint64 {
 	return hashPair(version.Dataset.Name, uint64(version.Start))
 }
 
-func computeIdeal(current *state.State, r *ring, loadFactor float64) *Ideal {
+func computeIdeal(current *placement.State, r *ring, loadFactor float64) *Ideal {
 	var slots []slot
 	for version := range current.Versions() {
 		if version.IsLive() {
@@ -108,7 +108,7 @@ func (ideal *Ideal) getHolders(s *slot) []int { return ideal.holders[s.holdersSt
 
 // FindHolders returns the indexes of the members that should hold a live version.
 // They are fewer than its floor if too few operators have space.
-func (ideal *Ideal) FindHolders(version *state.Version) []int {
+func (ideal *Ideal) FindHolders(version *placement.Version) []int {
 	index, exists := slices.BinarySearchFunc(ideal.slots, hashVersion(version), func(s slot, target uint64) int { return cmp.Compare(s.position, target) })
 	if !exists {
 		return nil

@@ -9,16 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/sim/baseline"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state/statetest"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const chunkCount, chunkSize = 10_000, 100
 
 // newCatalog returns a state with chunkCount live versions, whose floor is 3.
-func newCatalog(t *testing.T) (*statetest.Fixture, []*state.Version) {
-	fixture := statetest.New(t, nil)
+func newCatalog(t *testing.T) (*placementtest.Fixture, []*placement.Version) {
+	fixture := placementtest.New(t, nil)
 	var chunks []*pb.ChunkSpec
 	for index := range int64(chunkCount) {
 		chunks = append(chunks, fixture.NewChunk(index, index+1, chunkSize))
@@ -35,7 +35,7 @@ func buildMembers(count int, capacities ...int64) []baseline.Member {
 	return members
 }
 
-func computeIdeal(fixture *statetest.Fixture, loadFactor float64, members []baseline.Member) *baseline.Ideal {
+func computeIdeal(fixture *placementtest.Fixture, loadFactor float64, members []baseline.Member) *baseline.Ideal {
 	return baseline.Config{LoadFactor: loadFactor}.NewPlanner(fixture.State, 0).(*baseline.Planner).ComputeIdeal(members)
 }
 
@@ -92,7 +92,7 @@ func TestCorrectionKeepsTheIdeal(t *testing.T) {
 }
 
 func TestIdealIsShortOfTheFloorWithTooFewOperators(t *testing.T) {
-	fixture := statetest.New(t, nil)
+	fixture := placementtest.New(t, nil)
 	version := fixture.Put(fixture.NewChunk(0, 1, chunkSize)).Adds[0]
 	for memberCount := range 3 {
 		assert.Len(t, computeIdeal(fixture, 1.1, buildMembers(memberCount, 1000)).FindHolders(version), memberCount)

@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // node is the planner's bookkeeping for one worker.
 type node struct {
-	worker *state.Worker
+	worker *placement.Worker
 	// member is the zero value while the worker is not on the ring.
 	member    Member
 	isLagging bool
@@ -23,25 +23,25 @@ type node struct {
 	downloads, proposals []download
 	// waiting holds the versions that it could not accept, by reason, oldest first.
 	// An entry only causes a review, so it may be repeated or out of date.
-	waiting   [balance + 1][]*state.Version
+	waiting   [balance + 1][]*placement.Version
 	isWaiting bool
 }
 
 type download struct {
-	version   *state.Version
+	version   *placement.Version
 	reason    pb.Reason
 	hasFailed bool
 }
 
 // getMember keeps a silent worker on the ring for repair_delay, so that a restart moves nothing.
-func getMember(worker *state.Worker) Member {
+func getMember(worker *placement.Worker) Member {
 	if !worker.IsMember() {
 		return Member{}
 	}
 	return Member{worker.Name, worker.Operator, worker.Spec.GetCapacity()}
 }
 
-func (p *Planner) getNode(worker *state.Worker) *node {
+func (p *Planner) getNode(worker *placement.Worker) *node {
 	current := p.nodes[worker]
 	if current == nil {
 		current = &node{worker: worker, member: getMember(worker)}
@@ -51,14 +51,14 @@ func (p *Planner) getNode(worker *state.Worker) *node {
 }
 
 // findDownload returns the index of the version in n.downloads, or -1.
-func (n *node) findDownload(version *state.Version) int {
+func (n *node) findDownload(version *placement.Version) int {
 	return slices.IndexFunc(n.downloads, func(entry download) bool { return entry.version == version })
 }
 
 // updateDownload brings n.downloads in line with the version's record.
-func (n *node) updateDownload(version *state.Version) {
+func (n *node) updateDownload(version *placement.Version) {
 	index, replica := n.findDownload(version), version.FindReplica(n.worker)
-	switch isAssigned := replica != nil && replica.State == state.Assigned; {
+	switch isAssigned := replica != nil && replica.State == placement.Assigned; {
 	case isAssigned && index < 0:
 		n.downloads = append(n.downloads, download{version: version, reason: replica.Reason})
 	case isAssigned:
@@ -68,7 +68,7 @@ func (n *node) updateDownload(version *state.Version) {
 	}
 }
 
-func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
+func (p *Planner) observeAssignment(delta placement.WorkerAssignment) {
 	worker := delta.Worker
 	current := p.getNode(worker)
 	for _, entry := range delta.Assignment.GetEntries() {
@@ -94,7 +94,7 @@ func (p *Planner) observeAssignment(delta state.WorkerAssignment) {
 }
 
 // ObserveReport takes an accepted report of the worker's current incarnation.
-func (p *Planner) ObserveReport(worker *state.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration) {
+func (p *Planner) ObserveReport(worker *placement.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration) {
 	current := p.getNode(worker)
 	isChanged := current.isLagging != lag.IsLagging
 	current.isLagging = lag.IsLagging
@@ -121,7 +121,7 @@ func (p *Planner) markDependentsDirty(current *node) {
 }
 
 // lacksSpace reports whether the worker has neither a record of the version nor the space for one.
-func (n *node) lacksSpace(version *state.Version) bool {
+func (n *node) lacksSpace(version *placement.Version) bool {
 	freeBytes := n.worker.Spec.GetCapacity() - n.worker.Usage.UsedBytes
 	for _, entry := range n.proposals {
 		freeBytes -= entry.version.Size
@@ -130,14 +130,14 @@ func (n *node) lacksSpace(version *state.Version) bool {
 }
 
 // isAvailable reports whether the worker can be expected to download the version soon.
-func (p *Planner) isAvailable(current *node, version *state.Version) bool {
+func (p *Planner) isAvailable(current *node, version *placement.Version) bool {
 	if !current.worker.IsEligible() || p.config.UseSubstitutes && current.isLagging {
 		return false
 	}
 	switch p.getState(version, current.worker) {
-	case state.Cancelling, state.Dropping:
+	case placement.Cancelling, placement.Dropping:
 		return false
-	case state.Gone:
+	case placement.Gone:
 		return !current.lacksSpace(version) && p.step.Now >= current.excludedUntil
 	default:
 		return true
@@ -163,7 +163,7 @@ func (p *Planner) hasQueueSpace(current *node, reason pb.Reason) bool {
 	return count < p.config.MaxDownloads
 }
 
-func (p *Planner) addProposal(current *node, version *state.Version, reason pb.Reason) {
+func (p *Planner) addProposal(current *node, version *placement.Version, reason pb.Reason) {
 	if len(current.proposals) == 0 {
 		p.proposedNodes = append(p.proposedNodes, current)
 	}
@@ -178,7 +178,7 @@ func (p *Planner) clearProposals() {
 	p.proposedNodes = nil
 }
 
-func (p *Planner) addWaiting(current *node, version *state.Version, reason pb.Reason) {
+func (p *Planner) addWaiting(current *node, version *placement.Version, reason pb.Reason) {
 	if !current.isWaiting {
 		current.isWaiting, p.waitingNodes = true, append(p.waitingNodes, current)
 	}
@@ -198,7 +198,7 @@ func (p *Planner) reviewWaitingVersions() {
 		}
 	}
 	p.waitingNodes = slices.DeleteFunc(p.waitingNodes, func(current *node) bool {
-		current.isWaiting = slices.ContainsFunc(current.waiting[:], func(queue []*state.Version) bool { return len(queue) > 0 })
+		current.isWaiting = slices.ContainsFunc(current.waiting[:], func(queue []*placement.Version) bool { return len(queue) > 0 })
 		return !current.isWaiting
 	})
 }

@@ -14,9 +14,9 @@ import (
 	"slices"
 	"time"
 
-	schedulercore "github.com/fathom-archive/chunksched/internal/scheduler/core"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -45,25 +45,25 @@ var (
 // Planner implements schedulercore.Planner for one term of one leader.
 type Planner struct {
 	config Config
-	state  *state.State
+	state  *placement.State
 	step   *planner.Step
 
 	ideal *Ideal
 	// members holds the worker of each member of the ideal's ring.
-	members                     []*state.Worker
+	members                     []*placement.Worker
 	isRingStale, isCatalogStale bool
 
-	nodes map[*state.Worker]*node
+	nodes map[*placement.Worker]*node
 	// waitingNodes holds the nodes for which versions wait, and proposedNodes those
 	// to which the last step assigned.
 	waitingNodes, proposedNodes []*node
 
 	// dirty holds the versions to review, in order, and isDirty is its set.
-	dirty   []*state.Version
-	isDirty map[*state.Version]bool
+	dirty   []*placement.Version
+	isDirty map[*placement.Version]bool
 	// isReviewed holds the versions that the current step has reviewed, and
 	// isConfirming the replicas that it confirms.
-	isReviewed   map[*state.Version]bool
+	isReviewed   map[*placement.Version]bool
 	isConfirming map[replicaKey]bool
 }
 
@@ -73,11 +73,11 @@ type replicaKey struct {
 }
 
 // NewPlanner is a value for schedulercore.Config.NewPlanner. It returns a *Planner.
-func (c Config) NewPlanner(current *state.State, _ time.Duration) schedulercore.Planner {
-	p := &Planner{config: c, state: current, ideal: &Ideal{ring: &ring{}}, isRingStale: true, nodes: map[*state.Worker]*node{}, isDirty: map[*state.Version]bool{}}
+func (c Config) NewPlanner(current *placement.State, _ time.Duration) schedulercore.Planner {
+	p := &Planner{config: c, state: current, ideal: &Ideal{ring: &ring{}}, isRingStale: true, nodes: map[*placement.Worker]*node{}, isDirty: map[*placement.Version]bool{}}
 	for version := range current.Versions() {
 		for _, replica := range version.Replicas {
-			if replica.State == state.Assigned {
+			if replica.State == placement.Assigned {
 				p.getNode(replica.Worker).updateDownload(version)
 			} else if !version.IsLive() {
 				p.markDirty(version)
@@ -94,7 +94,7 @@ func (p *Planner) ComputeIdeal(members []Member) *Ideal {
 }
 
 // ObserveCommit marks what a command changed for review.
-func (p *Planner) ObserveCommit(result *state.Result, _ time.Duration) {
+func (p *Planner) ObserveCommit(result *placement.Result, _ time.Duration) {
 	for _, delta := range result.Assignments {
 		p.observeAssignment(delta)
 	}
@@ -105,7 +105,7 @@ func (p *Planner) ObserveCommit(result *state.Result, _ time.Duration) {
 }
 
 // ObserveOverdue does nothing, because the ideal depends only on committed liveness.
-func (p *Planner) ObserveOverdue(*state.Worker, bool) {}
+func (p *Planner) ObserveOverdue(*placement.Worker, bool) {}
 
 // ObserveReads does nothing, because the ideal does not depend on the query load.
 func (p *Planner) ObserveReads(*pb.GatewayReport, time.Duration) {}
@@ -115,10 +115,10 @@ func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 }
 
 // Plan adds the operations of one cycle to step.
 func (p *Planner) Plan(step *planner.Step) {
-	p.step, p.isReviewed, p.isConfirming = step, map[*state.Version]bool{}, map[replicaKey]bool{}
+	p.step, p.isReviewed, p.isConfirming = step, map[*placement.Version]bool{}, map[replicaKey]bool{}
 	p.clearProposals()
 	for _, operation := range step.Operations {
-		if version := p.state.Version(operation.GetVersion()); version != nil && operation.GetKind() == state.OpRecordComplete {
+		if version := p.state.Version(operation.GetVersion()); version != nil && operation.GetKind() == placement.OpRecordComplete {
 			p.isConfirming[replicaKey{version.ID, operation.GetWorker()}] = true
 			p.markDirty(version)
 		}
@@ -138,7 +138,7 @@ func (p *Planner) Plan(step *planner.Step) {
 	p.publishChanges()
 }
 
-func (p *Planner) markDirty(version *state.Version) {
+func (p *Planner) markDirty(version *placement.Version) {
 	if !p.isDirty[version] {
 		p.isDirty[version] = true
 		p.dirty = append(p.dirty, version)
@@ -186,7 +186,7 @@ func (p *Planner) startChanges() {
 		if p.step.IsFull() {
 			return
 		}
-		p.step.Add(&pb.Operation{Kind: state.OpStartChange, Change: change.ID})
+		p.step.Add(&pb.Operation{Kind: placement.OpStartChange, Change: change.ID})
 		p.isCatalogStale = p.isCatalogStale || !isLikeForLike(change)
 		for _, version := range change.Adds {
 			p.markDirty(version)
@@ -195,8 +195,8 @@ func (p *Planner) startChanges() {
 }
 
 // isLikeForLike reports whether the additions have the first keys and the sizes of the removals.
-func isLikeForLike(change *state.Change) bool {
-	return slices.EqualFunc(change.Adds, change.Removes, func(a, b *state.Version) bool { return a.Start == b.Start && a.Size == b.Size })
+func isLikeForLike(change *placement.Change) bool {
+	return slices.EqualFunc(change.Adds, change.Removes, func(a, b *placement.Version) bool { return a.Start == b.Start && a.Size == b.Size })
 }
 
 func (p *Planner) publishChanges() {
@@ -205,25 +205,25 @@ func (p *Planner) publishChanges() {
 			return
 		}
 		if change.FindPendingDependency() == nil && !slices.ContainsFunc(change.Adds, p.lacksConfirmations) {
-			p.step.Add(&pb.Operation{Kind: state.OpPublishChange, Change: change.ID})
+			p.step.Add(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
 			p.isCatalogStale = p.isCatalogStale || len(change.Removes) > 0 && !isLikeForLike(change)
 		}
 	}
 }
 
-func (p *Planner) lacksConfirmations(version *state.Version) bool {
-	return version.CountOperators(func(replica *state.Replica) bool {
-		return p.getState(version, replica.Worker) == state.Confirmed && replica.Worker.IsEligible()
+func (p *Planner) lacksConfirmations(version *placement.Version) bool {
+	return version.CountOperators(func(replica *placement.Replica) bool {
+		return p.getState(version, replica.Worker) == placement.Confirmed && replica.Worker.IsEligible()
 	}) < version.Floor()
 }
 
 // getState returns the state of a replica once the current step's reports are recorded.
-func (p *Planner) getState(version *state.Version, worker *state.Worker) pb.ReplicaState {
+func (p *Planner) getState(version *placement.Version, worker *placement.Worker) pb.ReplicaState {
 	switch replica := version.FindReplica(worker); {
 	case replica == nil:
-		return state.Gone
-	case replica.State == state.Assigned && p.isConfirming[replicaKey{version.ID, worker.ID}]:
-		return state.Confirmed
+		return placement.Gone
+	case replica.State == placement.Assigned && p.isConfirming[replicaKey{version.ID, worker.ID}]:
+		return placement.Confirmed
 	default:
 		return replica.State
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/lab/sim"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 var plannerNames = []string{"hash-ring", "hash-steps"}
@@ -48,13 +48,13 @@ func TestChaosScenarioConvergesDeterministically(t *testing.T) {
 			t.Parallel()
 			spec, err := scenario.Load("../../../../scenarios/chaos.yaml")
 			require.NoError(t, err)
-			var finalState *state.State
+			var finalState *placement.State
 			first := runPlanner(t, name, spec, sim.Options{AfterStep: func(cluster sim.Inspector) error {
 				finalState = cluster.State()
 				return nil
 			}})
 			totals := finalState.Totals()
-			assert.Equal(t, totals.Bytes[state.Listed], totals.ActiveBytes(), "no download is left")
+			assert.Equal(t, totals.Bytes[placement.Listed], totals.ActiveBytes(), "no download is left")
 			assert.Equal(t, first.Series, runPlanner(t, name, spec, sim.Options{}).Series)
 		})
 	}
@@ -72,7 +72,7 @@ func TestOnlyHashStepsLimitsTheQueueOfAJoiner(t *testing.T) {
 	runJoin := func(name string) (bytesMoved, peakDownloadCount int64) {
 		result := runPlanner(t, name, spec, sim.Options{Scale: sim.ScaleLarge, AfterStep: func(cluster sim.Inspector) error {
 			if joiner := cluster.State().WorkerByName("worker-21"); joiner != nil {
-				peakDownloadCount = max(peakDownloadCount, joiner.Usage.Count[state.Assigned])
+				peakDownloadCount = max(peakDownloadCount, joiner.Usage.Count[placement.Assigned])
 			}
 			return nil
 		}})

@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/state"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -25,7 +26,7 @@ var reasonsByUrgency = []pb.Reason{lastCopy, normalChange, repair, drain, bulkCh
 const maxSubstitutePoints = 256
 
 // reviewVersion emits the operations that take a version one step toward the ideal.
-func (p *Planner) reviewVersion(version *state.Version) {
+func (p *Planner) reviewVersion(version *placement.Version) {
 	if p.isReviewed[version] {
 		// The state does not yet show what this step has planned.
 		p.markDirty(version)
@@ -33,64 +34,64 @@ func (p *Planner) reviewVersion(version *state.Version) {
 	}
 	p.isReviewed[version] = true
 	for _, replica := range version.Replicas {
-		if replica.Worker.Liveness == state.Dead && replica.State != state.Listed {
-			p.emitOperation(state.OpForget, version, replica.Worker, noReason)
+		if replica.Worker.Liveness == placement.Dead && replica.State != placement.Listed {
+			p.emitOperation(placement.OpForget, version, replica.Worker, noReason)
 		}
 	}
 	if !version.IsLive() {
 		return
 	}
-	var holders []*state.Worker
+	var holders []*placement.Worker
 	for _, memberIndex := range p.ideal.FindHolders(version) {
 		holders = append(holders, p.members[memberIndex])
 	}
-	if version.Phase == state.Visible {
+	if version.Phase == catalog.Visible {
 		p.updateListing(version, holders)
 	}
 	p.updateDownloads(version, holders)
 }
 
 // emitOperation also marks the version, because the operation may take no effect.
-func (p *Planner) emitOperation(kind pb.OperationKind, version *state.Version, worker *state.Worker, reason pb.Reason) {
+func (p *Planner) emitOperation(kind pb.OperationKind, version *placement.Version, worker *placement.Worker, reason pb.Reason) {
 	p.step.Add(&pb.Operation{Kind: kind, Version: version.ID, Worker: worker.ID, Reason: reason})
 	p.markDirty(version)
 }
 
 // updateListing lists the complete copies or, if there are none to list, retires
 // one replica that is not on an ideal holder.
-func (p *Planner) updateListing(version *state.Version, holders []*state.Worker) {
-	var surplus *state.Worker
+func (p *Planner) updateListing(version *placement.Version, holders []*placement.Worker) {
+	var surplus *placement.Worker
 	isListing := false
 	for _, replica := range version.Replicas {
 		worker := replica.Worker
 		replicaState, isHolder := p.getState(version, worker), slices.Contains(holders, worker)
 		switch {
-		case worker.IsEligible() && (replicaState == state.Confirmed || replicaState == state.Retired && isHolder):
-			p.emitOperation(state.OpList, version, worker, noReason)
+		case worker.IsEligible() && (replicaState == placement.Confirmed || replicaState == placement.Retired && isHolder):
+			p.emitOperation(placement.OpList, version, worker, noReason)
 			isListing = true
-		case replicaState == state.Listed && !isHolder && canRetire(version, worker):
+		case replicaState == placement.Listed && !isHolder && canRetire(version, worker):
 			if surplus == nil || rankSurplus(worker) > rankSurplus(surplus) {
 				surplus = worker
 			}
 		}
 	}
 	if !isListing && surplus != nil {
-		p.emitOperation(state.OpRetire, version, surplus, noReason)
+		p.emitOperation(placement.OpRetire, version, surplus, noReason)
 	}
 }
 
 // canRetire reports whether the floor stays listed on distinct operators without the worker.
-func canRetire(version *state.Version, worker *state.Worker) bool {
-	isOtherListed := func(replica *state.Replica) bool {
-		return replica.State == state.Listed && replica.Worker != worker && replica.Worker.IsMember()
+func canRetire(version *placement.Version, worker *placement.Worker) bool {
+	isOtherListed := func(replica *placement.Replica) bool {
+		return replica.State == placement.Listed && replica.Worker != worker && replica.Worker.IsMember()
 	}
-	return state.CanUnlist(version, worker) && (!worker.IsMember() || version.CountOperators(isOtherListed) >= version.Floor())
+	return placement.CanUnlist(version, worker) && (!worker.IsMember() || version.CountOperators(isOtherListed) >= version.Floor())
 }
 
 // rankSurplus is highest for the worker whose replica is the least useful.
-func rankSurplus(worker *state.Worker) int {
+func rankSurplus(worker *placement.Worker) int {
 	switch {
-	case worker.Liveness == state.Dead:
+	case worker.Liveness == placement.Dead:
 		return 2
 	case worker.Draining:
 		return 1
@@ -101,7 +102,7 @@ func rankSurplus(worker *state.Worker) int {
 
 // coverage counts the copies of a version that exist or are expected.
 type coverage struct {
-	version *state.Version
+	version *placement.Version
 	// operators holds those of the copies that stay.
 	operators     []string
 	drainingCount int
@@ -109,29 +110,29 @@ type coverage struct {
 	usesSubstitutes bool
 }
 
-func (p *Planner) countCopies(version *state.Version, holders []*state.Worker) coverage {
+func (p *Planner) countCopies(version *placement.Version, holders []*placement.Worker) coverage {
 	// Changes that each waited for a full holder could deadlock on the space that they hold.
-	lacksSpace := func(worker *state.Worker) bool { return p.getNode(worker).lacksSpace(version) }
+	lacksSpace := func(worker *placement.Worker) bool { return p.getNode(worker).lacksSpace(version) }
 	c := coverage{version: version, usesSubstitutes: p.config.UseSubstitutes || slices.ContainsFunc(holders, lacksSpace)}
 	for _, replica := range version.Replicas {
 		worker, replicaState := replica.Worker, p.getState(version, replica.Worker)
-		isRelisted := replicaState == state.Retired && version.Phase == state.Visible && worker.IsEligible() && slices.Contains(holders, worker)
+		isRelisted := replicaState == placement.Retired && version.Phase == catalog.Visible && worker.IsEligible() && slices.Contains(holders, worker)
 		switch {
-		case replicaState != state.Confirmed && replicaState != state.Listed && !isRelisted:
-		case version.Phase == state.Pending && worker.IsEligible(), version.Phase == state.Visible && worker.IsMember():
+		case replicaState != placement.Confirmed && replicaState != placement.Listed && !isRelisted:
+		case version.Phase == catalog.Pending && worker.IsEligible(), version.Phase == catalog.Visible && worker.IsMember():
 			c.addCopy(worker)
-		case version.Phase == state.Visible && worker.Liveness != state.Dead:
+		case version.Phase == catalog.Visible && worker.Liveness != placement.Dead:
 			c.drainingCount++
 		}
 	}
 	return c
 }
 
-func (c *coverage) hasOperator(worker *state.Worker) bool {
+func (c *coverage) hasOperator(worker *placement.Worker) bool {
 	return slices.Contains(c.operators, worker.Operator)
 }
 
-func (c *coverage) addCopy(worker *state.Worker) {
+func (c *coverage) addCopy(worker *placement.Worker) {
 	if !c.hasOperator(worker) {
 		c.operators = append(c.operators, worker.Operator)
 	}
@@ -143,9 +144,9 @@ func (c *coverage) getDeficit() pb.Reason {
 	switch {
 	case count >= floor:
 		return balance
-	case c.version.Phase == state.Pending && c.version.Change.IsBulk():
+	case c.version.Phase == catalog.Pending && c.version.Change.IsBulk():
 		return bulkChange
-	case c.version.Phase == state.Pending:
+	case c.version.Phase == catalog.Pending:
 		return normalChange
 	case count+c.drainingCount < min(2, floor):
 		return lastCopy
@@ -158,7 +159,7 @@ func (c *coverage) getDeficit() pb.Reason {
 
 // addDownload returns the reason for a download by the worker, and counts it if it
 // reduces the deficit. With substitutes, that of an unavailable worker does not.
-func (p *Planner) addDownload(c *coverage, worker *state.Worker) pb.Reason {
+func (p *Planner) addDownload(c *coverage, worker *placement.Worker) pb.Reason {
 	if c.hasOperator(worker) || c.usesSubstitutes && c.getDeficit() != drain && !p.isAvailable(p.getNode(worker), c.version) {
 		return balance
 	}
@@ -168,15 +169,15 @@ func (p *Planner) addDownload(c *coverage, worker *state.Worker) pb.Reason {
 }
 
 // updateDownloads counts the downloads in progress toward the floor before new ones.
-func (p *Planner) updateDownloads(version *state.Version, holders []*state.Worker) {
+func (p *Planner) updateDownloads(version *placement.Version, holders []*placement.Worker) {
 	c := p.countCopies(version, holders)
 	for _, replica := range version.Replicas {
-		if p.getState(version, replica.Worker) == state.Assigned && replica.Worker.Liveness != state.Dead {
+		if p.getState(version, replica.Worker) == placement.Assigned && replica.Worker.Liveness != placement.Dead {
 			p.reviewDownload(&c, replica, slices.Contains(holders, replica.Worker))
 		}
 	}
 	for _, worker := range holders {
-		if replicaState := p.getState(version, worker); replicaState == state.Gone || replicaState == state.Retired && version.Phase == state.Pending {
+		if replicaState := p.getState(version, worker); replicaState == placement.Gone || replicaState == placement.Retired && version.Phase == catalog.Pending {
 			p.requestDownload(version, p.getNode(worker), p.addDownload(&c, worker))
 		}
 	}
@@ -193,40 +194,40 @@ func (p *Planner) updateDownloads(version *state.Version, holders []*state.Worke
 
 // reviewDownload cancels a download that is not needed, and promotes one that has
 // become more urgent.
-func (p *Planner) reviewDownload(c *coverage, replica state.Replica, isHolder bool) {
+func (p *Planner) reviewDownload(c *coverage, replica placement.Replica, isHolder bool) {
 	worker, current := replica.Worker, p.getNode(replica.Worker)
 	if current.downloads[current.findDownload(c.version)].hasFailed || !isHolder && (!c.usesSubstitutes || worker.Draining) {
-		p.emitOperation(state.OpCancel, c.version, worker, noReason)
+		p.emitOperation(placement.OpCancel, c.version, worker, noReason)
 		return
 	}
 	reason := p.addDownload(c, worker)
 	switch {
 	case reason == balance && !isHolder:
-		p.emitOperation(state.OpCancel, c.version, worker, noReason)
+		p.emitOperation(placement.OpCancel, c.version, worker, noReason)
 	case nodeprotocol.Precedes(reason, replica.Reason) && worker.IsEligible():
-		p.emitOperation(state.OpAssign, c.version, worker, reason)
+		p.emitOperation(placement.OpAssign, c.version, worker, reason)
 	}
 }
 
-func (p *Planner) requestDownload(version *state.Version, destination *node, reason pb.Reason) {
+func (p *Planner) requestDownload(version *placement.Version, destination *node, reason pb.Reason) {
 	switch {
-	case reason == balance && version.Phase == state.Pending:
+	case reason == balance && version.Phase == catalog.Pending:
 		// Its publication marks it again.
 	case p.isAvailable(destination, version) && p.hasQueueSpace(destination, reason):
 		p.addProposal(destination, version, reason)
-		p.emitOperation(state.OpAssign, version, destination.worker, reason)
+		p.emitOperation(placement.OpAssign, version, destination.worker, reason)
 	default:
 		p.addWaiting(destination, version, reason)
 	}
 }
 
 // findSubstitute returns the nearest member that can start the download now, or nil.
-func (p *Planner) findSubstitute(c *coverage, reason pb.Reason) *state.Worker {
+func (p *Planner) findSubstitute(c *coverage, reason pb.Reason) *placement.Worker {
 	r, position := p.ideal.ring, hashVersion(c.version)
 	memberIndex := r.findMember(position, r.findFirstPoint(position), maxSubstitutePoints, func(memberIndex int) bool {
 		worker := p.members[memberIndex]
 		replicaState, current := p.getState(c.version, worker), p.getNode(worker)
-		return (replicaState == state.Gone || replicaState == state.Retired) && !c.hasOperator(worker) &&
+		return (replicaState == placement.Gone || replicaState == placement.Retired) && !c.hasOperator(worker) &&
 			p.isAvailable(current, c.version) && p.hasQueueSpace(current, reason)
 	})
 	if memberIndex < 0 {

@@ -1,0 +1,109 @@
+package gatewaycore
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// hotVersionCount is the number of versions in a report.
+	hotVersionCount = 64
+	// hotWindowHeartbeats is the usual counting window, in heartbeat intervals. A
+	// shorter one turns bursts into surplus replicas (journal/data-path.md).
+	hotWindowHeartbeats = 2
+	// maxReportsPerHeartbeat limits the reports that successful probes cause.
+	maxReportsPerHeartbeat = 20
+)
+
+// isHotWindowComplete ends a window after one heartbeat interval if popularity has
+// moved: the most read version did not lead both previous windows. The first
+// window that it leads usually began before the move, and understates its rate.
+func (c *Core) isHotWindowComplete(window time.Duration) bool {
+	if window >= hotWindowHeartbeats*c.settings.HeartbeatInterval {
+		return true
+	}
+	if window < c.settings.HeartbeatInterval || c.leadingVersions[0] == 0 {
+		return false
+	}
+	hottest := c.reads.findHottest()
+	return c.leadingVersions != [2]uint64{hottest, hottest}
+}
+
+// CountReads adds reads of a version to the current window of hot versions.
+func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(version, readCount) }
+
+// ProbeFinished answers Output.Probe. A worker that was reported as unreachable stays
+// suspect until a report omits it, so a successful probe advances the next report.
+func (c *Core) ProbeFinished(id uint32, isReachable bool, now time.Duration) {
+	if c.selector.finishDisputeProbe(id) && !isReachable {
+		c.selector.recordUnreachable(id, now)
+	}
+	c.selector.ProbeFinished(id, isReachable)
+	if isReachable {
+		c.selector.recordReached(id, now)
+	}
+	_, wasReported := slices.BinarySearch(c.reportedUnreachable, id)
+	if wasReported && isReachable {
+		c.earlyReportAt = min(c.earlyReportAt, now+c.settings.HeartbeatInterval/maxReportsPerHeartbeat)
+	}
+}
+
+func (c *Core) getReportDeadline() time.Duration {
+	return min(c.reportedAt+c.settings.HeartbeatInterval, c.earlyReportAt)
+}
+
+// findRetentionStart returns a number that precedes the replacement of every retained version. It returns
+// nil if the snapshot is older than the retention, because all of those versions may have expired since.
+func (c *Core) findRetentionStart(now time.Duration) *uint64 {
+	if now > c.freshness.newestAt+c.settings.Retention() {
+		return nil
+	}
+	// A restore moves HistoryStart past the versions that it retains.
+	start := c.current.HistoryStart()
+	for chunk := range c.current.Versions() {
+		if chunk.ReplacedAt != 0 {
+			start = min(start, chunk.ReplacedAt-1)
+		}
+	}
+	return &start
+}
+
+// sendReport also starts the probes that are due, which continue without a stream.
+func (c *Core) sendReport(now time.Duration) {
+	c.reportedAt, c.earlyReportAt = now, timeline.Never
+	unreachable, faults := c.selector.startProbes(c.output.Probe, c.isolation.random, now)
+	c.reportedUnreachable = unreachable
+	if !c.connected {
+		return
+	}
+	report := &pb.GatewayReport{
+		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
+		Applied:            c.current.Number(),
+		AppliedChecksum:    c.current.Checksum(),
+		BarrierRequested:   c.View().IsStale(now),
+		UnreachableWorkers: unreachable,
+		ProbeRequests:      c.selector.listProbeRequests(unreachable, now),
+		WorkerFaults:       faults,
+		Site:               c.selector.site,
+		UnservedVersions:   c.selector.listUnservedVersions(now),
+		ServingWorkers:     c.selector.takeServingWorkers(now),
+	}
+	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
+	if !c.hasHeartbeat && c.freshness.started {
+		// The scheduler may be restoring a backup that lacks some.
+		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes(), Incomplete: c.current.AreRevocationsUnknown()}
+		report.FormerHistoryStart = c.findRetentionStart(now)
+		report.FormerRecentNumber = c.recentNumbers.findOldest(now, c.settings.Retention())
+	}
+	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
+		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}
+		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount, report.Sequence), durationpb.New(window)
+		c.readsStartedAt = now
+	}
+	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Report{Report: report}})
+}

@@ -1,0 +1,64 @@
+package gatewaycore_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestSuccessfulProbeIsReportedBeforeTheNextHeartbeat(t *testing.T) {
+	fleet := buildFleet(t, 3, 1)
+	h := newServingHarness(fleet)
+	read := startRead(h.Selector(), fleet, 0, 0)
+	refused := read.attempts[0].worker.ID
+	read.finishLast(gatewaycore.Unreachable)
+	read.finishLast(gatewaycore.Succeeded)
+	h.advanceTime(heartbeatInterval)
+	sequence := h.getLastReport().Sequence
+
+	h.ProbeFinished(refused, false, h.now)
+	h.ProbeFinished(refused+1, true, h.now)
+	h.advanceTime(heartbeatInterval / 10)
+	assert.Equal(t, sequence, h.getLastReport().Sequence, "neither result changes the report")
+
+	h.ProbeFinished(refused, true, h.now)
+	for range 2 {
+		h.advanceTime(heartbeatInterval / 10)
+		assert.Equal(t, sequence+1, h.getLastReport().Sequence)
+		assert.Empty(t, h.getLastReport().UnreachableWorkers)
+	}
+}
+
+func TestUnservedReplacedVersionIsReportedUntilTheAttemptTimeout(t *testing.T) {
+	expected := []uint64{1}
+	for _, replacedAt := range []uint64{0, 2} {
+		fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), &pb.SnapshotDelta{Chunks: []*pb.RoutingChunk{
+			{Version: 1, Dataset: "events", End: 1, VisibleFrom: 1, ReplacedAt: replacedAt, Replicas: []uint32{1, 2, 3}},
+		}})
+		h := newServingHarness(fleet)
+		startRead(h.Selector(), fleet, 0, 0).advanceTo(2 * heartbeatInterval)
+		runHeartbeats := func(count int) []uint64 {
+			for range count {
+				h.acknowledge(h.getLastReport().Sequence, fleet.Number())
+				h.advanceTime(heartbeatInterval)
+			}
+			return h.getLastReport().UnservedVersions
+		}
+		assert.Equal(t, expected, runHeartbeats(3))
+		assert.Equal(t, expected, runHeartbeats(10))
+		assert.Empty(t, runHeartbeats(6))
+	}
+}
+
+func TestGatewayReportsTheRevocationWarningOfItsSnapshot(t *testing.T) {
+	current := buildFleet(t, 3, 1)
+	for _, areUnknown := range []bool{true, false} {
+		current, _ = advanceSnapshot(t, current, &pb.SnapshotDelta{Number: current.Number() + 1, RevocationsUnknown: areUnknown})
+		h := newServingHarness(current)
+		h.connect("cluster")
+		assert.Equal(t, areUnknown, h.getLastReport().GetFormerRevocations().GetIncomplete())
+	}
+}

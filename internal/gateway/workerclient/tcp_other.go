@@ -1,0 +1,14 @@
+//go:build !linux
+
+package workerclient
+
+import (
+	"net"
+	"time"
+)
+
+// startAcknowledgementTimeout has no effect without TCP_USER_TIMEOUT.
+func startAcknowledgementTimeout(*net.TCPConn) (clearTimeout func()) { return func() {} }
+
+// getRoundTrip returns an upper bound.
+func (c *Connection) getRoundTrip() time.Duration { return c.handshakeDuration }

@@ -1,0 +1,186 @@
+// Package placementtest builds scheduler states for tests, through real commands.
+package placementtest
+
+import (
+	"fmt"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// DatasetName is the dataset of a new Fixture, whose floor is 3.
+const DatasetName = "events"
+
+// Fixture applies commands to a state, and checks its invariants after each.
+type Fixture struct {
+	*placement.State
+	T    require.TestingT
+	Term uint64
+	// ExpiredNumber is passed with every cycle.
+	ExpiredNumber uint64
+	// HasOutdatedWorkers makes Register use feature level 0, whose downloads all come from the origin.
+	HasOutdatedWorkers bool
+	// OnApply, if set, sees every command and its result.
+	OnApply func(*pb.Command, *placement.Result)
+
+	chunkCount, sessionCount uint64
+}
+
+// New returns an initialized state with one empty dataset. onApply may be nil.
+func New(t require.TestingT, onApply func(*pb.Command, *placement.Result)) *Fixture {
+	return NewAtVersion(t, placement.CommandVersion, onApply)
+}
+
+// NewAtVersion is New for a cluster that has committed commandVersion.
+func NewAtVersion(t require.TestingT, commandVersion uint32, onApply func(*pb.Command, *placement.Result)) *Fixture {
+	f := &Fixture{State: placement.New(), T: t, Term: 1, OnApply: onApply}
+	f.MustRun(&pb.Command{CommandVersion: commandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
+	f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: DatasetName}}})
+	return f
+}
+
+// Run applies a command.
+func (f *Fixture) Run(command *pb.Command) *placement.Result {
+	result := f.Apply(f.Term, command)
+	require.NoError(f.T, f.CheckInvariants())
+	if f.OnApply != nil {
+		f.OnApply(command, result)
+	}
+	return result
+}
+
+// MustRun applies a command that must be accepted.
+func (f *Fixture) MustRun(command *pb.Command) *placement.Result {
+	result := f.Run(command)
+	require.NoError(f.T, result.Err)
+	return result
+}
+
+// TryCycle applies operations, and reports whether none was skipped.
+func (f *Fixture) TryCycle(operations ...*pb.Operation) bool {
+	cycle := &pb.Cycle{Term: f.Term, Base: f.Number(), ExpiredNumber: f.ExpiredNumber, Operations: operations}
+	return len(f.MustRun(&pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}}).Skipped) == 0
+}
+
+// RunCycle applies operations that must all take effect.
+func (f *Fixture) RunCycle(operations ...*pb.Operation) {
+	require.True(f.T, f.TryCycle(operations...), "skipped some of %v", operations)
+}
+
+// NewOperation returns an operation on a replica or, without a version, on a
+// worker, as of the worker's current incarnation and the current number.
+func (f *Fixture) NewOperation(kind pb.OperationKind, version *placement.Version, worker *placement.Worker) *pb.Operation {
+	operation := &pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: worker.Incarnation, Applied: f.Number(), Reason: pb.Reason_REASON_REPAIR}
+	if version != nil {
+		operation.Version, operation.Amount = version.ID, version.Size
+	}
+	return operation
+}
+
+// Register starts a new incarnation, whose budget is 100 bytes per second.
+func (f *Fixture) Register(name, operator string, capacity int64) *placement.Worker {
+	f.sessionCount++
+	spec := &pb.WorkerSpec{Address: name + ":1", Capacity: capacity, DownloadBudget: 100, FeatureLevel: nodeprotocol.FeatureLevel}
+	if f.HasOutdatedWorkers {
+		spec.FeatureLevel = 0
+	}
+	f.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{Name: name, Operator: operator, Session: f.sessionCount, Spec: spec}})
+	return f.WorkerByName(name)
+}
+
+// Connect makes a registered worker alive, reachable and reconciled.
+func (f *Fixture) Connect(worker *placement.Worker) *placement.Worker {
+	f.SetLiveness(worker, placement.Alive)
+	f.RunCycle(f.NewOperation(placement.OpRecordProbe, nil, worker), f.NewOperation(placement.OpReconcileWorker, nil, worker))
+	return worker
+}
+
+// AddWorkers connects new workers, each of its own operator.
+func (f *Fixture) AddWorkers(count int, capacity int64) []*placement.Worker {
+	workers := make([]*placement.Worker, count)
+	for i := range workers {
+		name := fmt.Sprintf("worker-%d", f.sessionCount)
+		workers[i] = f.Connect(f.Register(name, "operator-of-"+name, capacity))
+	}
+	return workers
+}
+
+// SetLiveness commits a verdict, if it is new.
+func (f *Fixture) SetLiveness(worker *placement.Worker, liveness pb.Liveness) {
+	f.TryCycle(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID, Liveness: liveness})
+}
+
+// SetSetting changes one cluster setting.
+func (f *Fixture) SetSetting(key, value string) {
+	f.MustRun(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{key: value}}}})
+}
+
+// AdvanceWatermark commits a barrier with the current number as the watermark.
+func (f *Fixture) AdvanceWatermark() {
+	f.MustRun(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Watermark: f.Number()}}})
+}
+
+// NewChunk describes an object that no other chunk has.
+func (f *Fixture) NewChunk(start, end, size int64) *pb.ChunkSpec {
+	f.chunkCount++
+	return &pb.ChunkSpec{Start: start, End: end, Size: size, Url: fmt.Sprintf("http://origin.test/%d", f.chunkCount), Sha256: fmt.Sprintf("%064x", f.chunkCount)}
+}
+
+// Submit submits one request to the fixture's dataset.
+func (f *Fixture) Submit(request *pb.ChangeRequest) (*pb.Change, error) {
+	request.Dataset = DatasetName
+	var submission placement.Submission
+	for _, command := range placement.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1) {
+		if result := f.MustRun(command); len(result.Submissions) > 0 {
+			submission = result.Submissions[0]
+		}
+	}
+	return submission.Change, submission.Err
+}
+
+// Put submits a change that adds the chunks, and returns it while it is pending.
+func (f *Fixture) Put(chunks ...*pb.ChunkSpec) *placement.Change {
+	status, err := f.Submit(&pb.ChangeRequest{Add: chunks, AllowShrink: true})
+	require.NoError(f.T, err)
+	return f.PendingChange(status.GetId())
+}
+
+// Start starts a change unless it is started.
+func (f *Fixture) Start(change *placement.Change) {
+	f.TryCycle(&pb.Operation{Kind: placement.OpStartChange, Change: change.ID})
+}
+
+// Place assigns and confirms replicas.
+func (f *Fixture) Place(version *placement.Version, workers ...*placement.Worker) {
+	for _, worker := range workers {
+		f.RunCycle(f.NewOperation(placement.OpAssign, version, worker))
+		f.RunCycle(f.NewOperation(placement.OpRecordComplete, version, worker))
+	}
+}
+
+// TryPublish reports whether the change became visible.
+func (f *Fixture) TryPublish(change *placement.Change) bool {
+	return f.TryCycle(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
+}
+
+// AddVisible makes a new version visible on the workers.
+func (f *Fixture) AddVisible(start, end, size int64, workers ...*placement.Worker) *placement.Version {
+	change := f.Put(f.NewChunk(start, end, size))
+	version := change.Adds[0]
+	f.Start(change)
+	f.Place(version, workers...)
+	require.True(f.T, f.TryPublish(change))
+	return version
+}
+
+// GetReplicaState returns the state of the worker's record, or placement.Gone.
+func GetReplicaState(version *placement.Version, worker *placement.Worker) pb.ReplicaState {
+	if replica := version.FindReplica(worker); replica != nil {
+		return replica.State
+	}
+	return placement.Gone
+}

@@ -1,0 +1,193 @@
+package placement_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// subscriber rebuilds both views of the state from deltas alone.
+type subscriber struct {
+	routing *snapshot.Snapshot
+	// entryHashes is keyed by worker ID and version.
+	entryHashes map[uint32]map[uint64]uint64
+}
+
+func (s *subscriber) apply(t *rapid.T, result *placement.Result) {
+	if result.Delta == nil {
+		return
+	}
+	var err error
+	s.routing, err = s.routing.Advance(result.Delta)
+	require.NoError(t, err)
+	for _, delta := range result.Assignments {
+		if s.entryHashes[delta.Worker.ID] == nil {
+			s.entryHashes[delta.Worker.ID] = map[uint64]uint64{}
+		}
+		for _, entry := range delta.Assignment.GetEntries() {
+			s.entryHashes[delta.Worker.ID][entry.GetVersion()] = nodeprotocol.HashEntry(entry.GetVersion(), entry.GetState(), entry.GetReplaced())
+		}
+	}
+}
+
+func (s *subscriber) requireEqual(t *rapid.T, current *placement.State) {
+	full := snapshot.Empty()
+	for page := range current.RoutingPages() {
+		var err error
+		full, err = full.Advance(page)
+		require.NoError(t, err)
+	}
+	require.Equal(t, full.Number(), s.routing.Number())
+	require.Equal(t, slices.Collect(full.Workers()), slices.Collect(s.routing.Workers()))
+	require.Equal(t, full.VersionCount(), s.routing.VersionCount())
+	for chunk := range full.Versions() {
+		require.Equal(t, fmt.Sprint(chunk.Replicas, chunk.ReplacedAt), fmt.Sprint(s.routing.Version(chunk.Version).Replicas, s.routing.Version(chunk.Version).ReplacedAt))
+	}
+	for worker := range current.Workers() {
+		var checksum uint64
+		for _, hash := range s.entryHashes[worker.ID] {
+			checksum += hash
+		}
+		require.Equal(t, current.BuildFullAssignment(worker)[0].GetChecksum(), checksum)
+	}
+}
+
+// dumpState is independent of map order, unlike an encoded checkpoint.
+func dumpState(current *placement.State) string {
+	var text bytes.Buffer
+	fmt.Fprintln(&text, current.Number(), current.Watermark(), current.Retention(), current.LastVersion(), *current.Totals())
+	for worker := range current.Workers() {
+		fmt.Fprintln(&text, worker.ID, worker.Name, worker.Incarnation, worker.LastRemoval, worker.ToStatus(), worker.Usage)
+	}
+	for version := range current.Versions() {
+		fmt.Fprintln(&text, version.ID, version.Phase, version.ToSpec(), version.VisibleFrom, version.ReplacedAt, version.ExtraReplicas)
+		for _, replica := range version.Replicas {
+			fmt.Fprintln(&text, replica.Worker.ID, replica.State, replica.Since, replica.Reason)
+		}
+	}
+	for id := range current.RecentChangeIDs(0, false) {
+		status, err := current.GetChange(id)
+		fmt.Fprintln(&text, status, err)
+	}
+	return text.String()
+}
+
+func drawRequest(t *rapid.T, f *placementtest.Fixture) *pb.ChangeRequest {
+	request := &pb.ChangeRequest{IdempotencyKey: rapid.SampledFrom([]string{"", "", "", "a", "b"}).Draw(t, "key")}
+	start := rapid.Int64Range(0, 5).Draw(t, "start")
+	if rapid.Bool().Draw(t, "replaces") {
+		request.Replace = []*pb.KeyRange{{Start: start, End: start + rapid.Int64Range(1, 4).Draw(t, "replaced length")}}
+	}
+	for range rapid.IntRange(0, 2).Draw(t, "add count") {
+		end := start + rapid.Int64Range(1, 2).Draw(t, "length")
+		request.Add, start = append(request.Add, f.NewChunk(start, end, 1)), end
+	}
+	return request
+}
+
+// TestArbitraryCommands applies commands that no planner would propose. The
+// invariants hold, deltas reproduce both views, and a checkpoint that is encoded
+// later still gives a state that follows the same log to the same result.
+func TestArbitraryCommands(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		views := &subscriber{snapshot.Empty(), map[uint32]map[uint64]uint64{}}
+		var log []*pb.Command
+		f := placementtest.New(t, func(command *pb.Command, result *placement.Result) {
+			log = append(log, command)
+			views.apply(t, result)
+		})
+		f.MustRun(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: placementtest.DatasetName, Replicas: 2}}})
+		workers := f.AddWorkers(3, 1000)
+		checkpoint := f.BeginCheckpoint()
+		log = nil
+		drawChange := func(t *rapid.T) *placement.Change {
+			if f.PendingChangeCount() == 0 {
+				t.Skip()
+			}
+			return rapid.SampledFrom(slices.Collect(f.PendingChanges())).Draw(t, "change")
+		}
+		submit := func(t *rapid.T) { _, _ = f.Submit(drawRequest(t, f)) }
+		t.Repeat(map[string]func(*rapid.T){
+			"submit": submit, "submit again": submit,
+			"complete change": func(t *rapid.T) {
+				change := drawChange(t)
+				f.Start(change)
+				for _, version := range change.Adds {
+					for _, worker := range workers {
+						f.TryCycle(f.NewOperation(placement.OpAssign, version, worker))
+						f.TryCycle(f.NewOperation(placement.OpRecordComplete, version, worker))
+					}
+				}
+				f.TryPublish(change)
+			},
+			"change operation": func(t *rapid.T) {
+				kind := rapid.Int32Range(int32(placement.OpStartChange), int32(placement.OpFailChange)).Draw(t, "kind")
+				f.TryCycle(&pb.Operation{Kind: pb.OperationKind(kind), Change: drawChange(t).ID})
+			},
+			"replica operations": func(t *rapid.T) {
+				var operations []*pb.Operation
+				for range rapid.IntRange(1, 8).Draw(t, "count") {
+					kind := pb.OperationKind(rapid.Int32Range(int32(placement.OpRecordComplete), int32(placement.OpSetExtraReplicas)).Draw(t, "kind"))
+					version := &placement.Version{ID: rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), Size: 1}
+					operations = append(operations, f.NewOperation(kind, version, rapid.SampledFrom(workers).Draw(t, "worker")))
+					if kind >= placement.OpExpireVersion {
+						operations[len(operations)-1].Worker = 0
+					}
+				}
+				f.TryCycle(operations...)
+			},
+			"revert": func(t *rapid.T) {
+				_, _ = f.Submit(&pb.ChangeRequest{RevertChange: rapid.Uint64Range(1, 8).Draw(t, "change"), SkipOutdated: rapid.Bool().Draw(t, "skips")})
+			},
+			"set root": func(t *rapid.T) {
+				format := pb.ChunkFormat(rapid.Int32Range(1, 2).Draw(t, "format"))
+				f.TryCycle(&pb.Operation{Kind: placement.OpSetRoot, Version: rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), Root: exampleRoot, Format: format})
+			},
+			"delete and create dataset": func(t *rapid.T) {
+				if rapid.IntRange(0, 4).Draw(t, "rarity") < 4 {
+					t.Skip()
+				}
+				deleteDataset(f)
+				views.requireEqual(t, f.State)
+				f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: placementtest.DatasetName, Replicas: 2}}})
+			},
+			"worker event": func(t *rapid.T) {
+				switch worker := rapid.SampledFrom(workers).Draw(t, "worker"); rapid.IntRange(0, 3).Draw(t, "event") {
+				case 0:
+					f.Register(worker.Name, worker.Operator, 1000)
+				case 1:
+					f.SetLiveness(worker, placement.Dead)
+				default:
+					f.Connect(worker)
+				}
+			},
+			"pass time": func(*rapid.T) {
+				f.ExpiredNumber = f.Number()
+				f.AdvanceWatermark()
+			},
+			"begin checkpoint": func(*rapid.T) {
+				checkpoint.Release()
+				checkpoint, log = f.BeginCheckpoint(), nil
+			},
+			"": func(t *rapid.T) { views.requireEqual(t, f.State) },
+		})
+
+		follower, err := placement.Decode(bytes.NewReader(encodeCheckpoint(t, checkpoint)))
+		require.NoError(t, err)
+		for _, command := range log {
+			follower.Apply(f.Term, command)
+		}
+		require.NoError(t, follower.CheckInvariants())
+		require.Equal(t, dumpState(f.State), dumpState(follower))
+	})
+}

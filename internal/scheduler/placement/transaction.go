@@ -1,0 +1,111 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// transaction records what the current command changes. Every mutation is
+// preceded by the matching touch method.
+type transaction struct {
+	// number is the one that the command takes if numbered becomes true, which
+	// any change that a worker or gateway can see causes.
+	number   uint64
+	numbered bool
+	// unixMilliseconds is the command's time, for display only.
+	unixMilliseconds int64
+	result           *Result
+	workers          []*Worker
+	// routed holds the routing entry of each of result.Versions before the command.
+	routed []routingDigest
+}
+
+type workerDelta struct {
+	versions      []*Version
+	statusChanged bool
+}
+
+// routingDigest tells whether a version's routing entry changed.
+type routingDigest struct {
+	phase    catalog.Phase
+	replicas []uint32
+	root     [32]byte
+	format   pb.ChunkFormat
+}
+
+func (s *State) beginTransaction() *Result {
+	s.transaction = transaction{number: s.number + 1, result: &Result{}}
+	return s.transaction.result
+}
+
+func (s *State) touchVersion(version *Version) {
+	if version.touched {
+		return
+	}
+	version.touched = true
+	for _, checkpoint := range s.checkpoints {
+		checkpoint.preserveVersion(version)
+	}
+	s.transaction.result.Versions = append(s.transaction.result.Versions, version)
+	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase, version.listRoutingReplicas(), version.Root, version.Format})
+}
+
+func (s *State) touchWorker(worker *Worker) *workerDelta {
+	s.transaction.numbered = true
+	if worker.delta == nil {
+		worker.delta = &workerDelta{}
+		s.transaction.workers = append(s.transaction.workers, worker)
+	}
+	return worker.delta
+}
+
+func (s *State) touchEntry(version *Version, worker *Worker) {
+	s.touchVersion(version)
+	delta := s.touchWorker(worker)
+	// A version can still appear twice. Both entries then show the final state.
+	if count := len(delta.versions); count == 0 || delta.versions[count-1] != version {
+		delta.versions = append(delta.versions, version)
+	}
+}
+
+func (s *State) touchStatus(worker *Worker) { s.touchWorker(worker).statusChanged = true }
+
+func (s *State) touchChange(change *Change) {
+	s.transaction.result.Changes = append(s.transaction.result.Changes, change)
+}
+
+func (s *State) touchDataset(dataset *Dataset) {
+	s.transaction.numbered = true
+	if result := s.transaction.result; !slices.Contains(result.Datasets, dataset) {
+		result.Datasets = append(result.Datasets, dataset)
+	}
+}
+
+func (s *State) touchSettings() {
+	s.transaction.numbered = true
+	s.transaction.result.SettingsChanged = true
+}
+
+func (s *State) commitTransaction() {
+	result := s.transaction.result
+	if s.transaction.numbered {
+		base := s.number
+		s.number = s.transaction.number
+		result.Delta = s.buildSnapshotDelta(base)
+		result.Assignments = s.buildAssignmentDeltas()
+	}
+	s.indexIrregular(slices.Values(result.Versions))
+	for _, version := range result.Versions {
+		version.touched = false
+		if version.Phase == catalog.Expired && len(version.Replicas) == 0 {
+			s.versions.Delete(version.ID)
+			s.former.Delete(version)
+		}
+	}
+	for _, worker := range s.transaction.workers {
+		worker.delta = nil
+	}
+	s.transaction = transaction{}
+}

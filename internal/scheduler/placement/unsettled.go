@@ -1,0 +1,56 @@
+package placement
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+)
+
+// isIrregular reports whether a version that is not pending differs from a visible
+// one with exactly its floor listed on distinct operators. It ignores the
+// condition of workers, so that a change of liveness updates no index.
+func (v *Version) isIrregular() bool {
+	if v.Phase != catalog.Visible {
+		return v.Phase == catalog.Replaced || v.Phase == catalog.Expired && len(v.Replicas) > 0
+	}
+	return v.ExtraReplicas > 0 || v.Object != catalog.ObjectVerified || len(v.Replicas) != v.Floor() ||
+		v.CountOperators(func(replica *Replica) bool { return replica.State == Listed }) != v.Floor()
+}
+
+// indexIrregular follows every change to an input of isIrregular.
+func (s *State) indexIrregular(versions iter.Seq[*Version]) {
+	for version := range versions {
+		if version.isIrregular() {
+			s.irregular.Set(version.ID, version)
+		} else {
+			s.irregular.Delete(version.ID)
+		}
+	}
+}
+
+// UnsettledVersions iterates in ID order over at least the versions that are not
+// settled. A settled version is visible, has a verified object and no extra replicas, and has exactly its
+// floor of records, all listed on eligible, non-draining workers of distinct
+// operators. The cost is proportional to the result, not to the catalog.
+func (s *State) UnsettledVersions() iter.Seq[*Version] {
+	var lists [][]*Version
+	count := s.irregular.Len()
+	for change := range s.PendingChanges() {
+		lists, count = append(lists, change.Adds), count+len(change.Adds)
+	}
+	for worker := range s.Workers() {
+		if !worker.IsEligible() || worker.Draining {
+			lists, count = append(lists, worker.Versions), count+len(worker.Versions)
+		}
+	}
+	// Above this share of the catalog, sorting costs more than a scan.
+	const maxShare = 8
+	if count > s.versions.ordered.Len()/maxShare {
+		return s.Versions()
+	}
+	versions := slices.Concat(append(lists, s.irregular.Values())...)
+	slices.SortFunc(versions, func(a, b *Version) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.Values(slices.Compact(versions))
+}

@@ -1,0 +1,18 @@
+package placement_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
+)
+
+func TestReplicaAboveTheFloorLeavesNoSpareCapacity(t *testing.T) {
+	f := placementtest.New(t, nil)
+	workers := f.AddWorkers(4, 100)
+	version := f.AddVisible(0, 10, 10, workers[:3]...)
+	f.Place(version, workers[3])
+	assert.Len(t, version.Replicas, 4)
+	assert.Equal(t, 4, cap(version.Replicas))
+}

@@ -1,0 +1,194 @@
+package placement
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file derives the two views of a commit: the routing snapshot and each
+// worker's assignment, both as deltas and in full.
+
+const (
+	// assignmentPageEntries keeps a page below the message limit even if every
+	// entry has a download order with the longest URLs and the most bases.
+	assignmentPageEntries = 400
+	routingPageChunks     = 16384
+)
+
+func (v *Version) isRouted() bool { return v.Phase == catalog.Visible || v.Phase == catalog.Replaced }
+
+func (v *Version) listRoutingReplicas() []uint32 {
+	if !v.isRouted() {
+		return nil
+	}
+	served := Listed
+	if v.Phase == catalog.Replaced {
+		served = Retired
+	}
+	workerIDs := make([]uint32, 0, len(v.Replicas))
+	for _, replica := range v.Replicas {
+		if replica.State == served {
+			workerIDs = append(workerIDs, replica.Worker.ID)
+		}
+	}
+	slices.Sort(workerIDs)
+	return workerIDs
+}
+
+func (v *Version) toRouting() *pb.RoutingChunk {
+	chunk := &pb.RoutingChunk{
+		Version: v.ID, Dataset: v.Dataset.Name, Start: v.Start, End: v.End, Size: v.Size,
+		Replicas: v.listRoutingReplicas(), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt,
+		Sha256: v.SHA256[:], Format: v.Format,
+	}
+	if v.HasRoot() {
+		chunk.Root = v.Root[:]
+	}
+	return chunk
+}
+
+func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
+	result := s.transaction.result
+	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
+	delta.RevocationsUnknown = s.areRevocationsUnknown
+	if s.IsSkippedNumber(base + 1) {
+		delta.SkippedRanges = s.encodeSkippedRanges()
+	}
+	if result.SettingsChanged {
+		delta.Settings, delta.RevokedNodes = s.encodeSettings(), s.revoked
+	}
+	for _, dataset := range result.Datasets {
+		delta.Datasets = append(delta.Datasets, dataset.ToProto())
+	}
+	for _, worker := range s.transaction.workers {
+		if s.Worker(worker.ID) == nil {
+			delta.RemovedWorkers = append(delta.RemovedWorkers, worker.ID)
+		} else if worker.delta.statusChanged {
+			delta.Workers = append(delta.Workers, worker.ToRouting())
+		}
+	}
+	for i, version := range result.Versions {
+		before := s.transaction.routed[i]
+		if version.isRouted() {
+			chunk := version.toRouting()
+			isDescribedAnew := version.Root != before.root || version.Format != before.format
+			if isDescribedAnew || version.Phase != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
+				delta.Chunks = append(delta.Chunks, chunk)
+			}
+		} else if before.phase == catalog.Replaced {
+			delta.ExpiredVersions = append(delta.ExpiredVersions, version.ID)
+		}
+	}
+	return delta
+}
+
+// RoutingPages yields the full routing snapshot, without its checksum. The
+// state must not change during the iteration.
+func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
+	return func(yield func(*pb.SnapshotDelta) bool) {
+		newPage := func() *pb.SnapshotDelta {
+			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
+		}
+		page := newPage()
+		page.RevocationsUnknown = s.areRevocationsUnknown
+		page.Settings, page.RevokedNodes, page.SkippedRanges = s.encodeSettings(), s.revoked, s.encodeSkippedRanges()
+		for dataset := range iterateValues(s.datasets.Scan) {
+			page.Datasets = append(page.Datasets, dataset.ToProto())
+		}
+		for worker := range s.Workers() {
+			page.Workers = append(page.Workers, worker.ToRouting())
+		}
+		for version := range s.iterateRouted {
+			if len(page.Chunks) == routingPageChunks {
+				if !yield(page) {
+					return
+				}
+				page = newPage()
+			}
+			page.Chunks = append(page.Chunks, version.toRouting())
+		}
+		page.MorePages = false
+		yield(page)
+	}
+}
+
+// iterateRouted yields the visible versions, in key order but for those that a
+// pending change removes, and then the replaced ones. A snapshot is built
+// several times faster from chunks in key order.
+func (s *State) iterateRouted(yield func(*Version) bool) {
+	for dataset := range s.Datasets() {
+		for version := range dataset.iterateHead(math.MinInt64, math.MaxInt64) {
+			if version.Phase == catalog.Visible && !yield(version) {
+				return
+			}
+		}
+	}
+	for change := range s.PendingChanges() {
+		for _, version := range change.Removes {
+			if version.Phase == catalog.Visible && !yield(version) {
+				return
+			}
+		}
+	}
+	for version := range s.Versions() {
+		if version.Phase == catalog.Replaced && !yield(version) {
+			return
+		}
+	}
+}
+
+func (s *State) buildAssignmentDeltas() []WorkerAssignment {
+	deltas := make([]WorkerAssignment, 0, len(s.transaction.workers))
+	for _, worker := range s.transaction.workers {
+		deltas = append(deltas, WorkerAssignment{
+			Worker:        worker,
+			Assignment:    s.BuildAssignment(worker, worker.delta.versions),
+			StatusChanged: worker.delta.statusChanged,
+		})
+	}
+	return deltas
+}
+
+// BuildAssignment returns a delta with the worker's status and its entries for versions.
+func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignment {
+	entries := make([]*pb.AssignmentEntry, len(versions))
+	for i, version := range versions {
+		entry := &pb.AssignmentEntry{Version: version.ID}
+		if replica := version.FindReplica(worker); replica != nil {
+			entry.State, entry.Replaced, entry.NeedsRoot = replica.State, !version.IsLive(), s.NeedsRoot(version)
+			if replica.State == Assigned {
+				entry.Download = version.ToDownloadOrder(replica.Reason, replica.Since)
+				entry.Download.NeedsObjectRead = s.needsObjectRead(version)
+				entry.Download.NeedsLink = replica.isLink
+				entry.Download.NeedsRows = version.NeedsRows()
+				if source := s.Worker(replica.Source); source != nil {
+					entry.Download.Source = source.ToRouting()
+				}
+			}
+		}
+		entries[i] = entry
+	}
+	return &pb.Assignment{
+		Number: s.number, Session: worker.Session, Incarnation: worker.Incarnation,
+		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(), CommandVersion: s.commandVersion,
+	}
+}
+
+// BuildFullAssignment returns the pages of the worker's full assignment.
+func (s *State) BuildFullAssignment(worker *Worker) []*pb.Assignment {
+	var pages []*pb.Assignment
+	encodedSettings := s.encodeSettings()
+	for rest := worker.Versions; len(rest) > 0 || len(pages) == 0; {
+		count := min(len(rest), assignmentPageEntries)
+		page := s.BuildAssignment(worker, rest[:count])
+		rest = rest[count:]
+		page.Full, page.MorePages = true, len(rest) > 0
+		page.Settings, page.RevokedNodes = encodedSettings, s.revoked
+		pages = append(pages, page)
+	}
+	return pages
+}

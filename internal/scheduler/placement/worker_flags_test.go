@@ -1,0 +1,51 @@
+package placement_test
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestOnlyANewAdoptingWorkerOfAnEmptyClusterStartsAMigration(t *testing.T) {
+	f := placementtest.New(t, nil)
+	registerAdopting := func(name string) bool {
+		spec := &pb.WorkerSpec{Address: name + ":1", Capacity: 100, DownloadBudget: 100, Adopts: true}
+		f.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{Name: name, Session: f.Number(), Spec: spec}})
+		return f.Settings().Migrating
+	}
+	workers := f.AddWorkers(3, 100)
+	assert.False(t, f.Settings().Migrating)
+	assert.True(t, registerAdopting("first"))
+	f.SetSetting("migrating", "false")
+	assert.False(t, registerAdopting("first"), "a restart")
+	f.AddVisible(0, 10, 10, workers...)
+	assert.False(t, registerAdopting("second"), "the cluster is in use")
+}
+
+func TestWorkerEndsOnlyItsOwnDrain(t *testing.T) {
+	f := placementtest.New(t, nil)
+	id := f.AddWorkers(1, 100)[0].ID
+	tryOperation := func(kind pb.OperationKind) bool { return f.TryCycle(f.NewOperation(kind, nil, f.Worker(id))) }
+	require.True(t, tryOperation(placement.OpDrainWorker))
+	var buffer bytes.Buffer
+	require.NoError(t, f.BeginCheckpoint().Encode(&buffer, new(sync.Mutex)))
+	decoded, err := placement.Decode(&buffer)
+	require.NoError(t, err)
+	f.State = decoded
+	require.True(t, tryOperation(placement.OpUndrainWorker))
+	assert.False(t, f.Worker(id).Draining)
+
+	require.True(t, tryOperation(placement.OpDrainWorker))
+	f.MustRun(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: f.Worker(id).Name, Draining: true}}})
+	assert.False(t, tryOperation(placement.OpUndrainWorker), "the administrator's drain came second")
+	assert.False(t, tryOperation(placement.OpDrainWorker))
+	assert.False(t, tryOperation(placement.OpUndrainWorker), "the administrator's drain came first")
+	assert.True(t, f.Worker(id).Draining)
+}

@@ -1,0 +1,208 @@
+package schedulercore
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// ListDatasets lists the datasets by name.
+func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
+	response := &pb.ListDatasetsResponse{}
+	for dataset := range c.state.Datasets() {
+		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
+			Dataset: dataset.ToProto(), VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes, PreviousDeletion: dataset.PreviousDeletion(),
+		})
+	}
+	return response
+}
+
+// ListChunks returns a page of visible chunks.
+func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb.ListChunksResponse, error) {
+	const maxLimit = 1000
+	if c.leader == nil {
+		return nil, ErrNotLeader
+	}
+	limit := int(min(cmp.Or(request.GetLimit(), maxLimit), maxLimit))
+	if request.GetBelowFloor() && request.GetDataset() == "" {
+		return c.listChunksBelowFloor(nil, limit, now), nil
+	}
+	dataset, err := c.state.RequireDataset(request.GetDataset())
+	if err != nil {
+		return nil, err
+	}
+	if request.GetBelowFloor() {
+		return c.listChunksBelowFloor(dataset, limit, now), nil
+	}
+	keys := cmp.Or(request.GetRange(), &pb.KeyRange{Start: math.MinInt64, End: math.MaxInt64})
+	if err := placement.ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
+		return nil, err
+	}
+	if request.GetApplyPending() {
+		return c.listLatestChunks(dataset, keys, limit), nil
+	}
+	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
+	for chunk := range c.machine.routing.Chunks(request.GetDataset(), keys.GetStart(), keys.GetEnd()) {
+		if len(response.Chunks) == limit {
+			response.NextRange = &pb.KeyRange{Start: chunk.Start, End: keys.GetEnd()}
+			break
+		}
+		response.Chunks = append(response.Chunks, c.describeVersion(c.state.Version(chunk.Version), now))
+	}
+	return response, nil
+}
+
+func (c *Core) listLatestChunks(dataset *placement.Dataset, keys *pb.KeyRange, limit int) *pb.ListChunksResponse {
+	response := &pb.ListChunksResponse{Snapshot: c.state.Number(), AppliedPending: true}
+	for version := range dataset.IterateLatestVersions(keys.GetStart(), keys.GetEnd()) {
+		if len(response.Chunks) == limit {
+			response.NextRange = &pb.KeyRange{Start: version.Start, End: keys.GetEnd()}
+			break
+		}
+		response.Chunks = append(response.Chunks, &pb.ChunkInfo{Version: version.ID, Chunk: version.ToSpec(), Phase: version.Phase.String()})
+	}
+	return response
+}
+
+// listChunksBelowFloor covers every dataset if dataset is nil.
+func (c *Core) listChunksBelowFloor(dataset *placement.Dataset, limit int, now time.Duration) *pb.ListChunksResponse {
+	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
+	for _, version := range c.leader.planner.ListEndangered(math.MaxInt) {
+		if len(response.Chunks) < limit && (dataset == nil || version.Dataset == dataset) {
+			response.Chunks = append(response.Chunks, c.describeVersion(version, now))
+		}
+	}
+	return response
+}
+
+// ExplainChunk describes the versions that contain a key: the visible one, the pending
+// ones, and then the retained ones, newest first.
+func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) (*pb.ExplainChunkResponse, error) {
+	if c.leader == nil {
+		return nil, ErrNotLeader
+	}
+	dataset, err := c.state.RequireDataset(request.GetDataset())
+	if err != nil {
+		return nil, err
+	}
+	key, response := request.GetKey(), &pb.ExplainChunkResponse{Snapshot: c.state.Number()}
+	addIfContaining := func(version *placement.Version) {
+		if version.Dataset == dataset && version.Start <= key && key < version.End {
+			response.Versions = append(response.Versions, c.describeVersion(version, now))
+		}
+	}
+	if chunk := c.machine.routing.Lookup(dataset.Name, key); chunk != nil {
+		addIfContaining(c.state.Version(chunk.Version))
+	}
+	for change := range c.state.PendingChanges() {
+		for _, version := range placement.FindOverlapping(change.Adds, key, key+1) {
+			addIfContaining(version)
+		}
+	}
+	liveCount := len(response.Versions)
+	for version := range c.state.ReplacedVersions() {
+		addIfContaining(version)
+	}
+	slices.Reverse(response.Versions[liveCount:])
+	if len(response.Versions) == 0 {
+		return nil, catalog.Errorf(catalog.NotFound, "no chunk of dataset %q contains key %d", dataset.Name, key)
+	}
+	return response, nil
+}
+
+func (c *Core) describeVersion(version *placement.Version, now time.Duration) *pb.ChunkInfo {
+	l := c.leader
+	info := &pb.ChunkInfo{
+		Version: version.ID, Dataset: version.Dataset.Name, Chunk: version.ToSpec(), Phase: version.Phase.String(),
+		WaitingReason:     joinReasons(l.planner.ExplainVersion(version), l.explainObject(version)),
+		AvailableReplicas: uint32(version.CountEligible(placement.Listed)), RemainingBytes: l.planner.GetRemainingBytes(version),
+		RepairStartsInSeconds: l.getTimeUntilRepair(version, now).Seconds(),
+	}
+	if version.IsLive() {
+		info.Floor = uint32(version.Floor())
+		info.TargetReplicas = info.Floor + uint32(version.ExtraReplicas)
+	}
+	if version.Change != nil {
+		info.Change = version.Change.ID
+	}
+	for i := range version.Replicas {
+		replica := &version.Replicas[i]
+		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{
+			Worker: replica.Worker.Name, Operator: replica.Worker.Operator, Site: replica.Worker.Spec.GetSite(), Liveness: replica.Worker.Liveness,
+			State: replica.State, Reason: replica.Reason, Since: replica.Since, WaitingReason: c.explainReplica(version, replica, now),
+		})
+	}
+	order := []pb.ReplicaState{placement.Listed, placement.Confirmed, placement.Assigned, placement.Retired, placement.Cancelling, placement.Dropping}
+	slices.SortStableFunc(info.Replicas, func(a, b *pb.ReplicaInfo) int {
+		return slices.Index(order, a.GetState()) - slices.Index(order, b.GetState())
+	})
+	return info
+}
+
+// getTimeUntilRepair returns zero if the version has no suspect holder, or already has a download.
+func (l *leader) getTimeUntilRepair(version *placement.Version, now time.Duration) (earliest time.Duration) {
+	if version.CountEligible(placement.Assigned) > 0 {
+		return 0
+	}
+	for _, replica := range version.Replicas {
+		tracker := l.workers.byName[replica.Worker.Name]
+		if replica.State == placement.Listed && tracker.liveness == placement.Suspect {
+			remaining := l.getTimeUntilDead(tracker, now)
+			earliest = min(cmp.Or(earliest, remaining), remaining)
+		}
+	}
+	return earliest
+}
+
+func (c *Core) explainReplica(version *placement.Version, replica *placement.Replica, now time.Duration) string {
+	switch replica.State {
+	case placement.Assigned:
+		return c.leader.planner.ExplainDownload(version, replica.Worker)
+	case placement.Cancelling, placement.Dropping:
+		return "waiting for the worker to acknowledge"
+	case placement.Confirmed:
+		return "waiting for the change to become visible"
+	case placement.Retired:
+		switch {
+		case replica.Since > c.getExpiredNumber(now):
+			remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since-1, now)
+			return fmt.Sprintf("retained for another %s", remaining.Round(time.Second))
+		case c.state.Settings().AreDeletionsPaused():
+			return "deletions are paused"
+		case replica.Since > c.state.Watermark():
+			return fmt.Sprintf("waiting for the watermark %d to reach %d", c.state.Watermark(), replica.Since)
+		default:
+			return "waiting for the worker, or for the floor of listed replicas"
+		}
+	default:
+		return ""
+	}
+}
+
+// GetChunkSources returns an unexpired version's origin URLs, as submitted, and the alive
+// workers that hold a complete copy. Any scheduler answers.
+func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
+	version := c.state.Version(id)
+	if version == nil || version.Phase == catalog.Expired {
+		return nil, catalog.Errorf(catalog.NotFound, "version %d is neither pending, visible nor retained", id)
+	}
+	sources := &pb.GetChunkSourcesResponse{Url: version.URL}
+	if version.Dataset != nil {
+		sources.ReplicaFloor = uint32(version.Floor())
+	}
+	if version.Patch != nil {
+		sources.PatchUrl = version.Patch.URL
+	}
+	for _, replica := range version.Replicas {
+		if replica.Worker.Liveness == placement.Alive && isCompleteCopy(&replica) {
+			sources.Peers = append(sources.Peers, replica.Worker.ToRouting())
+		}
+	}
+	return sources, nil
+}

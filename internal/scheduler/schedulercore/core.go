@@ -1,0 +1,272 @@
+// Package schedulercore is the logic of one scheduler, without I/O or clock.
+//
+// Every scheduler pushes commits to its own workers and gateways and forwards
+// their reports. The leader also tracks liveness, and proposes cycles and
+// barriers. The driver must:
+//
+//  1. apply each committed command to the Machine, and pass the result to Committed;
+//  2. call BecomeLeader once the Machine has every command of earlier terms, and
+//     StepDown when leadership or a proposal is lost;
+//  3. call Tick at NextDeadline, which any event can move;
+//  4. serialize all calls, with a monotonic time.
+package schedulercore
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// StreamID is the driver's name for the stream of a worker or gateway.
+type StreamID uint64
+
+// Output receives the core's actions. A method must not block or call the core.
+type Output interface {
+	// Propose appends a command to the log, after earlier proposals.
+	Propose(command *pb.Command)
+	// Forward passes a batch to the leader's ReceiveBatch. It may be lost.
+	Forward(batch *pb.ReportBatch)
+	SendToWorker(stream StreamID, update *pb.WorkerUpdate)
+	SendToGateway(stream StreamID, update *pb.GatewayUpdate)
+	// SendSnapshot sends the snapshot's pages, in order with the other updates.
+	SendSnapshot(stream StreamID, full *snapshot.Snapshot)
+	// CloseStream ends a stream that the core has already forgotten.
+	CloseStream(stream StreamID, reason error)
+	// Probe checks that the named worker answers at address. The driver follows
+	// it with ProbeFinished, unless StepDown comes first.
+	Probe(name, address string, session uint64)
+	Inspector
+}
+
+// Planner is the placement policy; see planner.Planner.
+type Planner interface {
+	ObserveCommit(result *placement.Result, now time.Duration)
+	ObserveReport(worker *placement.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration)
+	ObserveOverdue(worker *placement.Worker, isOverdue bool)
+	ObserveReads(report *pb.GatewayReport, now time.Duration)
+	Plan(step *planner.Step)
+	IsIdle() bool
+	Explainer
+}
+
+// Explainer is the part of a Planner that only status queries use.
+type Explainer interface {
+	CountEndangered() (belowFloor, unavailable int64)
+	ListEndangered(limit int) []*placement.Version
+	GetRemainingBytes(version *placement.Version) int64
+	SumRemainingBytes() int64
+	ExplainWorker(worker *placement.Worker) string
+	ExplainOrigin() string
+	GetDownloadRate(worker *placement.Worker) (rate float64, isMeasured bool)
+	ExplainChange(change *placement.Change) (readyCount int, reason string)
+	ExplainVersion(version *placement.Version) string
+	ExplainDownload(version *placement.Version, worker *placement.Worker) string
+}
+
+// Config configures a Core.
+type Config struct {
+	// Session is random, and new at every start.
+	Session uint64
+	// ClusterID and InitialSettings are used only if this scheduler is the first
+	// leader of a new cluster. Zero settings select the defaults.
+	ClusterID       string
+	InitialSettings settings.Settings
+	// GetCommonCommandVersion returns the newest command version that every scheduler
+	// applies. Nil means that all run this release.
+	GetCommonCommandVersion func() uint32
+	// HasDifferingPeer reports whether another scheduler's state differs from this one's. It may be nil.
+	HasDifferingPeer func() bool
+	// MayHaveLostCommits reports whether two schedulers have started without proof of their disks.
+	// It may be nil, and otherwise needs ReadWallClock.
+	MayHaveLostCommits func() bool
+	// CountJointRecoveries returns how often both other schedulers have started together without
+	// proof of their disks. It may be nil, and otherwise needs ReadWallClock.
+	CountJointRecoveries func() uint64
+	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
+	ReadWallClock func() time.Time
+	// NewPlanner is called at the start of each term. Nil selects planner.New.
+	NewPlanner func(current *placement.State, now time.Duration) Planner
+}
+
+// Core is one scheduler. It is not safe for concurrent use.
+type Core struct {
+	config  Config
+	machine *Machine
+	state   *placement.State
+	output  Output
+
+	// commitTimes holds when this process applied each number, and barrierTimes
+	// when a heartbeat first announced it.
+	commitTimes, barrierTimes timeline.Timeline
+	// timers are those of the last periodic barrier, or nil.
+	timers *pb.LeaderTimers
+	// A term that starts after lossCheckDueAt follows an outage; see lost_commits.go.
+	lossCheckDueAt time.Duration
+	// recoveryCountAtSkip is the result of CountJointRecoveries at the last barrier that skipped numbers.
+	recoveryCountAtSkip uint64
+	// isLossCheckRunning is awaits_gateways of the last barrier.
+	isLossCheckRunning bool
+
+	runningChecks     runningChecks
+	runningAuditCount int
+	// delayedSettingsCallCount postpones the end of a restore while it is positive.
+	delayedSettingsCallCount int
+
+	workers   streamSet[*workerStream]
+	gateways  streamSet[*gatewayStream]
+	forwarder forwarder
+	// foreignGateway is the last refused gateway. foreignWorkers has one entry for each name, the newest last.
+	foreignGateway foreignNode
+	foreignWorkers []foreignNode
+	// sharedSnapshot, if not nil, is the recent snapshot that gateways get in full,
+	// followed by deltas, so that the driver encodes it once for a mass restart.
+	sharedSnapshot *snapshot.Snapshot
+	// leader is nil on a follower.
+	leader *leader
+}
+
+// New returns a follower.
+func New(config Config, machine *Machine, output Output, now time.Duration) *Core {
+	if config.NewPlanner == nil {
+		config.NewPlanner = func(current *placement.State, now time.Duration) Planner { return planner.New(current, now) }
+	}
+	if config.InitialSettings == (settings.Settings{}) {
+		config.InitialSettings = settings.Default()
+	}
+	c := &Core{config: config, output: output, forwarder: forwarder{sequence: 1, flushAt: now}}
+	c.runningChecks.byVersion = map[uint64]checkKind{}
+	c.ReplaceMachine(machine, now)
+	return c
+}
+
+// ReplaceMachine follows the installation of a checkpoint. It closes every stream,
+// and restarts the leader's term state if there is one.
+func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
+	c.machine, c.state, c.sharedSnapshot = machine, machine.state, nil
+	c.commitTimes, c.barrierTimes, c.timers = timeline.Timeline{}, timeline.Timeline{}, nil
+	c.commitTimes.Record(c.state.Number(), now)
+	c.closeStreams(func(string) error { return catalog.Errorf(catalog.Unavailable, "the scheduler's state was replaced") })
+	if c.leader != nil {
+		c.BecomeLeader(c.leader.term, now)
+	}
+}
+
+// Committed handles a command that the machine has just applied.
+func (c *Core) Committed(commit *Commit, now time.Duration) {
+	if barrier := commit.Command.GetBarrier(); barrier != nil {
+		c.isLossCheckRunning = barrier.GetAwaitsGateways()
+		if barrier.GetSkipUnixMilliseconds() != 0 {
+			c.recoveryCountAtSkip = c.countJointRecoveries()
+		}
+		c.discardDisputedChecksums()
+	}
+	if commit.Delta != nil {
+		c.commitTimes.Record(c.state.Number(), now)
+		// Workers need the ages up to the horizon of a workerapi.StaleQuery.
+		c.commitTimes.Trim(now - c.state.Retention() - c.state.Settings().AttemptTimeout())
+		if commit.SettingsChanged {
+			c.closeStreams(c.checkRevocation)
+		}
+		c.pushAssignments(commit, now)
+		c.pushDelta(commit)
+	}
+	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
+		if barrier.GetPeriodic() {
+			c.timers = barrier.GetTimers()
+			c.barrierTimes.Record(c.state.Number(), now)
+			c.barrierTimes.Trim(now - c.state.Settings().SilenceTimeout())
+			c.pushWorkerHeartbeats(barrier, now)
+		}
+		c.pushGatewayHeartbeats(barrier, now)
+	}
+	if c.leader != nil {
+		c.leader.observeCommit(commit, now)
+	}
+}
+
+// BecomeLeader starts a term of leadership.
+func (c *Core) BecomeLeader(term uint64, now time.Duration) {
+	c.leader = newLeader(c, term, now)
+	if c.state.ClusterID() == "" {
+		initialize := &pb.Initialize{ClusterId: c.config.ClusterID, Settings: c.config.InitialSettings.ToProto()}
+		c.output.Propose(&pb.Command{CommandVersion: c.getRaisedCommandVersion(), Command: &pb.Command_Initialize{Initialize: initialize}})
+	}
+}
+
+// getRaisedCommandVersion returns the command version to commit, or zero to keep the current one.
+func (c *Core) getRaisedCommandVersion() uint32 {
+	common := uint32(placement.CommandVersion)
+	if c.config.GetCommonCommandVersion != nil {
+		common = c.config.GetCommonCommandVersion()
+	}
+	if common <= c.state.CommandVersion() {
+		return 0
+	}
+	return common
+}
+
+// StepDown ends leadership, if any.
+func (c *Core) StepDown(time.Duration) { c.leader = nil }
+
+// Tick runs the timers that are due.
+func (c *Core) Tick(now time.Duration) {
+	if now >= c.forwarder.flushAt || (c.leader != nil && now >= c.leader.getDeadline()) {
+		c.flushReports(now)
+	}
+	if c.leader != nil {
+		c.leader.tick(now)
+	}
+}
+
+// NextDeadline is the time of the next Tick. It can be in the past.
+func (c *Core) NextDeadline() time.Duration {
+	if c.leader == nil {
+		return c.forwarder.flushAt
+	}
+	return min(c.forwarder.flushAt, c.leader.getDeadline())
+}
+
+// StreamClosed forgets a stream. An unknown ID is ignored.
+func (c *Core) StreamClosed(id StreamID) {
+	c.workers.remove(id)
+	c.gateways.remove(id)
+}
+
+// ReleaseGateways closes the gateways' streams, so that they try another scheduler.
+func (c *Core) ReleaseGateways() {
+	for _, header := range c.gateways.listHeaders() {
+		c.closeStream(header.id, catalog.Errorf(catalog.Unavailable, "this scheduler has lost contact with the leader"))
+	}
+}
+
+// ReleaseNodes sends every worker and gateway to another scheduler.
+func (c *Core) ReleaseNodes(reason string) {
+	c.closeStreams(func(string) error { return catalog.Errorf(catalog.Unavailable, "%s", reason) })
+}
+
+func (c *Core) closeStream(id StreamID, reason error) {
+	c.StreamClosed(id)
+	c.output.CloseStream(id, reason)
+}
+
+// closeStreams closes the stream of each node for which getReason gives an error.
+func (c *Core) closeStreams(getReason func(name string) error) {
+	for _, header := range append(c.workers.listHeaders(), c.gateways.listHeaders()...) {
+		if reason := getReason(header.name); reason != nil {
+			c.closeStream(header.id, reason)
+		}
+	}
+}
+
+func (c *Core) checkRevocation(name string) error {
+	if c.state.IsRevoked(name) {
+		return catalog.Errorf(catalog.Conflict, "node %q is revoked", name)
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file runs the cycles: one in each period of the setting cycle, and an extra one
+// after each event for which a publisher or a query may be waiting.
+
+// extraCyclesPerPeriod is the rate and the burst of extra cycles. Each commit costs one
+// message to every gateway.
+const extraCyclesPerPeriod = 10
+
+func (l *leader) requestCycle(now time.Duration) {
+	l.extraCycleAt = min(l.extraCycleAt, max(now, l.burstRefilledAt-l.settings.Cycle))
+}
+
+func (l *leader) runDueCycle(now time.Duration) {
+	switch {
+	case l.isCycleInFlight || now < min(l.nextCycleAt, l.extraCycleAt):
+		return
+	case now >= l.nextCycleAt:
+		l.nextCycleAt = advanceDeadline(l.nextCycleAt, l.settings.Cycle, now)
+	default:
+		l.burstRefilledAt = max(l.burstRefilledAt, now) + l.settings.Cycle/extraCyclesPerPeriod
+	}
+	if !l.advanceLossCheck(now) {
+		l.extraCycleAt = timeline.Never
+		return
+	}
+	step := l.planStep(now)
+	l.extraCycleAt = timeline.Never
+	if len(step.Operations) > 0 {
+		l.isCycleInFlight = true
+		cycle := &pb.Cycle{Term: l.term, Base: l.state.Number(), ExpiredNumber: step.ExpiredNumber, Operations: step.Operations}
+		l.core.output.Propose(&pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}})
+	}
+}
+
+func (l *leader) planStep(now time.Duration) *planner.Step {
+	step := &planner.Step{Now: now, ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
+	step.AreProbeRequestsConfirmed, step.PartitionedSites = l.workers.areProbeRequestsConfirmed, l.workers.partitionedSites
+	l.expireSilentWorkers(now)
+	l.markPostponedSuspects(now)
+	step.MassFailure = l.isMassFailure(now)
+	// The first publication would end the wait for a restore, and a change can precede the first refused node.
+	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
+	l.advanceRestore(step)
+	l.addWorkerOperations(step)
+	if l.state.HasVersion2() {
+		l.advanceUpgrade(step)
+		l.addRootOperations(step)
+		l.addObjectOperations(step)
+		l.addQuarantineOperations(step)
+	}
+	l.planner.Plan(step)
+	// A drop relies on the liveness of the other holders.
+	if l.areVerdictsCurrent(now) {
+		l.collector.Plan(step)
+		l.finishRestore(step)
+	}
+	return step
+}
+
+// isUrgentCommit reports whether the commit leaves work that should not wait for the periodic cycle.
+func (l *leader) isUrgentCommit(commit *Commit) bool {
+	cycle := commit.Command.GetCycle()
+	if commit.Err != nil {
+		return cycle != nil
+	}
+	for _, change := range commit.Changes {
+		hasReleasedOthers := !change.IsPending() && len(change.Dependents) > 0
+		if !change.IsBulk() && (cycle == nil || hasReleasedOthers) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(cycle.GetOperations(), l.isUrgentOperation)
+}
+
+func (l *leader) isUrgentOperation(operation *pb.Operation) bool {
+	switch operation.GetKind() {
+	case placement.OpSetLiveness, placement.OpSetQuarantine:
+		return true
+	case placement.OpSetRoot, placement.OpSetObjectState:
+		return l.isAwaitingPublication(l.state.Version(operation.GetVersion()))
+	default:
+		return false
+	}
+}
+
+// isUrgentReport reports whether a download has failed, or has ended a wait.
+func (l *leader) isUrgentReport(worker *placement.Worker, report *pb.WorkerReport) bool {
+	for _, failure := range report.GetFailures() {
+		if l.findDownload(worker, failure.GetVersion()) != nil {
+			return true
+		}
+	}
+	for _, root := range report.GetRoots() {
+		version := l.state.Version(root.GetVersion())
+		if l.isAwaitingPublication(version) && l.state.NeedsRoot(version) {
+			return true
+		}
+	}
+	for _, id := range report.GetComplete() {
+		replica := l.findDownload(worker, id)
+		if replica == nil {
+			continue
+		}
+		isEmergency := replica.Reason == pb.Reason_REASON_UNAVAILABLE || replica.Reason == pb.Reason_REASON_LAST_COPY
+		if isEmergency || l.isAwaitingPublication(l.state.Version(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isAwaitingPublication is false until the last copy of the floor is complete: a cycle
+// for an earlier one could still be in flight then. version may be nil.
+func (l *leader) isAwaitingPublication(version *placement.Version) bool {
+	if version == nil || version.Phase != catalog.Pending {
+		return false
+	}
+	return !version.Change.IsBulk() && l.hasCompleteFloor(version)
+}
+
+// hasCompleteFloor also counts the copies whose confirmation is reported and not yet committed.
+func (l *leader) hasCompleteFloor(version *placement.Version) bool {
+	return version.CountOperators(func(replica *placement.Replica) bool {
+		if !replica.Worker.IsEligible() {
+			return false
+		}
+		if replica.State != placement.Assigned {
+			return replica.State == placement.Confirmed
+		}
+		tracker := l.workers.byName[replica.Worker.Name]
+		return slices.Contains(tracker.report.GetComplete(), version.ID) || slices.Contains(tracker.proposedReport.GetComplete(), version.ID)
+	}) >= version.Floor()
+}

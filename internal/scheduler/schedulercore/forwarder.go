@@ -1,0 +1,90 @@
+package schedulercore
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxBatchBytes keeps a batch below the message limit.
+const maxBatchBytes = 1 << 20
+
+// urgentBatchesPerDelay bounds the rate of batches: 200 a second at the default settings.
+const urgentBatchesPerDelay = 20
+
+// forwarder collects reports into batches for the leader.
+type forwarder struct {
+	// sequence is that of the batch being collected.
+	sequence           uint64
+	workers            []*pb.WorkerReport
+	gateways           []*pb.GatewayReport
+	objects            []*pb.ObjectReport
+	byteCount          int
+	flushedAt, flushAt time.Duration
+	isOverloaded       bool
+}
+
+// getBatchDelay is the longest that a report or a requested barrier waits for others.
+func getBatchDelay(current settings.Settings) time.Duration {
+	return min(current.Cycle, current.HeartbeatInterval) / 10
+}
+
+// getFlushInterval is the longest time between two batches.
+func getFlushInterval(current settings.Settings) time.Duration { return current.HeartbeatInterval / 2 }
+
+func (c *Core) queueWorkerReport(report *pb.WorkerReport, now time.Duration) {
+	c.forwarder.workers = append(c.forwarder.workers, report)
+	c.accountReport(report, len(report.GetComplete())+len(report.GetFailures()) > 0, now)
+}
+
+func (c *Core) queueGatewayReport(report *pb.GatewayReport, isUrgent bool, now time.Duration) {
+	c.forwarder.gateways = append(c.forwarder.gateways, report)
+	c.accountReport(report, isUrgent, now)
+}
+
+// accountReport schedules the batch of a queued report. isUrgent means that a change may be waiting for it.
+func (c *Core) accountReport(report proto.Message, isUrgent bool, now time.Duration) {
+	f, delay := &c.forwarder, getBatchDelay(c.state.Settings())
+	f.flushAt = min(f.flushAt, now+delay)
+	if isUrgent {
+		f.flushAt = min(f.flushAt, max(now, f.flushedAt+delay/urgentBatchesPerDelay))
+	}
+	f.byteCount += proto.Size(report)
+	if f.byteCount >= maxBatchBytes {
+		c.flushReports(now)
+	}
+}
+
+// flushReports also sends empty batches, by which the leader tells a silent
+// scheduler from silent workers.
+func (c *Core) flushReports(now time.Duration) {
+	f := &c.forwarder
+	batch := &pb.ReportBatch{
+		Id:      &pb.BatchID{Session: c.config.Session, Sequence: f.sequence},
+		Workers: f.workers, Gateways: f.gateways, Objects: f.objects, Overloaded: f.isOverloaded,
+	}
+	*f = forwarder{
+		sequence:  f.sequence + 1,
+		workers:   make([]*pb.WorkerReport, 0, len(f.workers)),
+		flushedAt: now,
+		flushAt:   now + getFlushInterval(c.state.Settings()),
+	}
+	if c.leader != nil {
+		c.leader.receiveBatch(batch, now)
+	} else {
+		c.output.Forward(batch)
+	}
+}
+
+// ObserveOverload tells the leader that this scheduler has refused a worker's connection.
+func (c *Core) ObserveOverload() { c.forwarder.isOverloaded = true }
+
+// ReceiveBatch takes another scheduler's reports. A follower ignores them.
+func (c *Core) ReceiveBatch(batch *pb.ReportBatch, now time.Duration) {
+	if c.leader != nil {
+		c.leader.receiveBatch(batch, now)
+	}
+}

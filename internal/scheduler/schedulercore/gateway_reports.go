@@ -1,0 +1,172 @@
+package schedulercore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// maxSequenceGap is more reports than can be lost while a gateway counts as in contact.
+	maxSequenceGap = 1 << 20
+	// maxGatewayProcesses exceeds the streams that all schedulers accept for one name.
+	maxGatewayProcesses = 4 * maxGatewayStreams
+)
+
+// gatewayTable holds the gateway processes in contact. A name has several after a restart, or if
+// they share a token. Barriers replicate the name of each, so that a new leader knows how many
+// a change must reach before it counts as served.
+type gatewayTable struct {
+	byName    btree.Map[string, []*gatewayTracker]
+	isChanged bool
+	// countsBySite holds the number of processes at each named site, as of the last periodic barrier.
+	countsBySite map[string]int
+}
+
+// gatewayTracker describes one process.
+type gatewayTracker struct {
+	name, site        string
+	featureLevel      uint32
+	sequence, applied uint64
+	// startNumber was a silence timeout old when the process first reported, without a snapshot.
+	// It starts on a number that is committed after that report, and so serves nothing older.
+	startNumber uint64
+	// hasReported is false for a gateway that is known only from an earlier term.
+	hasReported bool
+	// differsSince is the time of the first of its consecutive reports of a lost snapshot, or zero.
+	differsSince time.Duration
+	// firstHeardAt is the start of the gateway's process or of this term.
+	firstHeardAt, heardAt time.Duration
+	// unreachableWorkers is the last list that was recorded.
+	unreachableWorkers []uint32
+}
+
+func (t *gatewayTable) initialize(core *Core, now time.Duration) {
+	for _, name := range core.state.Gateways() {
+		processes, _ := t.byName.Get(name)
+		heardAt := resumeTimer(core.timers.GetGatewaySilenceMilliseconds()[formatTimerKey(name, len(processes))], now)
+		t.byName.Set(name, append(processes, &gatewayTracker{name: name, firstHeardAt: now, heardAt: heardAt}))
+	}
+}
+
+// formatTimerKey names a process in pb.LeaderTimers. Index 0 is the one that was heard last.
+func formatTimerKey(name string, index int) string {
+	if index == 0 {
+		return name
+	}
+	return fmt.Sprintf("%s#%d", name, index)
+}
+
+// listProcesses returns the trackers in the order of their names.
+func (t *gatewayTable) listProcesses() []*gatewayTracker { return slices.Concat(t.byName.Values()...) }
+
+// listProcessNames repeats a name for each of its processes.
+func (t *gatewayTable) listProcessNames() (names []string) {
+	for _, tracker := range t.listProcesses() {
+		names = append(names, tracker.name)
+	}
+	return names
+}
+
+func compareHeardAt(a, b *gatewayTracker) int { return cmp.Compare(a.heardAt, b.heardAt) }
+
+// isSenderOf relies on the random first sequence of each process.
+func (t *gatewayTracker) isSenderOf(report *pb.GatewayReport) bool {
+	return t.hasReported && min(report.GetSequence()-t.sequence, t.sequence-report.GetSequence()) <= maxSequenceGap
+}
+
+// trackGatewayProcess returns the tracker of the report's sender, which it adds if necessary.
+func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration) *gatewayTracker {
+	processes, _ := l.gateways.byName.Get(report.GetName())
+	index := slices.IndexFunc(processes, func(tracker *gatewayTracker) bool { return tracker.isSenderOf(report) })
+	if index >= 0 {
+		return processes[index]
+	}
+	// A process without a snapshot may be an additional one rather than a restart.
+	isStarting := report.GetApplied() == 0
+	index = slices.IndexFunc(processes, func(tracker *gatewayTracker) bool { return !tracker.hasReported })
+	if index >= 0 && !isStarting {
+		processes[index].sequence = report.GetSequence()
+		return processes[index]
+	}
+	tracker := &gatewayTracker{name: report.GetName(), sequence: report.GetSequence(), firstHeardAt: now}
+	if isStarting {
+		tracker.startNumber = l.core.commitTimes.GetNumberAt(now - l.settings.SilenceTimeout())
+	}
+	if len(processes) >= maxGatewayProcesses {
+		processes = processes[1:]
+	}
+	l.gateways.byName.Set(tracker.name, append(processes, tracker))
+	l.gateways.isChanged = true
+	return tracker
+}
+
+func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
+	l.observeAbandonedGateway(report.GetApplied())
+	l.observeGatewayHistory(report)
+	l.receiveRevocations(report.GetName(), witness{gateway: report.GetName()}, report.GetFormerRevocations())
+	tracker := l.trackGatewayProcess(report, now)
+	age := tracker.sequence - report.GetSequence()
+	if age > 0 && age <= maxSequenceGap {
+		// A later batch has overtaken this one.
+		return
+	}
+	tracker.site, tracker.featureLevel = truncateMessage(report.GetSite()), report.GetFeatureLevel()
+	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
+	tracker.hasReported = true
+	l.observeGatewaySnapshot(report, tracker, now)
+	if report.GetBarrierRequested() && !l.isGatewayLagging(tracker, now) {
+		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
+	}
+	// A restore reassigns the IDs of the workers that joined after the backup.
+	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
+		l.requestProbes(tracker, report.GetProbeRequests(), now)
+		l.recordGatewayFailures(tracker, report.GetUnreachableWorkers(), now)
+		l.receiveGatewayFaults(tracker, report, now)
+	}
+	l.planner.ObserveReads(report, now)
+}
+
+func (l *leader) expireSilentGateways(now time.Duration) {
+	limit := l.getSilenceLimit(l.settings.SilenceTimeout(), now)
+	names, processesByName := l.gateways.byName.KeyValues()
+	for index, processes := range processesByName {
+		remaining := slices.DeleteFunc(processes, func(tracker *gatewayTracker) bool { return tracker.heardAt < limit })
+		l.gateways.isChanged = l.gateways.isChanged || len(remaining) < len(processes)
+		if len(remaining) == 0 {
+			l.gateways.byName.Delete(names[index])
+		} else {
+			l.gateways.byName.Set(names[index], remaining)
+		}
+	}
+}
+
+// isGatewayLagging gives no verdict while the gateway may be changing schedulers.
+func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bool {
+	limit := now - l.settings.SilenceTimeout()
+	mayBeReconnecting := l.formerInterval.isUsedBy(tracker.applied, now) || l.isInGrace(now) && tracker.heardAt <= limit
+	return tracker.firstHeardAt <= limit && !mayBeReconnecting && tracker.applied < l.core.commitTimes.GetNumberAt(limit)
+}
+
+// getServedNumber returns the lowest number among the gateways that are not lagging.
+// Gateways get no snapshot during a restore, so their lag counts from its end.
+func (l *leader) getServedNumber(now time.Duration) uint64 {
+	if l.state.IsRestoring() {
+		return 0
+	}
+	served := l.state.Number()
+	for _, processes := range l.gateways.byName.Scan {
+		for _, tracker := range processes {
+			if number := max(tracker.applied, tracker.startNumber); number < served && (now < l.restore.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
+				served = number
+			}
+		}
+	}
+	return served
+}

@@ -1,0 +1,192 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxUnacknowledged limits the reports that a stream remembers while there is no leader.
+const maxUnacknowledged = 16
+
+// maxSharedSnapshotAge is the number of deltas that may follow Core.sharedSnapshot.
+const maxSharedSnapshotAge = 64
+
+// These limit the streams of one name, whose processes share its rate of reports. The lower limit
+// applies to a process without a snapshot: unlike a running one, it serves nothing while it is refused.
+const (
+	maxGatewayStreamsAtStart = 16
+	maxGatewayStreams        = 64
+)
+
+type gatewayStream struct {
+	streamHeader
+	featureLevel uint32
+	// appliedChecksum is that of the Hello.
+	appliedChecksum uint64
+	// isSynchronized means that the gateway has been sent the newest snapshot.
+	isSynchronized bool
+	// unacknowledged holds the reports that no barrier has followed, oldest first.
+	unacknowledged []forwardedReport
+	acknowledged   uint64
+	// reportedNumber is the applied number of the last report.
+	reportedNumber uint64
+}
+
+type forwardedReport struct{ batch, sequence uint64 }
+
+// OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *catalog.Error.
+func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now time.Duration) error {
+	welcome, err := c.acceptHello(name, true, hello, now)
+	if err != nil {
+		return err
+	}
+	if err := c.CheckNotAwaitingRestore(now); err != nil && hello.GetClusterId() == "" {
+		return err
+	}
+	if count := len(c.gateways.byName[name]); count >= maxGatewayStreams || count >= maxGatewayStreamsAtStart && hello.GetApplied() == 0 {
+		return catalog.Errorf(catalog.Unavailable, "gateway %q already has %d streams to this scheduler: give each gateway its own token", name, count)
+	}
+	// A gateway that may be serving this cluster's chunks must get their corrections.
+	welcome.AwaitsRestore = c.isUnpublishedAndAwaitingRestore(now)
+	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
+	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
+		return nil
+	}
+	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}
+	stream.appliedChecksum = hello.GetAppliedChecksum()
+	c.gateways.add(stream)
+	c.synchronizeGateway(stream)
+	return nil
+}
+
+// ReceiveGatewayReport takes ownership of the report, and sets its name and feature level.
+func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
+	const maxListEntries = 1 << 16
+	stream := c.gateways.byID[id]
+	if stream == nil {
+		return
+	}
+	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()), len(report.GetOutvotedWorkers()),
+		len(report.GetUnservedVersions()), len(report.GetProbeRequests()))
+	if longest > maxListEntries {
+		c.closeStream(id, catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
+		return
+	}
+	report.Name, report.FeatureLevel = stream.name, stream.featureLevel
+	report.FormerRevocations = c.trimRevocations(report.GetFormerRevocations())
+	if len(stream.unacknowledged) == maxUnacknowledged {
+		stream.unacknowledged = stream.unacknowledged[1:]
+	}
+	stream.unacknowledged = append(stream.unacknowledged, forwardedReport{c.forwarder.sequence, report.GetSequence()})
+	lastChange := c.machine.routing.LastChange()
+	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
+	stream.reportedNumber = report.GetApplied()
+	c.queueGatewayReport(report, confirmsChange, now)
+}
+
+// HasPublishedChangeAfter reports whether gateways are sent a change that can have removed a version of the
+// snapshot with number. An addition can have done so only if a restore or lost commits discarded that version.
+func (c *Core) HasPublishedChangeAfter(number uint64) bool {
+	routing := c.machine.routing
+	changedAt := routing.LastRemoval()
+	if routing.IsSkippedNumber(number) || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(routing.Number()) {
+		changedAt = routing.LastChange()
+	}
+	return !c.withholdsSnapshots() && changedAt > number
+}
+
+// withholdsSnapshots reports whether gateways keep routing by snapshots of another history.
+func (c *Core) withholdsSnapshots() bool { return c.state.IsRestoring() || c.state.HasLostCommits() }
+
+// synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
+// it or has no snapshot to publish.
+func (c *Core) synchronizeGateway(stream *gatewayStream) {
+	if c.withholdsSnapshots() || c.state.Number() < stream.applied {
+		return
+	}
+	// An outdated gateway keeps its stream if its reports can show a loss.
+	if c.state.IsSkippedNumber(stream.applied) || c.isLostSnapshot(stream.applied, stream.appliedChecksum) || c.closeOutdatedGateway(stream) {
+		return
+	}
+	// An earlier release would answer from the empty cluster, which a later one knows not to do.
+	if stream.featureLevel < restoreFeatureLevel && c.isEmpty() {
+		return
+	}
+	stream.isSynchronized = true
+	deltas, found := c.machine.findDeltas(stream.applied)
+	if !found {
+		c.expireSharedSnapshot()
+		if c.sharedSnapshot == nil || c.sharedSnapshot.Number() < stream.applied {
+			c.sharedSnapshot = c.machine.routing
+		}
+		c.output.SendSnapshot(stream.id, c.sharedSnapshot)
+		deltas, _ = c.machine.findDeltas(c.sharedSnapshot.Number())
+	}
+	for _, delta := range deltas {
+		c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}})
+	}
+}
+
+func (c *Core) expireSharedSnapshot() {
+	if c.sharedSnapshot == nil {
+		return
+	}
+	deltas, found := c.machine.findDeltas(c.sharedSnapshot.Number())
+	if !found || len(deltas) > maxSharedSnapshotAge {
+		c.sharedSnapshot = nil
+	}
+}
+
+func (c *Core) pushDelta(commit *Commit) {
+	c.expireSharedSnapshot()
+	mayOutdateGateways := len(commit.Datasets) > 0 || len(commit.Delta.GetSkippedRanges()) > 0
+	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
+	for _, stream := range slices.Clone(c.gateways.all) {
+		switch {
+		case !stream.isSynchronized:
+			c.synchronizeGateway(stream)
+		case mayOutdateGateways && c.closeOutdatedGateway(stream):
+		case commit.isOversized:
+			c.output.SendSnapshot(stream.id, commit.Snapshot)
+		default:
+			c.output.SendToGateway(stream.id, update)
+		}
+	}
+}
+
+// pushGatewayHeartbeats acknowledges the reports that this scheduler had received
+// before it sent the batch that the barrier names. The barrier was proposed after
+// that, so the current number was the newest after those reports were sent.
+func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier, now time.Duration) {
+	var batch uint64
+	for _, id := range barrier.GetBatches() {
+		if id.GetSession() == c.config.Session {
+			batch = id.GetSequence()
+		}
+	}
+	if barrier.GetAwaitsGateways() {
+		batch = 0
+	} else if batch != 0 {
+		c.lossCheckDueAt = now + c.state.Settings().SilenceTimeout()
+	}
+	for _, stream := range c.gateways.all {
+		stream.isSynchronized = stream.isSynchronized && !c.state.HasLostCommits()
+		if !stream.isSynchronized {
+			continue
+		}
+		count := 0
+		for ; count < len(stream.unacknowledged) && stream.unacknowledged[count].batch <= batch; count++ {
+			stream.acknowledged = stream.unacknowledged[count].sequence
+		}
+		stream.unacknowledged = append(stream.unacknowledged[:0], stream.unacknowledged[count:]...)
+		if count > 0 || barrier.GetPeriodic() {
+			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm()}
+			heartbeat.DisputedWorkers = barrier.GetDisputedWorkers()
+			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package schedulercore_test
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// harness is the driver of one core, with default settings and scripted workers.
+type harness struct {
+	t       *testing.T
+	core    *schedulercore.Core
+	machine *schedulercore.Machine
+	now     time.Duration
+	// These are the answers of consensus after restartFromCheckpoint.
+	mayHaveLostCommits, hasDifferingPeer bool
+	jointRecoveryCount                   uint64
+	// isPartitioned holds proposals back.
+	isPartitioned bool
+	proposals     []*pb.Command
+	probes        []*scriptedWorker
+	workers       []*scriptedWorker
+
+	// checks and audits hold the requests that the test has not answered.
+	checks     []schedulercore.ObjectCheck
+	audits     []schedulercore.Audit
+	cycleCount int
+
+	// overdueNames has an element for each time that a worker became overdue.
+	overdueNames []string
+
+	gatewayUpdates []*pb.GatewayUpdate
+	fullSnapshots  []uint64
+	closed         map[schedulercore.StreamID]error
+
+	wallClockOffset time.Duration
+}
+
+// scriptedWorker has no files. It reports once a second unless it is silent.
+type scriptedWorker struct {
+	name                                    string
+	session, incarnation, sequence, applied uint64
+	isSilent, isFrozen, isUnreachable       bool
+	isUnregistered                          bool
+	unknown                                 []*pb.UnknownCopy
+	lastAssignment                          *pb.Assignment
+	isOutdated                              bool
+	// findings are added to each report.
+	findings pb.WorkerReport
+}
+
+const gatewayStream = 1000
+
+func newHarness(t *testing.T, workerCount int) *harness {
+	return newHarnessAtVersion(t, workerCount, new(uint32(placement.CommandVersion)))
+}
+
+// newHarnessAtVersion starts outdated workers unless commandVersion is the current one.
+func newHarnessAtVersion(t *testing.T, workerCount int, commandVersion *uint32) *harness {
+	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
+	h.core = schedulercore.New(schedulercore.Config{
+		Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner, ReadWallClock: h.readWallClock,
+		GetCommonCommandVersion: func() uint32 { return *commandVersion },
+	}, h.machine, h, 0)
+	h.core.BecomeLeader(1, 0)
+	h.runFor(time.Second)
+	h.addWorkers(workerCount, *commandVersion < placement.CommandVersion)
+	return h
+}
+
+func (h *harness) addWorkers(count int, isOutdated bool) {
+	for range count {
+		index := len(h.workers)
+		h.workers = append(h.workers, &scriptedWorker{name: fmt.Sprintf("worker-%d", index), session: 1, isOutdated: isOutdated})
+		h.openWorkerStream(index)
+	}
+	h.runFor(15 * time.Second)
+}
+
+func newHello(applied uint64) *pb.Hello {
+	return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, Applied: applied}
+}
+
+func (h *harness) openWorkerStream(index int) {
+	worker := h.workers[index]
+	require.NoError(h.t, h.core.OpenWorkerStream(schedulercore.StreamID(index), worker.name, worker.name, newHello(worker.applied), h.now))
+}
+
+func (h *harness) Propose(command *pb.Command) { h.proposals = append(h.proposals, command) }
+
+func (h *harness) Forward(*pb.ReportBatch) {}
+
+func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerUpdate) {
+	worker := h.workers[stream]
+	worker.isUnregistered = worker.isUnregistered || update.GetUnregistered() != nil
+	worker.lastAssignment = cmp.Or(update.GetAssignment(), worker.lastAssignment)
+	if !worker.isFrozen {
+		worker.incarnation = max(worker.incarnation, update.GetAssignment().GetIncarnation())
+		worker.applied = max(worker.applied, update.GetAssignment().GetNumber(), update.GetHeartbeat().GetNumber())
+	}
+}
+
+func (h *harness) SendToGateway(_ schedulercore.StreamID, update *pb.GatewayUpdate) {
+	h.gatewayUpdates = append(h.gatewayUpdates, update)
+}
+
+func (h *harness) SendSnapshot(_ schedulercore.StreamID, full *snapshot.Snapshot) {
+	h.fullSnapshots = append(h.fullSnapshots, full.Number())
+}
+
+func (h *harness) CloseStream(stream schedulercore.StreamID, reason error) { h.closed[stream] = reason }
+
+func (h *harness) Probe(name, _ string, _ uint64) {
+	for _, worker := range h.workers {
+		if worker.name == name {
+			h.probes = append(h.probes, worker)
+		}
+	}
+}
+
+func (h *harness) CheckObject(check schedulercore.ObjectCheck) { h.checks = append(h.checks, check) }
+
+func (h *harness) AuditWorker(audit schedulercore.Audit) { h.audits = append(h.audits, audit) }
+
+func (h *harness) readWallClock() time.Time { return time.Unix(1e9, 0).Add(h.now + h.wallClockOffset) }
+
+// restartFromCheckpoint loses everything but the state.
+func (h *harness) restartFromCheckpoint() {
+	var content bytes.Buffer
+	require.NoError(h.t, h.machine.State().BeginCheckpoint().Encode(&content, new(sync.Mutex)))
+	restored, err := placement.Decode(&content)
+	require.NoError(h.t, err)
+	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
+	h.core = schedulercore.New(schedulercore.Config{
+		Session: 1, ReadWallClock: h.readWallClock, CountJointRecoveries: func() uint64 { return h.jointRecoveryCount },
+		MayHaveLostCommits: func() bool { return h.mayHaveLostCommits }, HasDifferingPeer: func() bool { return h.hasDifferingPeer },
+	}, h.machine, h, h.now)
+	h.core.BecomeLeader(1, h.now)
+	for index := range h.workers {
+		h.openWorkerStream(index)
+	}
+}
+
+func (h *harness) apply(command *pb.Command) {
+	command.UnixMilliseconds = h.readWallClock().UnixMilli()
+	if command.GetCycle() != nil {
+		h.cycleCount++
+	}
+	h.core.Committed(h.machine.Apply(1, command), h.now)
+}
+
+// commitNumber makes the state take a number.
+func (h *harness) commitNumber() uint64 {
+	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: fmt.Sprint("dataset-", h.machine.State().Number())}}})
+	return h.machine.State().Number()
+}
+
+func (h *harness) runFor(duration time.Duration) {
+	for end := h.now + duration; h.now < end; {
+		if h.now += 50 * time.Millisecond; h.now%time.Second == 0 {
+			h.sendReports()
+		}
+		if h.now >= h.core.NextDeadline() {
+			h.core.Tick(h.now)
+		}
+		for ; len(h.proposals) > 0 && !h.isPartitioned; h.proposals = h.proposals[1:] {
+			h.apply(h.proposals[0])
+		}
+		for ; len(h.probes) > 0; h.probes = h.probes[1:] {
+			var err error
+			if h.probes[0].isUnreachable {
+				err = errors.New("connection refused")
+			}
+			h.core.ProbeFinished(h.probes[0].name, h.probes[0].session, err, h.now)
+		}
+	}
+}
+
+func (h *harness) sendReports() {
+	for i, worker := range h.workers {
+		if !worker.isSilent {
+			worker.sequence++
+			report := &pb.WorkerReport{
+				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
+				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
+			}
+			if !worker.isOutdated {
+				report.Spec.FeatureLevel = nodeprotocol.FeatureLevel
+			}
+			proto.Merge(report, &worker.findings)
+			h.core.ReceiveWorkerReport(schedulercore.StreamID(i), report, h.now)
+		}
+	}
+}
+
+func (h *harness) getRecord(index int) *placement.Worker {
+	return h.machine.State().WorkerByName(h.workers[index].name)
+}
+
+func (h *harness) getStatus() *pb.GetStatusResponse {
+	status, err := h.core.GetStatus(h.now)
+	require.NoError(h.t, err)
+	return status
+}
+
+// getAcknowledged returns the highest report sequence acknowledged to a gateway.
+func (h *harness) getAcknowledged() uint64 {
+	var sequence uint64
+	for _, update := range h.gatewayUpdates {
+		sequence = max(sequence, update.GetHeartbeat().GetAcknowledgedSequence())
+	}
+	return sequence
+}

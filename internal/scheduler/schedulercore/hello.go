@@ -1,0 +1,145 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file decides which nodes belong to this cluster. Schedulers that have lost all their
+// disks start a new one, which must not pass for the former, and must bind no node for good.
+
+// foreignNodeTimeouts is how long a refused node counts as waiting, in silence timeouts. It
+// tries each scheduler about once in each.
+const foreignNodeTimeouts = 5
+
+// foreignNode is a node that was refused for its cluster ID.
+type foreignNode struct {
+	name, clusterID string
+	expiresAt       time.Duration
+	epoch           uint64
+}
+
+// acceptHello returns the answer to a node's Hello, or why it is refused.
+func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now time.Duration) (*pb.Welcome, error) {
+	clusterID := c.state.ClusterID()
+	switch {
+	case clusterID == "":
+		return nil, catalog.Errorf(catalog.Unavailable, "the cluster is not yet initialized")
+	case hello.GetProtocolVersion() < nodeprotocol.MinProtocolVersion:
+		return nil, catalog.Errorf(catalog.Conflict, "node %q is too old: it speaks protocol version %d, and the scheduler needs at least %d",
+			name, hello.GetProtocolVersion(), nodeprotocol.MinProtocolVersion)
+	}
+	if err := c.checkRevocation(name); err != nil {
+		return nil, err
+	}
+	// A gateway without a snapshot names a cluster whose chunks it served before its restart.
+	isUnused := !isGateway || hello.GetApplied() != 0
+	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
+		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
+		c.recordForeignNode(foreignNode{name, truncateMessage(hello.GetClusterId()), expiresAt, nodeprotocol.GetEpoch(hello.GetApplied())}, isGateway)
+		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
+			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
+			for _, header := range c.gateways.listHeaders() {
+				c.closeStream(header.id, err)
+			}
+		}
+		return nil, catalog.Errorf(catalog.Conflict,
+			"node %q belongs to cluster %.100q, and this is cluster %q: restore that cluster's backup, or empty the node's data directory",
+			name, hello.GetClusterId(), clusterID)
+	}
+	return &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil
+}
+
+// namesOtherCluster means, for an accepted Hello, that the stream gets only the Welcome:
+// the numbers of its reports are the other cluster's.
+func (c *Core) namesOtherCluster(hello *pb.Hello) bool {
+	return hello.GetClusterId() != "" && hello.GetClusterId() != c.state.ClusterID()
+}
+
+func (c *Core) wasRestored() bool { return nodeprotocol.GetEpoch(c.state.Number()) > 0 }
+
+func (c *Core) hasPublished() bool {
+	return c.machine.routing.VersionCount() > 0 || c.machine.routing.HistoryStart() > 0
+}
+
+// isEmpty reports whether the cluster has neither a dataset nor a worker.
+func (c *Core) isEmpty() bool {
+	for range c.state.Workers() {
+		return false
+	}
+	return !c.machine.routing.HasDatasets()
+}
+
+// recordForeignNode follows the refusal of a node for its cluster ID.
+func (c *Core) recordForeignNode(node foreignNode, isGateway bool) {
+	if isGateway {
+		c.foreignGateway = node
+	} else if !c.hasPublished() {
+		c.foreignWorkers = append(slices.DeleteFunc(c.foreignWorkers, func(known foreignNode) bool { return known.name == node.name }), node)
+	}
+}
+
+// FindRefusedEpoch returns the highest plausible epoch of the nodes that were refused for having the cluster ID of backup.
+func (c *Core) FindRefusedEpoch(backup *placement.State) (epoch uint64) {
+	for _, node := range append([]foreignNode{c.foreignGateway}, c.foreignWorkers...) {
+		if node.clusterID == backup.ClusterID() && node.epoch < nodeprotocol.GetEpoch(backup.Number())+maxEpochIncrease {
+			epoch = max(epoch, node.epoch)
+		}
+	}
+	return epoch
+}
+
+// findWaitingNode returns the node that shows that this cluster stands in for a lost one, or the zero value.
+// No node stops a cluster that is in use: one that was restored, or has published and has a gateway, even a silent one.
+func (c *Core) findWaitingNode(now time.Duration) foreignNode {
+	hasGateway := len(c.state.Gateways())+len(c.state.SilentGateways()) > 0
+	switch {
+	case c.wasRestored() || c.hasPublished() && hasGateway:
+	case now < c.foreignGateway.expiresAt:
+		return c.foreignGateway
+	case !c.hasPublished() && c.areWorkersWaiting(now):
+		return c.foreignWorkers[len(c.foreignWorkers)-1]
+	}
+	return foreignNode{}
+}
+
+// areWorkersWaiting reports whether over a third of the workers are refused. Volunteers
+// are not trusted, so a single one counts only while the cluster has no worker.
+func (c *Core) areWorkersWaiting(now time.Duration) bool {
+	refusedCount, registeredCount := 0, 0
+	for _, worker := range c.foreignWorkers {
+		if now < worker.expiresAt {
+			refusedCount++
+		}
+	}
+	for range c.state.Workers() {
+		registeredCount++
+	}
+	return 2*refusedCount > registeredCount && (refusedCount > 1 || registeredCount == 0)
+}
+
+// getAwaitedClusterID returns the cluster whose restore the nodes are waiting for, or "".
+func (c *Core) getAwaitedClusterID(now time.Duration) string { return c.findWaitingNode(now).clusterID }
+
+func (c *Core) isUnpublishedAndAwaitingRestore(now time.Duration) bool {
+	return !c.hasPublished() && c.getAwaitedClusterID(now) != ""
+}
+
+// CheckNotAwaitingRestore fails while nodes are waiting for the restore of another cluster.
+func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
+	node := c.findWaitingNode(now)
+	switch {
+	case node.clusterID == "":
+		return nil
+	case c.hasPublished():
+		return catalog.Errorf(catalog.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway",
+			node.name, node.clusterID)
+	}
+	return catalog.Errorf(catalog.Conflict, "these schedulers have no chunks, and node %q belongs to cluster %q: restore that cluster's backup; "+
+		"or, if this cluster is meant to be new, stop that cluster's nodes until you publish a chunk, or create new credentials with 'chunksched init'", node.name, node.clusterID)
+}

@@ -1,0 +1,179 @@
+package schedulercore_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func newForeignHello(hasNoChunks bool) *pb.Hello {
+	return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel, ClusterId: "other", HasNoChunks: hasNoChunks}
+}
+
+func TestEmptyClusterStartsNoGatewayWhileNodesAwaitARestore(t *testing.T) {
+	h := newHarness(t, 0)
+	h.commitNumber()
+	require.ErrorContains(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(true), h.now), `belongs to cluster "other"`)
+	assert.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
+	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now), "restore that cluster's backup")
+	h.runFor(time.Minute)
+	assert.Empty(t, h.getStatus().GetAwaitedClusterId())
+	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+}
+
+func TestRestoredClusterWelcomesOnlyForeignNodesWithoutChunks(t *testing.T) {
+	h := newHarness(t, 0)
+	h.restoreOnEmptySchedulers()
+	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(false), h.now), `belongs to cluster "other"`)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(true), h.now))
+	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: 5 << nodeprotocol.EpochShift}, h.now)
+	h.runFor(time.Minute)
+	assert.Len(t, h.gatewayUpdates, 1)
+	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(h.machine.State().Number()), "the report has another cluster's number")
+}
+
+func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
+	h := newHarness(t, 4)
+	h.apply(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: "worker-0", Draining: true}}})
+	isDrained := func() bool {
+		nodes, err := h.core.ListNodes(h.now)
+		require.NoError(t, err)
+		return nodes.Workers[0].ReplicaCount == 0
+	}
+	require.True(t, isDrained())
+	h.restoreOnEmptySchedulers()
+	assert.False(t, isDrained())
+	h.runFor(30 * time.Minute)
+	assert.False(t, isDrained(), "it is dead, and has never reported")
+	h.restartInEpoch(0, 0)
+	h.workers[0].findings.Truncated = true
+	h.runFor(10 * time.Second)
+	assert.False(t, isDrained())
+	h.workers[0].findings.Truncated = false
+	h.runFor(10 * time.Second)
+	assert.True(t, isDrained())
+}
+
+func (h *harness) refuseForeignWorkers(count int) {
+	for index := range count {
+		name := fmt.Sprint("leftover-", index)
+		require.Error(h.t, h.core.OpenWorkerStream(99, name, name, newForeignHello(false), h.now))
+	}
+}
+
+func TestEmptyClusterAwaitsARestoreWhileOverAThirdOfTheWorkersAreRefused(t *testing.T) {
+	for registeredCount, minRefusedCount := range map[int]int{0: 1, 1: 2, 3: 2, 6: 4} {
+		h := newHarness(t, registeredCount)
+		for range 3 {
+			h.refuseForeignWorkers(minRefusedCount - 1)
+		}
+		require.NoError(t, h.core.CheckNotAwaitingRestore(h.now), registeredCount)
+		h.refuseForeignWorkers(minRefusedCount)
+		require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "restore that cluster's backup", registeredCount)
+		h.runFor(time.Minute)
+		require.NoError(t, h.core.CheckNotAwaitingRestore(h.now), registeredCount)
+	}
+}
+
+func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T) {
+	h := newHarness(t, 3)
+	h.refuseForeignWorkers(2)
+	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "publish a chunk")
+	h.runFor(time.Minute) // The operator stops the refused workers, as the error instructs.
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.refuseForeignWorkers(10)
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
+}
+
+func TestPublicationDoesNotHideAGatewayOfTheLostCluster(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
+	assert.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
+	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now), "stop the gateway")
+
+	h.runFor(time.Minute)
+	h.reportFromGateway(gatewayStream, "gateway", 0)
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+}
+
+func TestUnusedNodesOfAnEmptyClusterJoinTheReturnedOne(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	hello := newForeignHello(true)
+	require.NoError(t, h.core.OpenWorkerStream(0, "worker", "worker", hello, h.now))
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "restarted", hello, h.now))
+	hello.Applied = 1
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "running", hello, h.now))
+}
+
+func TestOneForeignGatewayStopsChangesButOneWorkerDoesNot(t *testing.T) {
+	h := newHarness(t, 3)
+	require.Error(t, h.core.OpenWorkerStream(99, "leftover", "leftover", newForeignHello(false), h.now))
+	require.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
+	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), `"former" belongs to cluster`)
+	h.runFor(time.Minute)
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+}
+
+func TestLeftoverGatewayDoesNotExcludeTheClustersOwnGateway(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
+	hello := newHello(0)
+	hello.ClusterId = "cluster"
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	assert.False(t, h.gatewayUpdates[0].GetWelcome().GetAwaitsRestore())
+	assert.NotEmpty(t, h.fullSnapshots)
+}
+
+func TestLeftoverGatewayDoesNotStopAClusterWithASilentGateway(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.reportFromGateway(gatewayStream, "gateway", 0)
+	h.runFor(time.Minute)
+	require.Empty(t, h.machine.State().Gateways())
+	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
+	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
+	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream+2, "gateway", newHello(0), h.now))
+}
+
+func TestPendingChangeIsNotPublishedWhileNodesAwaitARestore(t *testing.T) {
+	for name, refuseNodes := range map[string]func(*harness){
+		"workers": func(h *harness) { h.refuseForeignWorkers(2) },
+		"gateway": func(h *harness) {
+			require.Error(h.t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 3)
+			h.submitChunkWithRoot(3, nil, trueRoot)
+			refuseNodes(h)
+			h.completeChunk(trueRoot, trueRoot, trueRoot)
+			for range 30 {
+				refuseNodes(h)
+				h.runFor(2 * time.Second)
+			}
+			require.True(t, h.getVersion().Phase == catalog.Pending, "the change was published")
+			require.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
+
+			h.runFor(time.Minute)
+			assert.Equal(t, catalog.Visible, h.getVersion().Phase, "the refused nodes have stopped")
+		})
+	}
+}

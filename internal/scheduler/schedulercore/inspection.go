@@ -1,0 +1,76 @@
+package schedulercore
+
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Inspector is the part of Output that reads chunks. The driver answers every
+// request exactly once, in bounded time, even after StepDown.
+type Inspector interface {
+	// CheckObject reads from the origin. The driver answers with ObjectChecked, and
+	// calls DemoteObjectCheck before that if the origin is slow.
+	CheckObject(check ObjectCheck)
+	// AuditWorker makes proven reads from a worker. The driver answers with AuditFinished.
+	AuditWorker(audit Audit)
+}
+
+// StoredChunk describes a version's bytes.
+type StoredChunk struct {
+	Version  uint64
+	Spec     *pb.ChunkSpec
+	KeyField string
+}
+
+func describeStoredChunk(version *placement.Version) StoredChunk {
+	return StoredChunk{Version: version.ID, Spec: version.ToSpec(), KeyField: version.GetKeyField()}
+}
+
+// ObjectCheck requests a check of the existence and the size of a version's object.
+type ObjectCheck struct {
+	StoredChunk
+	// ReadsContents also requests the object's hash, root and format.
+	ReadsContents bool
+	// ValidatesFormat requests every check that a worker makes. NeedsRows is as in its order.
+	ValidatesFormat, NeedsRows bool
+	// IsBackground means that the version is visible, so that no change waits for the check.
+	IsBackground bool
+	// IsAwaited exempts a background check from the bandwidth limit, because a caller waits for it.
+	IsAwaited bool
+	// IsPublished is as in pb.DownloadOrder.
+	IsPublished bool
+	// References are objects of visible versions on the same host, and Siblings those of
+	// the same change. If the origin refuses them all, its refusal says nothing about this object.
+	References, Siblings []*pb.ChunkSpec
+}
+
+// Audit requests a proven read of each of a worker's Copies. All have a root.
+// An audit without copies passes.
+type Audit struct {
+	Worker        uint32
+	Session       uint64
+	Name, Address string
+	Copies        []StoredChunk
+	// MayBeOverloaded means that the worker counts audits against its query capacity, so that a refusal for overload is no fault.
+	MayBeOverloaded bool
+}
+
+// AuditOutcome classifies the end of an audit.
+type AuditOutcome string
+
+// The outcomes of an audit.
+const (
+	AuditPassed AuditOutcome = "passed"
+	// AuditFailed means that the worker refused or ignored a read, or sent an invalid proof.
+	AuditFailed AuditOutcome = "failed"
+	// AuditInconclusive means that the worker was unreachable, or overloaded after it had served a copy.
+	AuditInconclusive AuditOutcome = "inconclusive"
+)
+
+// AuditResult answers an Audit.
+type AuditResult struct {
+	Outcome AuditOutcome
+	// Version and Err describe the read that ended an audit which did not pass.
+	Version uint64
+	Err     error
+}

@@ -1,0 +1,259 @@
+package schedulercore
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// leader holds the observations of one term. Only its timers are replicated.
+type leader struct {
+	core      *Core
+	state     *placement.State
+	settings  settings.Settings
+	term      uint64
+	startedAt time.Duration
+
+	planner   Planner
+	collector *planner.Collector
+	workers   workerTable
+	gateways  gatewayTable
+	roots     rootTable
+	objects   objectTable
+	faults    faultTable
+	// sources holds the schedulers that forward reports, this one included.
+	sources []*batchSource
+	restore restoreProgress
+	loss    lossCheck
+
+	formerInterval formerInterval
+
+	grace      gracePeriod
+	upgrade    upgradeTimers
+	lastTickAt time.Duration
+	// The next periodic barrier commits the time since intervalStartedAt, when intervalNumber was the newest.
+	intervalStartedAt time.Duration
+	intervalNumber    uint64
+
+	nextCycleAt, nextBarrierAt time.Duration
+	// extraCycleAt is when a requested cycle is due, or never.
+	extraCycleAt time.Duration
+	// burstRefilledAt is when a whole burst of extra cycles is available again.
+	burstRefilledAt time.Duration
+	// extraBarrierAt is when a requested barrier is due, or never.
+	extraBarrierAt time.Duration
+	barrierCount   uint64
+	// isCycleInFlight means that a proposed cycle has not been applied.
+	isCycleInFlight bool
+}
+
+type batchSource struct {
+	id         *pb.BatchID
+	receivedAt time.Duration
+	hasNodes   bool
+	// workerReportAt is the time of its latest batch with a worker's report.
+	workerReportAt time.Duration
+	// After a gap between batches, its workers have until caughtUpAt to be heard again.
+	caughtUpAt time.Duration
+	// reporting holds the trackers of its alive workers that are not overdue, longest silent first.
+	reporting list.List
+}
+
+func newLeader(core *Core, term uint64, now time.Duration) *leader {
+	current := core.state
+	l := &leader{
+		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
+		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
+		roots:             rootTable{tallies: map[*placement.Version]*rootTally{}},
+		objects:           objectTable{tasks: map[*placement.Version]*objectTask{}},
+		upgrade:           upgradeTimers{stageStartedAt: resumeTimer(core.timers.GetUpgradeMilliseconds(), now)},
+		intervalStartedAt: now, intervalNumber: current.Number(),
+		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
+	}
+	// The first barrier asks for reports, which the first cycle should see.
+	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
+	l.restore = restoreProgress{
+		duration: time.Duration(core.timers.GetRestoreMilliseconds()) * time.Millisecond, measuredAt: now, firstEpoch: nodeprotocol.GetEpoch(current.Number()),
+		placement: restoredPlacement{
+			missingCount: int(core.timers.GetRestoreMissingReplicas()), progressAt: resumeTimer(core.timers.GetRestoreStallMilliseconds(), now),
+		},
+	}
+	l.workers.initialize(core, now)
+	l.gateways.initialize(core, now)
+	l.beginLossCheck(now)
+	l.extendGrace(now)
+	l.grace.startedAt = resumeTimer(core.timers.GetGraceMilliseconds(), now)
+	if core.timers.GetOverloaded() {
+		// An overload that continues is reported again within this time.
+		l.grace.overloadEndsAt = now + l.settings.HeartbeatInterval
+	}
+	for worker := range current.Workers() {
+		l.observeQuarantine(worker)
+	}
+	for version := range current.UnsettledVersions() {
+		l.observeRoot(version)
+		l.observeObject(version)
+	}
+	return l
+}
+
+func (l *leader) getDeadline() time.Duration {
+	switch {
+	case l.state.ClusterID() == "":
+		return timeline.Never
+	case l.isCycleInFlight:
+		return min(l.nextBarrierAt, l.extraBarrierAt)
+	default:
+		return min(l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt, l.extraCycleAt)
+	}
+}
+
+func (l *leader) tick(now time.Duration) {
+	if l.state.ClusterID() == "" {
+		return
+	}
+	gap := now - l.lastTickAt
+	if gap > l.getPauseThreshold() {
+		l.discountPause(gap, now)
+	}
+	l.lastTickAt = now
+	l.expireSources(now)
+	l.renewFormerIntervalNodes(now)
+	l.runDueCycle(now)
+	isPeriodic := now >= l.nextBarrierAt
+	if isPeriodic || now >= l.extraBarrierAt {
+		l.proposeBarrier(isPeriodic, now)
+	}
+}
+
+// advanceDeadline keeps a fixed rate, but does not make up for missed periods.
+func advanceDeadline(deadline, period, now time.Duration) time.Duration {
+	if deadline+period > now {
+		return deadline + period
+	}
+	return now + period
+}
+
+func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
+	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0}
+	l.commitLossCheck(barrier)
+	l.barrierCount++
+	l.extraBarrierAt = timeline.Never
+	if isPeriodic {
+		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.getBarrierPeriod(), now)
+		barrier.Watermark = l.workers.computeWatermark()
+		l.expireSilentGateways(now)
+		l.detectGatewayPartition(now)
+		barrier.DisputedWorkers = l.listDisputedWorkers(now)
+		l.commitTimers(barrier, now)
+	}
+	for _, source := range l.sources {
+		barrier.Batches = append(barrier.Batches, source.id)
+	}
+	if l.gateways.isChanged {
+		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.listProcessNames()}, false
+	}
+	l.core.output.Propose(&pb.Command{CommandVersion: l.core.getRaisedCommandVersion(), Command: &pb.Command_Barrier{Barrier: barrier}})
+}
+
+func (l *leader) observeCommit(commit *Commit, now time.Duration) {
+	if commit.SettingsChanged {
+		formerTimeout := l.settings.SilenceTimeout()
+		l.settings = l.state.Settings()
+		if l.settings.SilenceTimeout() < formerTimeout {
+			l.observeLoweredInterval(formerTimeout, now)
+		}
+		l.nextCycleAt, l.nextBarrierAt = min(l.nextCycleAt, now+l.settings.Cycle), min(l.nextBarrierAt, now+l.settings.HeartbeatInterval)
+		if commit.Command.GetInitialize() != nil {
+			l.grace, l.formerInterval = gracePeriod{}, formerInterval{}
+		}
+	}
+	// A fenced cycle of an earlier term is not the one in flight.
+	if cycle := commit.Command.GetCycle(); cycle != nil && cycle.GetTerm() == l.term {
+		l.isCycleInFlight = false
+		l.workers.finishCycle(commit.Err != nil)
+	}
+	for _, delta := range commit.Assignments {
+		if delta.StatusChanged {
+			l.observeWorkerStatus(delta.Worker, now)
+		}
+	}
+	for _, version := range commit.Versions {
+		l.observeRoot(version)
+		l.observeObject(version)
+	}
+	for _, change := range commit.Changes {
+		for _, version := range change.Adds {
+			l.observeObject(version)
+		}
+	}
+	isSwitch := func(operation *pb.Operation) bool { return operation.GetKind() == placement.OpRequireProofs }
+	if commit.Err == nil && slices.ContainsFunc(commit.Command.GetCycle().GetOperations(), isSwitch) {
+		l.observeProofsRequired(now)
+	}
+	if commit.Command.GetMarkDead() != nil && commit.Err == nil {
+		l.observeMarkDead()
+	}
+	if l.isUrgentCommit(commit) {
+		l.requestCycle(now)
+	}
+	l.planner.ObserveCommit(commit.Result, now)
+	l.collector.ObserveCommit(commit.Result)
+}
+
+func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
+	index := slices.IndexFunc(l.sources, func(source *batchSource) bool { return source.id.GetSession() == batch.GetId().GetSession() })
+	if index < 0 {
+		index, l.sources = len(l.sources), append(l.sources, &batchSource{})
+	}
+	source := l.sources[index]
+	if now-source.receivedAt > getFlushInterval(l.settings)+getBatchDelay(l.settings) {
+		source.caughtUpAt = now + l.settings.OverdueTimeout()
+	}
+	if batch.GetId().GetSequence() >= source.id.GetSequence() {
+		source.id = batch.GetId()
+	}
+	if len(batch.GetWorkers()) > 0 {
+		source.workerReportAt = now
+	}
+	source.receivedAt, source.hasNodes = now, source.hasNodes || len(batch.GetWorkers())+len(batch.GetGateways()) > 0
+
+	if batch.GetOverloaded() {
+		l.observeOverload(now)
+	}
+
+	// A worker without a delta learns a number from the next heartbeat.
+	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
+	for _, report := range batch.GetWorkers() {
+		l.observeNumber(report.GetApplied())
+		l.receiveWorkerReport(report, source, expectedNumber, now)
+	}
+	for _, report := range batch.GetGateways() {
+		l.observeNumber(report.GetApplied())
+		l.receiveGatewayReport(report, now)
+	}
+	for _, report := range batch.GetObjects() {
+		l.receiveObjectReport(report, now)
+	}
+	l.startObjectChecks()
+	l.markOverdueWorkers(now)
+}
+
+// expireSources forgets the schedulers that have gone silent. Their nodes are
+// silent through no fault of their own.
+func (l *leader) expireSources(now time.Duration) {
+	l.sources = slices.DeleteFunc(l.sources, func(source *batchSource) bool {
+		isSilent := now-source.receivedAt > l.settings.HeartbeatInterval*3/2
+		if isSilent && source.hasNodes {
+			l.extendGrace(now)
+		}
+		return isSilent
+	})
+}

@@ -1,0 +1,27 @@
+package schedulercore
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestRebuiltSnapshotHasThePublishedChecksum(t *testing.T) {
+	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin/a", Size: 1, Sha256: strings.Repeat("0", 64)}
+	machine := NewMachine(placement.New())
+	for _, command := range []*pb.Command{
+		{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}},
+		{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}},
+		// A submission issues a version ID and takes no number.
+		placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0],
+	} {
+		require.NoError(t, machine.Apply(1, command).Err)
+	}
+	require.Equal(t, 1, machine.State().PendingChangeCount())
+	require.Equal(t, machine.Snapshot().Checksum(), NewMachine(machine.State()).Snapshot().Checksum())
+}

@@ -1,0 +1,260 @@
+package schedulercore_test
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// restoreOnEmptySchedulers restores a backup of the current state, in epoch 1.
+func (h *harness) restoreOnEmptySchedulers() { h.restoreBackup(h.encodeBackup(), placement.New(), nil) }
+
+func (h *harness) encodeBackup() *bytes.Buffer {
+	var backup bytes.Buffer
+	checkpoint := h.machine.State().BeginCheckpoint()
+	require.NoError(h.t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
+	checkpoint.Release()
+	return &backup
+}
+
+func (h *harness) restoreBackup(backup *bytes.Buffer, current *placement.State, options *pb.RestoreOptions) {
+	restored, err := placement.DecodeBackupWithOptions(backup, current, options)
+	require.NoError(h.t, err)
+	h.machine, h.proposals = schedulercore.NewMachine(restored), nil
+	h.core.ReplaceMachine(h.machine, h.now)
+}
+
+// restartInEpoch starts a worker whose disk holds the epoch, and no copy.
+func (h *harness) restartInEpoch(index int, epoch uint64) {
+	former := h.workers[index]
+	h.workers[index] = &scriptedWorker{name: former.name, session: former.session + 1}
+	require.NoError(h.t, h.core.OpenWorkerStream(schedulercore.StreamID(index), former.name, former.name, newHello(epoch<<40), h.now))
+}
+
+func TestRestoreExceedsTheEpochOfARestartedWorker(t *testing.T) {
+	for _, epoch := range []uint64{0, 1, 2} {
+		h := newHarness(t, 1)
+		h.restoreOnEmptySchedulers()
+		h.restartInEpoch(0, epoch)
+		h.runFor(20 * time.Second)
+		assert.Equal(t, epoch+1, nodeprotocol.GetEpoch(h.machine.State().Number()))
+		assert.False(t, h.machine.State().IsRestoring(), "epoch %d", epoch)
+	}
+}
+
+func TestRestartDuringARestoreKeepsTheEpoch(t *testing.T) {
+	h := newHarness(t, 1)
+	h.restoreOnEmptySchedulers()
+	h.restartInEpoch(0, 0)
+	h.runFor(3 * time.Second)
+	require.True(t, h.machine.State().IsRestoring())
+	h.restartInEpoch(0, 1)
+	h.runFor(20 * time.Second)
+	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(h.machine.State().Number()))
+	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestOneWorkerCannotPostponeTheEndOfARestore(t *testing.T) {
+	// Each fault is called once a second.
+	for name, injectFault := range map[string]func(h *harness, second int){
+		"inventory never ends": func(h *harness, _ int) { h.workers[0].findings.Truncated = true },
+		"applies nothing":      func(h *harness, _ int) { h.workers[0].isFrozen = true },
+		"file with a large ID": func(h *harness, _ int) { h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1 << 60, Size: 1}} },
+		"number above 2^53":    func(h *harness, _ int) { h.workers[0].findings.Applied = 1 << 60 },
+		"restarts every 2 s": func(h *harness, second int) {
+			if second%2 == 0 {
+				h.restartInEpoch(0, 0)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 10)
+			h.restoreOnEmptySchedulers()
+			for index := range h.workers {
+				h.restartInEpoch(index, 0)
+			}
+			for second := 0; second < 150 && h.machine.State().IsRestoring(); second++ {
+				injectFault(h, second)
+				h.runFor(time.Second)
+			}
+			assert.False(t, h.machine.State().IsRestoring(), "restoring 30 s after repair_delay")
+		})
+	}
+}
+
+func TestOneWorkerCannotExhaustTheEpochs(t *testing.T) {
+	const lastEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
+	h := newHarness(t, 10)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.workers[0].findings.Applied = (lastEpoch - 1) << nodeprotocol.EpochShift
+	h.runFor(time.Minute)
+	var backup bytes.Buffer
+	require.NoError(t, h.machine.State().BeginCheckpoint().EncodeBackup(&backup, &sync.Mutex{}))
+	_, err := placement.DecodeBackup(&backup, placement.New())
+	require.NoError(t, err)
+}
+
+func TestUnknownCopiesAreBounded(t *testing.T) {
+	h := newHarness(t, 4)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.runFor(time.Minute)
+	for second := range uint64(40) {
+		h.workers[0].unknown = nil
+		for index := range uint64(nodeprotocol.MaxReportEntries) {
+			h.workers[0].unknown = append(h.workers[0].unknown, &pb.UnknownCopy{Version: 1 + second*nodeprotocol.MaxReportEntries + index, Size: 1 << 40})
+		}
+		h.runFor(time.Second)
+	}
+	assert.Len(t, h.getRecord(0).Versions, 50_000)
+}
+
+func TestInventoryTimeoutSurvivesLeaderChanges(t *testing.T) {
+	h := newHarness(t, 10)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.workers[0].findings.Truncated = true
+	for range 8 {
+		h.runFor(20 * time.Second)
+		h.core.BecomeLeader(1, h.now)
+	}
+	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestInventoryTimeoutWaitsForASilentFleet(t *testing.T) {
+	h := newHarness(t, 10)
+	h.restoreOnEmptySchedulers()
+	for _, worker := range h.workers {
+		worker.isSilent = true
+	}
+	h.runFor(10 * time.Minute)
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+		h.workers[index].findings.Truncated = true
+	}
+	h.runFor(time.Minute)
+	assert.True(t, h.machine.State().IsRestoring())
+}
+
+func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
+	const fileCount = 55_000
+	h := newHarness(t, 4)
+	h.restoreOnEmptySchedulers()
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.runFor(time.Minute)
+	values := map[string]string{"pause_deletions": "false", "grace_window": "20s", "max_query_duration": "20s"}
+	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: values}}})
+	h.runFor(time.Hour) // The former retention ends.
+	h.restartInEpoch(0, 1)
+	worker, isDeleted := h.workers[0], map[uint64]bool{}
+	for second := 0; second < 300 && len(isDeleted) < fileCount; second++ {
+		worker.unknown, worker.findings.Absent = nil, nil
+		for id := uint64(1); id <= fileCount; id++ {
+			version := h.machine.State().Version(id)
+			switch {
+			case version == nil && !isDeleted[id] && len(worker.unknown) < nodeprotocol.MaxReportEntries:
+				worker.unknown = append(worker.unknown, &pb.UnknownCopy{Version: id})
+			case version != nil && version.Replicas[0].State == placement.Dropping && len(worker.findings.Absent) < nodeprotocol.MaxReportEntries:
+				worker.findings.Absent, isDeleted[id] = append(worker.findings.Absent, id), true
+			}
+		}
+		h.runFor(time.Second)
+	}
+	assert.Len(t, isDeleted, fileCount)
+}
+
+// startClockRestore restores a backup on empty schedulers, as the API does, and restarts the workers.
+func startClockRestore(t *testing.T, workerCount int) *harness {
+	h := newHarness(t, workerCount)
+	h.restoreBackup(h.encodeBackup(), placement.New(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.UnixMilli()})
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	return h
+}
+
+var restoreTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func computeNumberInEpoch3(restoredAt time.Time) uint64 {
+	return 3<<nodeprotocol.EpochShift + nodeprotocol.ComputeRestoredCounter(restoredAt.UnixMilli())
+}
+
+func TestLateGatewayOfAnAbandonedHistoryFollowsTheRestoredOne(t *testing.T) {
+	h := startClockRestore(t, 3)
+	h.runFor(time.Minute)
+	require.False(t, h.machine.State().IsRestoring())
+	abandoned := computeNumberInEpoch3(restoreTime.Add(-time.Minute))
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(abandoned), h.now))
+	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: abandoned}, h.now)
+	h.runFor(3 * time.Second)
+	require.Len(t, h.fullSnapshots, 1)
+	assert.True(t, nodeprotocol.HasReached(h.fullSnapshots[0], abandoned))
+	assert.Greater(t, h.machine.Snapshot().HistoryStart(), abandoned, "the abandoned history's cursors must expire")
+}
+
+func TestLateWorkersRaiseTheEpochOnlyAboveAnEarlierRestore(t *testing.T) {
+	h := startClockRestore(t, 4)
+	h.runFor(time.Minute)
+	reportNumber := func(number uint64, workers ...*scriptedWorker) (epoch uint64) {
+		for _, worker := range workers {
+			worker.findings.Applied = number
+		}
+		h.runFor(5 * time.Second)
+		return nodeprotocol.GetEpoch(h.machine.State().Number())
+	}
+	assert.EqualValues(t, 1, reportNumber(computeNumberInEpoch3(restoreTime.Add(time.Hour)), h.workers...), "these schedulers are the abandoned ones")
+	assert.EqualValues(t, 1, reportNumber(computeNumberInEpoch3(restoreTime.Add(-time.Hour)), h.workers[0]))
+	assert.EqualValues(t, 4, reportNumber(computeNumberInEpoch3(restoreTime.Add(-time.Hour)), h.workers[1]))
+}
+
+func TestAbsentWorkerDoesNotDelayARestore(t *testing.T) {
+	h := startClockRestore(t, 6)
+	h.workers[0].isSilent = true
+	h.runFor(20 * time.Second)
+	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestRestoreRecoversTheRevocationsThatMostNodesKnow(t *testing.T) {
+	h := startClockRestore(t, 5)
+	for index, names := range [][]string{{"leaked", "admin"}, {"leaked", "admin"}, {"leaked"}, {}, {}} {
+		h.workers[index].findings.FormerRevocations = &pb.RevokedNames{Names: names}
+	}
+	h.runFor(5 * time.Second)
+	h.core.BecomeLeader(1, h.now)
+	for deadline := h.now + time.Minute; h.machine.State().IsRestoring(); h.runFor(50 * time.Millisecond) {
+		require.Less(t, h.now, deadline)
+	}
+	assert.Equal(t, []string{"leaked"}, h.machine.State().RevokedNodes())
+}
+
+func TestRestoreWithoutWorkersEndsOnlyByAnOperator(t *testing.T) {
+	h := newHarness(t, 3)
+	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	require.Equal(t, catalog.Visible, h.getVersion().Phase)
+	h.restoreOnEmptySchedulers()
+	h.runFor(time.Hour)
+	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "the placement of 1 chunk, and has no worker")
+	h.apply(&pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{}}})
+	h.runFor(5 * time.Second)
+	assert.False(t, h.machine.State().IsRestoring())
+}

@@ -1,0 +1,153 @@
+package schedulercore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file describes the workers, the gateways and their sites.
+
+func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
+	for worker := range l.state.Workers() {
+		switch worker.Liveness {
+		case placement.Dead:
+			status.DeadWorkers++
+			continue
+		case placement.Suspect:
+			status.SuspectWorkers++
+		default:
+			status.AliveWorkers++
+		}
+		status.CapacityBytes += worker.Spec.GetCapacity()
+		if problem := l.explainWorker(worker, now); problem != "" {
+			status.FaultyWorkers = append(status.FaultyWorkers, &pb.WorkerProblem{Name: worker.Name, Reason: problem})
+		}
+		if worker.Draining {
+			status.DrainingWorkers++
+		}
+		if l.workers.byName[worker.Name].isLagging {
+			status.LaggingWorkers++
+		}
+	}
+	for _, processes := range l.gateways.byName.Scan {
+		if l.describeGateway(processes, now).GetLagging() {
+			status.LaggingGateways++
+		}
+		if l.areProcessesConcurrent(processes) {
+			status.SharedGatewayNames = append(status.SharedGatewayNames, processes[0].name)
+		}
+	}
+}
+
+// ListNodes lists workers and gateways by name, and leaves the schedulers to the driver.
+func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
+	l := c.leader
+	if l == nil {
+		return nil, ErrNotLeader
+	}
+	nodes := &pb.ListNodesResponse{}
+	for worker := range c.state.Workers() {
+		tracker, usage := l.workers.byName[worker.Name], &worker.Usage
+		info := &pb.WorkerInfo{
+			Name: worker.Name, Operator: worker.Operator, Spec: worker.Spec, Status: worker.ToStatus(),
+			Lagging: tracker.isLagging, Applied: tracker.applied,
+			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: usage.Bytes[placement.Retired] + usage.Bytes[placement.Dropping],
+			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
+		}
+		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {
+			info.DownloadRate = &rate
+		}
+		nodes.Workers = append(nodes.Workers, info)
+	}
+	slices.SortFunc(nodes.Workers, func(a, b *pb.WorkerInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	for _, processes := range l.gateways.byName.Scan {
+		nodes.Gateways = append(nodes.Gateways, l.describeGateway(processes, now))
+	}
+	for _, name := range l.listSilentGateways() {
+		nodes.Gateways = append(nodes.Gateways, &pb.GatewayInfo{Name: name, Silent: true})
+	}
+	slices.SortFunc(nodes.Gateways, func(a, b *pb.GatewayInfo) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return nodes, nil
+}
+
+// areProcessesConcurrent tells a shared token from a restart, after which the ended process is not heard again.
+func (l *leader) areProcessesConcurrent(processes []*gatewayTracker) bool {
+	latest := slices.MaxFunc(processes, compareHeardAt)
+	return slices.ContainsFunc(processes, func(other *gatewayTracker) bool {
+		return other != latest && other.hasReported && other.heardAt > latest.firstHeardAt+l.settings.HeartbeatInterval
+	})
+}
+
+// describeGateway takes the processes of one name. It is lagging if any of them is.
+func (l *leader) describeGateway(processes []*gatewayTracker, now time.Duration) *pb.GatewayInfo {
+	latest := slices.MaxFunc(processes, compareHeardAt)
+	isLagging := slices.ContainsFunc(processes, func(tracker *gatewayTracker) bool { return l.isGatewayLagging(tracker, now) })
+	return &pb.GatewayInfo{Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site}
+}
+
+func (l *leader) explainWorker(worker *placement.Worker, now time.Duration) string {
+	if worker.IsQuarantined() {
+		return "quarantined: " + worker.QuarantineReason
+	}
+	return joinReasons(l.planner.ExplainWorker(worker), joinReasons(l.faults.explainOutvoting(worker), l.explainReachability(worker, now)))
+}
+
+// listSilentGateways omits those that have returned since the last barrier.
+func (l *leader) listSilentGateways() []string {
+	return slices.DeleteFunc(slices.Compact(slices.Clone(l.state.SilentGateways())), func(name string) bool {
+		_, isInContact := l.gateways.byName.Get(name)
+		return isInContact
+	})
+}
+
+// listSites lists the nodes without a label under an empty name, unless no node has a label.
+func (l *leader) listSites() []*pb.SiteInfo {
+	var sites btree.Map[string, *pb.SiteInfo]
+	getSite := func(name string) *pb.SiteInfo {
+		site, found := sites.Get(name)
+		if !found {
+			site = &pb.SiteInfo{Name: name}
+			sites.Set(name, site)
+		}
+		return site
+	}
+	for worker := range l.state.Workers() {
+		site := getSite(worker.Spec.GetSite())
+		site.Workers++
+		site.ListedBytes += worker.Usage.Bytes[placement.Listed]
+		if worker.Liveness != placement.Dead {
+			site.CapacityBytes += worker.Spec.GetCapacity()
+		}
+		if worker.Liveness == placement.Alive {
+			site.AliveWorkers++
+		}
+	}
+	for _, processes := range l.gateways.byName.Scan {
+		getSite(slices.MaxFunc(processes, compareHeardAt).site).Gateways++
+	}
+	if slices.Equal(sites.Keys(), []string{""}) {
+		return nil
+	}
+	return sites.Values()
+}
+
+// countRemainingReplicas lets the drain of a worker with a failed disk end. Such a worker
+// never acknowledges a delete, and no query needs a copy whose delete is ordered.
+func countRemainingReplicas(worker *placement.Worker) uint32 {
+	count := int64(len(worker.Versions))
+	if worker.IsQuarantined() {
+		count -= worker.Usage.Count[placement.Dropping] + worker.Usage.Count[placement.Cancelling]
+	}
+	// A backup has no replica records, so after a restore only the inventory shows that a drain has ended.
+	isInventoryUnknown := worker.Session == 0 || !worker.Reconciled && worker.Liveness != placement.Dead && !worker.IsQuarantined()
+	if worker.Draining && isInventoryUnknown {
+		count = max(count, 1)
+	}
+	return uint32(count)
+}

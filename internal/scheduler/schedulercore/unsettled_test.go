@@ -1,0 +1,48 @@
+package schedulercore_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestNewLeaderVisitsOnlyUnsettledVersions(t *testing.T) {
+	const chunkCount = 2000
+	current := buildPlacedMachine(t, 300, chunkCount).State()
+	applyAndList := func(command *pb.Command) (ids []uint64) {
+		require.NoError(t, current.Apply(0, command).Err)
+		require.NoError(t, current.CheckInvariants())
+		for version := range current.UnsettledVersions() {
+			ids = append(ids, version.ID)
+		}
+		return ids
+	}
+	buildCycle := func(operation *pb.Operation) *pb.Command {
+		return &pb.Command{Command: &pb.Command_Cycle{Cycle: &pb.Cycle{Base: current.Number(), Operations: []*pb.Operation{operation}}}}
+	}
+	assert.Empty(t, slices.Collect(current.UnsettledVersions()))
+
+	expected := []uint64{7}
+	assert.Equal(t, expected, applyAndList(buildCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: 7, Amount: 1})))
+
+	expected = append(expected, chunkCount+1)
+	request := &pb.ChangeRequest{Dataset: "history", Add: []*pb.ChunkSpec{current.Version(1).ToSpec()}}
+	request.Add[0].Size++
+	assert.Equal(t, expected, applyAndList(&pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: &pb.SubmitChanges{Requests: []*pb.ChangeRequest{request}}}}))
+
+	// A registration disconnects the worker, and this one also merges two operators.
+	holders := current.Version(9).Replicas
+	worker := holders[0].Worker
+	for _, version := range worker.Versions {
+		expected = append(expected, version.ID)
+	}
+	registration := &pb.Registration{Name: worker.Name, Operator: holders[1].Worker.Operator, Session: 2, Spec: worker.Spec}
+	assert.Equal(t, slices.Compact(slices.Sorted(slices.Values(expected))), applyAndList(buildCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})))
+
+	assert.Len(t, applyAndList(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: "history", Replicas: 2}}}), chunkCount+1)
+}

@@ -1,0 +1,268 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file turns workers' reports into operations of the next cycle.
+
+// maxOrphanRecords bounds the state that one worker's copies of versions outside the catalog
+// can occupy. Further ones are recorded once these are deleted.
+const maxOrphanRecords = 50_000
+
+// receiveWorkerReport marks the worker as lagging if it has not applied expectedNumber.
+func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSource, expectedNumber uint64, now time.Duration) {
+	l.observeAbandonedWorker(report)
+	l.receiveRevocations(report.GetName(), witness{operator: report.GetOperator()}, report.GetFormerRevocations())
+	t := &l.workers
+	tracker := t.byName[report.GetName()]
+	if tracker == nil || tracker.session != report.GetSession() {
+		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
+			t.registrations = append(t.registrations, report)
+			l.observeStoredEpoch(report)
+		}
+		return
+	}
+	worker := tracker.worker
+	if report.GetSequence() <= tracker.sequence || l.isDeadAndRevoked(tracker) {
+		return
+	}
+	tracker.sequence = report.GetSequence()
+	l.detectReturn(tracker, now)
+	l.probeWorker(tracker, now)
+	tracker.reachability.deferredSource, tracker.reachability.deferredAt = source, now
+	l.acceptDeferredReport(tracker, now)
+	if report.GetIncarnation() != worker.Incarnation {
+		return
+	}
+	tracker.applied = min(report.GetApplied(), l.state.Number())
+	if tracker.applied < expectedNumber {
+		// A late worker catches up whenever commits pause, and is still late.
+		tracker.laggingUntil = now + l.settings.SilenceTimeout()
+	}
+	tracker.isLagging = now < tracker.laggingUntil
+	l.planner.ObserveReport(worker, report, planner.Lag{IsLagging: tracker.isLagging, Delay: l.core.barrierTimes.GetAgeAbove(tracker.applied, now)}, now)
+
+	tracker.offeredBelow = report.GetOfferedBelow()
+	if len(report.GetUnknown()) > 0 {
+		tracker.offeredBelow = 0
+	}
+	tracker.report = nil
+	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0 || slices.ContainsFunc(report.GetFailures(), isLinkFailure)
+	if hasDifferences || !worker.Reconciled || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
+		tracker.report = report
+		t.markChanged(tracker)
+	}
+	l.receiveRoots(worker, report.GetRoots())
+	l.receiveDownloadFailures(worker, report.GetFailures())
+	l.receiveSuspectObjects(worker, report.GetSuspectObjects())
+	l.receiveWorkerFaults(tracker, report)
+	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
+		l.requestCycle(now)
+	}
+}
+
+func isLinkFailure(failure *pb.DownloadFailure) bool {
+	return failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK
+}
+
+func (l *leader) isDeadAndRevoked(tracker *workerTracker) bool {
+	return tracker.liveness == placement.Dead && l.state.IsRevoked(tracker.worker.Name)
+}
+
+func (l *leader) findReplica(worker *placement.Worker, versionID uint64) *placement.Replica {
+	if version := l.state.Version(versionID); version != nil {
+		return version.FindReplica(worker)
+	}
+	return nil
+}
+
+func (l *leader) findDownload(worker *placement.Worker, versionID uint64) *placement.Replica {
+	if replica := l.findReplica(worker, versionID); replica != nil && replica.State == placement.Assigned {
+		return replica
+	}
+	return nil
+}
+
+// addWorkerOperations leaves half of the step to the planner.
+func (l *leader) addWorkerOperations(step *planner.Step) {
+	const maxRegistrations = 2000
+	t := &l.workers
+	// Only a worker's latest session registers.
+	isRegistering := map[string]bool{}
+	for _, report := range slices.Backward(t.registrations) {
+		name := report.GetName()
+		worker := l.state.WorkerByName(name)
+		isNewSession := worker == nil || worker.Session != report.GetSession()
+		if isNewSession && !isRegistering[name] && len(isRegistering) < maxRegistrations {
+			isRegistering[name] = true
+			registration := &pb.Registration{Name: name, Operator: report.GetOperator(), Session: report.GetSession(), Spec: report.GetSpec()}
+			step.Add(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})
+		}
+	}
+	t.registrations = nil
+
+	for len(t.changed) > 0 && !step.IsHalfFull() {
+		tracker := t.changed[0]
+		t.changed[0], t.changed = nil, t.changed[1:]
+		tracker.isChanged = false
+		if t.byName[tracker.worker.Name] != tracker {
+			continue
+		}
+		if isRegistering[tracker.worker.Name] {
+			tracker.isRemovable = false
+		}
+		countBefore := len(step.Operations)
+		l.addStatusOperations(step, tracker)
+		if report := tracker.report; report != nil {
+			l.addReportOperations(step, tracker.worker, report)
+		}
+		if len(step.Operations) > countBefore {
+			tracker.proposedReport = tracker.report
+			t.proposed = append(t.proposed, tracker)
+		}
+		tracker.report = nil
+	}
+}
+
+// finishCycle brings the operations of a rejected cycle up again.
+func (t *workerTable) finishCycle(isRejected bool) {
+	for _, tracker := range t.proposed {
+		if isRejected {
+			if tracker.report == nil && tracker.proposedReport.GetSequence() == tracker.sequence {
+				tracker.report = tracker.proposedReport
+			}
+			t.markChanged(tracker)
+		}
+		tracker.proposedReport = nil
+	}
+	t.proposed = nil
+}
+
+func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker) {
+	worker := tracker.worker
+	if tracker.liveness != worker.Liveness {
+		step.Add(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID, Liveness: tracker.liveness})
+	}
+	if result := tracker.reachability.probeResult; result != nil {
+		// Failures differ in details such as port numbers, which are not worth a commit.
+		if *result == "" && !worker.Reachable || *result != "" && worker.ProbeError == "" {
+			step.Add(&pb.Operation{Kind: placement.OpRecordProbe, Worker: worker.ID, Incarnation: worker.Incarnation, Message: *result})
+		} else {
+			tracker.reachability.probeResult = nil
+		}
+	}
+	if tracker.isRemovable && len(worker.Versions) == 0 {
+		step.Add(&pb.Operation{Kind: placement.OpRemoveWorker, Worker: worker.ID})
+	}
+}
+
+// addReportOperations omits what the state already holds, since a report repeats
+// a difference until the worker has applied its resolution.
+func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worker, report *pb.WorkerReport) {
+	applied := report.GetApplied()
+	add := func(kind pb.OperationKind, version uint64, amount int64) *pb.Operation {
+		operation := &pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount}
+		step.Add(operation)
+		return operation
+	}
+	// A worker that reports and is unreachable stays dead, and the planner would
+	// forget each of its copies as soon as it was recorded.
+	isDead := l.workers.byName[worker.Name].liveness == placement.Dead
+	// Unknown copies come first, because a removal makes the report too old for them.
+	for _, unknown := range l.listRecordableCopies(worker, report.GetUnknown()) {
+		if !isDead && applied >= worker.LastRemoval {
+			add(placement.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize()).FormerState = getFormerState(unknown)
+		}
+	}
+	for _, unknown := range report.GetUnknown() {
+		if unknown.GetVersion() > l.state.LastVersion() {
+			l.observeForeignNumber(unknown.GetVersion())
+		}
+	}
+	for _, id := range report.GetComplete() {
+		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {
+			add(placement.OpRecordComplete, id, 0)
+		}
+	}
+	for _, id := range report.GetAbsent() {
+		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {
+			add(placement.OpRecordAbsent, id, 0)
+		}
+	}
+	for _, failure := range report.GetFailures() {
+		version := l.state.Version(failure.GetVersion())
+		if isLinkFailure(failure) && version != nil && version.CanChargeLink(worker) {
+			add(placement.OpChargeLink, version.ID, 0)
+		}
+	}
+	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval
+	if !worker.Reconciled && matchesRecords && !isDead {
+		add(placement.OpReconcileWorker, 0, 0)
+	}
+	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
+		add(kind, 0, 0)
+	}
+}
+
+// getFormerState keeps only the states that show whether gateways read the copy.
+func getFormerState(unknown *pb.UnknownCopy) pb.ReplicaState {
+	if former := unknown.GetFormerState(); former == placement.Listed || former == placement.Retired {
+		return former
+	}
+	return pb.ReplicaState_REPLICA_STATE_UNSPECIFIED
+}
+
+// listRecordableCopies returns the unknown copies that still lack a record.
+func (l *leader) listRecordableCopies(worker *placement.Worker, copies []*pb.UnknownCopy) []*pb.UnknownCopy {
+	if len(copies) == 0 {
+		return nil
+	}
+	orphanCount := 0
+	for _, version := range worker.Versions {
+		if version.Dataset == nil {
+			orphanCount++
+		}
+	}
+	var recordable []*pb.UnknownCopy
+	for _, unknown := range copies {
+		id := unknown.GetVersion()
+		if id == 0 || id > l.state.LastVersion() || l.findReplica(worker, id) != nil || l.isOtherObject(unknown) {
+			continue
+		}
+		isOrphan := l.state.Version(id) == nil
+		if isOrphan {
+			orphanCount++
+		}
+		if !isOrphan || orphanCount <= maxOrphanRecords {
+			recordable = append(recordable, unknown)
+		}
+	}
+	return recordable
+}
+
+// getDrainOperation returns the operation, if any, that the worker's request to leave or its withdrawal needs.
+func getDrainOperation(worker *placement.Worker, report *pb.WorkerReport) pb.OperationKind {
+	switch {
+	case report.GetLeaving() && !worker.Draining:
+		return placement.OpDrainWorker
+	case !report.GetLeaving() && worker.DrainIsVoluntary:
+		return placement.OpUndrainWorker
+	}
+	return pb.OperationKind_OPERATION_KIND_UNSPECIFIED
+}
+
+// isOtherObject detects a copy from a history that a repeated restore has lost, and
+// whose ID has been issued again. It is never recorded, so its worker stays
+// unreconciled: the copy is neither served as this version nor deleted.
+func (l *leader) isOtherObject(unknown *pb.UnknownCopy) bool {
+	version := l.state.Version(unknown.GetVersion())
+	return version != nil && version.Dataset != nil && nodeprotocol.ComputeFingerprint(version.ToSpec().GetSha256()) != unknown.GetFingerprint()
+}

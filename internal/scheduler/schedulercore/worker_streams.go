@@ -1,0 +1,204 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxSpecSize also bounds the unknown fields of a spec, which enter the log.
+const maxSpecSize = 4 << 10
+
+// maxReportSize is above that of a report whose lists and messages all have their greatest length.
+const maxReportSize = 5 << 19
+
+type workerStream struct {
+	streamHeader
+	operator string
+	// session is that of the latest report, and incarnation the one that it has
+	// been given, as far as this stream knows.
+	session, incarnation uint64
+	// isSynchronized means that the session has its full assignment, and gets deltas.
+	isSynchronized bool
+	// isUnregistered means that the session has been told so.
+	isUnregistered bool
+	featureLevel   uint32
+	// omitsReplaced means that the assignments since the last full one pass through clearReplacedFlags.
+	omitsReplaced bool
+}
+
+// OpenWorkerStream accepts the stream of an authenticated worker, or returns a *catalog.Error.
+func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.Hello, now time.Duration) error {
+	welcome, err := c.acceptHello(name, false, hello, now)
+	if err != nil {
+		return err
+	}
+	if !c.namesOtherCluster(hello) {
+		if earlier := c.findWorkerStream(name); earlier != nil {
+			c.closeStream(earlier.id, catalog.Errorf(catalog.Unavailable, "node %q has opened another stream", name))
+		}
+		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, featureLevel: hello.GetFeatureLevel()})
+	}
+	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
+	return nil
+}
+
+// findWorkerStream returns the worker's only stream, or nil.
+func (c *Core) findWorkerStream(name string) *workerStream {
+	if streams := c.workers.byName[name]; len(streams) > 0 {
+		return streams[0]
+	}
+	return nil
+}
+
+// ReceiveWorkerReport takes ownership of the report, and sets its name and operator.
+func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now time.Duration) {
+	stream := c.workers.byID[id]
+	if stream == nil {
+		return
+	}
+	truncateReportMessages(report)
+	if err := validateWorkerReport(report); err != nil {
+		c.closeStream(id, err)
+		return
+	}
+	report.Name, report.Operator = stream.name, stream.operator
+	report.FormerRevocations = c.trimRevocations(report.GetFormerRevocations())
+	if report.GetIncarnation() == 0 {
+		// A restore needs the epoch on the worker's disk, which only the Hello has.
+		report.Applied = stream.applied
+	}
+	if report.GetSession() != stream.session {
+		stream.session, stream.incarnation = report.GetSession(), report.GetIncarnation()
+		stream.isSynchronized, stream.isUnregistered = false, false
+	}
+	if !stream.isSynchronized {
+		c.synchronizeWorker(stream, now)
+	}
+	c.queueWorkerReport(report, now)
+}
+
+func truncateReportMessages(report *pb.WorkerReport) {
+	report.DiskError = truncateMessage(report.GetDiskError())
+	for _, failure := range report.GetFailures() {
+		failure.Message = truncateMessage(failure.GetMessage())
+	}
+	for _, progress := range report.GetProgress() {
+		progress.Error = truncateMessage(progress.GetError())
+	}
+}
+
+func validateWorkerReport(report *pb.WorkerReport) error {
+	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()),
+		len(report.GetRoots()), len(report.GetPeerFaults()), len(report.GetSuspectObjects()))
+	switch {
+	case longest > nodeprotocol.MaxReportEntries:
+		return catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)
+	case slices.ContainsFunc(report.GetRoots(), func(root *pb.CopyRoot) bool { return len(root.GetRoot()) != len(proof.Root{}) }):
+		return catalog.Errorf(catalog.Invalid, "a root of the report does not have %d bytes", len(proof.Root{}))
+	case proto.Size(report.GetSpec()) > maxSpecSize:
+		return catalog.Errorf(catalog.Invalid, "the spec has %d bytes, expected at most %d", proto.Size(report.GetSpec()), maxSpecSize)
+	case proto.Size(report) > maxReportSize:
+		return catalog.Errorf(catalog.Invalid, "the report has %d bytes, expected at most %d", proto.Size(report), maxReportSize)
+	case report.GetSession() == 0:
+		return catalog.Errorf(catalog.Invalid, "the report has no session")
+	case report.GetIncarnation() == 0:
+		return placement.ValidateWorkerSpec(report.GetSpec())
+	}
+	return nil
+}
+
+// synchronizeWorker sends the full assignment once the stream's session is
+// registered, or tells the worker that it no longer is.
+func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
+	stream.isSynchronized = false
+	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) || c.mayServeLostSnapshot(stream.applied) {
+		return
+	}
+	worker := c.state.WorkerByName(stream.name)
+	switch {
+	case worker != nil && worker.Session == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation):
+		stream.isSynchronized, stream.incarnation = true, worker.Incarnation
+		stream.omitsReplaced = stream.featureLevel < restoreFeatureLevel && c.isFormerSnapshotValid()
+		for _, page := range c.state.BuildFullAssignment(worker) {
+			if !page.GetMorePages() {
+				page.CommitAges = c.listCommitAges(now)
+			}
+			c.sendAssignment(stream, page)
+		}
+	case stream.incarnation != 0:
+		stream.isUnregistered = true
+		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: &pb.Unregistered{}}})
+	}
+}
+
+// listCommitAges adds this process's own exact times to the committed ones, which survive its restart.
+func (c *Core) listCommitAges(now time.Duration) []*pb.CommitAge {
+	const maxSampleCount = 64
+	ages := c.state.ListCommitAges()
+	for number, committedAt := range c.commitTimes.IterateSamples(maxSampleCount) {
+		ages = append(ages, &pb.CommitAge{Number: number, AgeNanoseconds: int64(now - committedAt)})
+	}
+	return ages
+}
+
+func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
+	message.Restoring, message.RevocationsUnknown = c.withholdsSnapshots(), c.state.AreRevocationsUnknown()
+	if stream.omitsReplaced {
+		message = clearReplacedFlags(message, c.state.WorkerByName(stream.name))
+	}
+	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
+}
+
+func (c *Core) pushAssignments(commit *Commit, now time.Duration) {
+	// maxDeltaEntries keeps a delta below the message limit.
+	const maxDeltaEntries = 400
+	for _, delta := range commit.Assignments {
+		stream := c.findWorkerStream(delta.Worker.Name)
+		if stream == nil {
+			continue
+		}
+		isRegistered := stream.incarnation == delta.Worker.Incarnation && c.state.Worker(delta.Worker.ID) != nil
+		if isRegistered && stream.isSynchronized && len(delta.Assignment.GetEntries()) <= maxDeltaEntries {
+			c.sendAssignment(stream, delta.Assignment)
+		} else {
+			c.synchronizeWorker(stream, now)
+		}
+	}
+	if commit.SettingsChanged {
+		c.pushSettings(commit.Delta)
+	}
+}
+
+// pushSettings follows the commit's other assignments, because its deltas have no
+// entries and the checksum after the commit.
+func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
+	for _, stream := range c.workers.all {
+		if !stream.isSynchronized {
+			continue
+		}
+		message := c.state.BuildAssignment(c.state.WorkerByName(stream.name), nil)
+		message.Settings, message.RevokedNodes = delta.GetSettings(), delta.GetRevokedNodes()
+		c.sendAssignment(stream, message)
+	}
+}
+
+func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
+	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.withholdsSnapshots(), RevocationsUnknown: c.state.AreRevocationsUnknown()}
+	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
+	for _, stream := range c.workers.all {
+		if !stream.isSynchronized || stream.omitsReplaced && !c.isFormerSnapshotValid() {
+			c.synchronizeWorker(stream, now)
+		}
+		if stream.isSynchronized {
+			c.output.SendToWorker(stream.id, update)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+package queryserver_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/worker/queryserver"
+)
+
+// FuzzRequest covers the parsers of the path, the parameters and the Range header.
+func FuzzRequest(f *testing.F) {
+	object := generateRows(0, 50)
+	server := newFixture(f, queryserver.Config{}, object)
+	f.Add("/v1/versions/1", "", "bytes=10-19")
+	f.Add("/v1/versions/1", "", "bytes=-9223372036854775807")
+	f.Add("/v1/versions/1/rows", "from=3&to=7&skip=150", "")
+	f.Fuzz(func(t *testing.T, path, query, byteRange string) {
+		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request.URL, request.Header["Range"] = &url.URL{Path: path, RawQuery: query}, []string{byteRange}
+		server.ServeHTTP(response, request)
+		require.Less(t, response.Code, http.StatusInternalServerError, response.Body.String())
+		switch response.Code {
+		case http.StatusOK:
+			require.Contains(t, object, response.Body.String())
+		case http.StatusPartialContent:
+			var first, last int
+			_, err := fmt.Sscanf(response.Header().Get("Content-Range"), "bytes %d-%d/", &first, &last)
+			require.NoError(t, err)
+			require.Equal(t, object[first:last+1], response.Body.String())
+		}
+	})
+}

@@ -1,0 +1,145 @@
+package queryserver
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+)
+
+// Header values that all responses share.
+var (
+	bytesContentType = []string{workerapi.BytesContentType}
+	rowsContentType  = []string{workerapi.RowsContentType}
+)
+
+// serveBytes does not use http.ServeContent, which sends the status before it
+// reads and discards read errors.
+func serveBytes(response *response, pin *chunkstore.Pin) error {
+	start, end := int64(0), pin.Size()
+	if text := response.request.Header.Get("Range"); text != "" {
+		var ok bool
+		start, end, ok = parseByteRange(text, pin.Size())
+		if !ok {
+			return newStatusError(http.StatusBadRequest, "invalid Range %q: expected one byte range", text)
+		}
+		header, size := response.writer.Header(), strconv.FormatInt(pin.Size(), 10)
+		if start >= end {
+			header.Set("Content-Range", "bytes */"+size)
+			return newStatusError(http.StatusRequestedRangeNotSatisfiable, "Range %q is outside the size %s", text, size)
+		}
+		header["Content-Range"] = []string{"bytes " + strconv.FormatInt(start, 10) + "-" + strconv.FormatInt(end-1, 10) + "/" + size}
+		response.status = http.StatusPartialContent
+	}
+	if !response.describeBody(bytesContentType, end-start) {
+		return nil
+	}
+	return pin.WriteRange(response, start, end)
+}
+
+// parseByteRange returns the half-open range of an RFC 9110 Range header, limited to size.
+func parseByteRange(text string, size int64) (start, end int64, ok bool) {
+	text, hasUnit := strings.CutPrefix(text, "bytes=")
+	firstText, lastText, hasDash := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 63)
+	last, lastErr := strconv.ParseUint(lastText, 10, 63)
+	switch {
+	case !hasUnit || !hasDash:
+		return 0, 0, false
+	case firstText == "":
+		return max(0, size-int64(last)), size, lastErr == nil
+	case lastText == "":
+		return int64(first), size, firstErr == nil
+	default:
+		return int64(first), min(int64(last), size-1) + 1, firstErr == nil && lastErr == nil && first <= last
+	}
+}
+
+// rowsRequest is a valid request for the rows with keys in [from, to).
+type rowsRequest struct {
+	index                  *rows.Index
+	from, to, resumeOffset int64
+}
+
+// parseRowsRequest takes resumeOffset from the optional parameter resumeParameter.
+func parseRowsRequest(request *http.Request, pin *chunkstore.Pin, version uint64, resumeParameter string) (parsed rowsRequest, err error) {
+	rawQuery := request.URL.RawQuery
+	_, isResumed := findParameter(rawQuery, resumeParameter)
+	parsed.index = pin.Index()
+	parsed.from, parsed.to, err = parseRange(rawQuery, workerapi.FromParameter, workerapi.ToParameter)
+	if err == nil && isResumed {
+		parsed.resumeOffset, err = parseInteger(rawQuery, resumeParameter)
+	}
+	if err == nil && parsed.index == nil {
+		err = newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
+	}
+	return parsed, err
+}
+
+func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
+	request, err := parseRowsRequest(response.request, pin, version, workerapi.SkipParameter)
+	if err != nil {
+		return err
+	}
+	index, from, to, skip := request.index, request.from, request.to, request.resumeOffset
+	// A short answer takes one read of the file.
+	window := index.FindWindow(from, to)
+	if index.Normalized && skip == 0 && window.Size() <= chunkstore.MaxViewSize {
+		return pin.View(window.Start.FileOffset, window.End.FileOffset, func(data []byte) (err error) {
+			data, err = index.TrimWindow(data, from, to)
+			if err == nil && response.describeBody(rowsContentType, int64(len(data))) {
+				_, err = response.Write(data)
+			}
+			return err
+		})
+	}
+	span, err := index.Locate(pin, from, to)
+	if err != nil {
+		return err
+	}
+	if skip < 0 || skip > span.Size() {
+		return newStatusError(http.StatusBadRequest, "skip %d is outside the %d bytes of the rows", skip, span.Size())
+	}
+	if !response.describeBody(rowsContentType, span.Size()-skip) {
+		return nil
+	}
+	if index.Normalized {
+		return pin.WriteRange(response, span.Start.FileOffset+skip, span.End.FileOffset)
+	}
+	return rows.WriteRows(response, pin, span, skip)
+}
+
+func parseRange(rawQuery, startName, endName string) (start, end int64, err error) {
+	start, err = parseInteger(rawQuery, startName)
+	if err != nil {
+		return 0, 0, err
+	}
+	end, err = parseInteger(rawQuery, endName)
+	if err == nil && start > end {
+		err = newStatusError(http.StatusBadRequest, "%s %d is above %s %d", startName, start, endName, end)
+	}
+	return start, end, err
+}
+
+func parseInteger(rawQuery, name string) (int64, error) {
+	text, _ := findParameter(rawQuery, name)
+	value, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, newStatusError(http.StatusBadRequest, "invalid %s %q: expected a 64-bit integer", name, text)
+	}
+	return value, nil
+}
+
+// findParameter avoids the map of url.ParseQuery. The protocol's values are integers, which have no escapes.
+func findParameter(rawQuery, name string) (value string, isFound bool) {
+	for pair := range strings.SplitSeq(rawQuery, "&") {
+		key, value, _ := strings.Cut(pair, "=")
+		if key == name {
+			return value, true
+		}
+	}
+	return "", false
+}

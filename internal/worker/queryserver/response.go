@@ -1,0 +1,148 @@
+package queryserver
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+)
+
+// response writes one answer within the server's limits. It withholds the status
+// until the first verified byte, so that an early failure gets an error status.
+type response struct {
+	server        *Server
+	writer        http.ResponseWriter
+	request       *http.Request
+	status        int
+	headerSent    bool
+	caller        pki.Identity
+	isEngineQuery bool
+	// isExempt is the result of starvationGuard.startRead.
+	isExempt bool
+	// remainingSize is the unsent part of the Content-Length, or zero if there is none.
+	remainingSize int64
+	// deadline is zero if there is none.
+	deadline time.Time
+	memoryUse
+	// element is in responseTable.gatewayResponses, or nil.
+	element *list.Element
+}
+
+func (r *response) isPeer() bool    { return r.caller.Role == pki.RoleWorker }
+func (r *response) isGateway() bool { return !r.isPeer() && r.caller.Role != pki.RoleScheduler }
+
+// startDeadline keeps a client that stops reading from blocking a delete forever.
+func (r *response) startDeadline() {
+	if getDuration := r.server.config.GetMaxQueryDuration; getDuration != nil {
+		r.deadline = time.Now().Add(getDuration())
+		// Only writers without a connection lack deadlines.
+		_ = http.NewResponseController(r.writer).SetWriteDeadline(r.deadline)
+	}
+}
+
+func (r *response) newContext() (context.Context, context.CancelFunc) {
+	if r.deadline.IsZero() {
+		return context.WithCancel(r.request.Context())
+	}
+	return context.WithDeadline(r.request.Context(), r.deadline)
+}
+
+// describeBody sets the headers of the body, and reports whether to send it.
+func (r *response) describeBody(contentType []string, size int64) bool {
+	r.remainingSize = size
+	header := r.writer.Header()
+	header["Content-Type"] = contentType
+	header["Content-Length"] = []string{strconv.FormatInt(size, 10)}
+	return size > 0 && r.request.Method != http.MethodHead
+}
+
+func (r *response) sendHeader() {
+	if !r.headerSent {
+		r.headerSent = true
+		r.writer.WriteHeader(r.status)
+	}
+}
+
+func (r *response) sendError(err error) {
+	if r.headerSent {
+		panic(http.ErrAbortHandler)
+	}
+	status := http.StatusServiceUnavailable
+	if known, ok := errors.AsType[*statusError](err); ok {
+		status = known.status
+	} else if errors.Is(err, chunkstore.ErrNotHeld) {
+		status = workerapi.StatusNotHeld
+	} else if errors.Is(err, chunkstore.ErrCorrupt) {
+		status = workerapi.StatusCorrupt
+	}
+	if status == workerapi.StatusOverloaded {
+		r.server.counters.overloads.Add(1)
+	}
+	// An error holds no reservation, so its reader must not hold it for long.
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(deliveryTimeout))
+	if status != http.StatusRequestedRangeNotSatisfiable {
+		r.writer.Header().Del("Content-Range")
+	}
+	http.Error(r.writer, err.Error(), status)
+}
+
+func (r *response) Write(data []byte) (int, error) {
+	if r.server.uploadLimiter.Load() == nil && !r.isPeer() {
+		return r.sendBytes(data)
+	}
+	ctx, cancel := r.newContext()
+	defer cancel()
+	sentCount := 0
+	for sentCount < len(data) {
+		count, err := r.waitForAllowance(ctx, len(data)-sentCount)
+		if err == nil {
+			count, err = r.sendBytes(data[sentCount : sentCount+count])
+			sentCount += count
+		}
+		if err != nil {
+			return sentCount, err
+		}
+	}
+	return sentCount, nil
+}
+
+// waitForAllowance returns how many of count bytes may be sent now. The budget
+// comes last, because its grant is for the current cycle.
+func (r *response) waitForAllowance(ctx context.Context, count int) (int, error) {
+	limiter, waitPeerBudget := r.server.uploadLimiter.Load(), r.server.config.WaitPeerBudget
+	if limiter != nil {
+		var err error
+		if count, err = limiter.waitForTokens(ctx, r, count); err != nil {
+			return 0, err
+		}
+	}
+	if r.isPeer() && waitPeerBudget != nil {
+		return waitPeerBudget(ctx, count)
+	}
+	return count, nil
+}
+
+// sendBytes buffers nothing, because buffered bytes would leave later than they were charged.
+func (r *response) sendBytes(data []byte) (int, error) {
+	r.sendHeader()
+	if r.isPeer() {
+		defer r.server.watchDelivery(httpserver.GetSocket(r.writer, r.request), len(data), r.deadline)()
+	}
+	r.writeStartedAt.Store(int64(r.server.getUptime()))
+	count, err := httpserver.WriteAndFlush(r.writer, r.request, data)
+	r.writeStartedAt.Store(0)
+	r.remainingSize = max(r.remainingSize-int64(count), 0)
+	if r.isPeer() {
+		r.server.counters.peerBytes.Add(uint64(count))
+	} else {
+		r.server.counters.queryBytes.Add(uint64(count))
+	}
+	return count, err
+}

@@ -1,0 +1,196 @@
+// Package queryserver implements the HTTP interface of package workerapi over a
+// chunk store. The caller provides the listener and authenticates clients.
+package queryserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+)
+
+// Config configures a Server. Only Store is required. The callbacks are called
+// concurrently, and all but WaitPeerBudget must not block.
+type Config struct {
+	Store *chunkstore.Store
+	// IsRefused reports whether a stale query must not read version.
+	IsRefused func(version uint64, query workerapi.StaleQuery) bool
+	// OnCorrupt is called, possibly several times, for a copy found corrupt.
+	OnCorrupt func(version uint64, err error)
+	// GetCaller returns the authenticated caller. A worker's reads are charged to WaitPeerBudget
+	// and not to QueryCapacity. A scheduler's audits are never refused for overload.
+	GetCaller func(request *http.Request) pki.Identity
+	// WaitPeerBudget waits until some bytes may be sent to a peer, and charges
+	// them. It returns their count, from 1 to maxByteCount.
+	WaitPeerBudget func(ctx context.Context, maxByteCount int) (int, error)
+	// FinishPeerUpload follows each WaitPeerBudget, once its bytes have been delivered or discarded.
+	FinishPeerUpload func(byteCount int)
+	// GetMaxQueryDuration bounds how long a response can pin its copy.
+	GetMaxQueryDuration func() time.Duration
+	// GetContactAge returns the time since the last heartbeat from a scheduler.
+	GetContactAge func() time.Duration
+	// UploadLimit limits all response bodies, in bytes per second. Zero is unlimited.
+	UploadLimit float64
+	// QueryCapacity limits reads per second. Zero is unlimited.
+	QueryCapacity float64
+	// EngineURL is the HTTP endpoint of the worker's query engine, if it has one.
+	EngineURL string
+}
+
+// Server is the http.Handler of a worker.
+type Server struct {
+	config Config
+	// The limiters and the engine are nil if they are not configured.
+	uploadLimiter atomic.Pointer[uploadLimiter]
+	queryLimiter  *rate.Limiter
+	engine        *engine
+	counters      counters
+	responses     responseTable
+	starvation    starvationGuard
+	startedAt     time.Time
+}
+
+// statusError is a failure with its own HTTP status.
+type statusError struct {
+	status  int
+	message string
+}
+
+func (e *statusError) Error() string { return e.message }
+
+func newStatusError(status int, format string, arguments ...any) error {
+	return &statusError{status, fmt.Sprintf(format, arguments...)}
+}
+
+// New returns a Server, or an error that names the invalid part of config.
+func New(config Config) (*Server, error) {
+	server := &Server{config: config, startedAt: time.Now()}
+	if config.UploadLimit < 0 || config.QueryCapacity < 0 {
+		return nil, fmt.Errorf("upload limit %g and query capacity %g must not be negative", config.UploadLimit, config.QueryCapacity)
+	}
+	server.SetUploadLimit(config.UploadLimit)
+	if config.QueryCapacity > 0 {
+		server.queryLimiter = newLimiter(config.QueryCapacity)
+	}
+	var err error
+	if config.EngineURL != "" {
+		server.engine, err = newEngine(config.EngineURL)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return server, nil
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.URL.Path == workerapi.ProbePath {
+		if s.config.GetContactAge != nil {
+			writer.Header().Set(workerapi.ContactAgeHeader, s.config.GetContactAge().Round(time.Millisecond).String())
+		}
+		return
+	}
+	response := &response{server: s, writer: writer, request: request, status: http.StatusOK}
+	version, err := s.serveVersion(response)
+	if err == nil {
+		response.sendHeader()
+		return
+	}
+	if errors.Is(err, chunkstore.ErrCorrupt) && s.config.OnCorrupt != nil {
+		s.config.OnCorrupt(version, err)
+	}
+	s.counters.failures.Add(1)
+	response.sendError(err)
+}
+
+func (s *Server) serveVersion(response *response) (version uint64, err error) {
+	request := response.request
+	version, suffix, err := parseRoute(request)
+	if err != nil {
+		return 0, err
+	}
+	s.counters.requests.Add(1)
+	if value := request.Header.Get(workerapi.RefuseReplacedHeader); value != "" && s.config.IsRefused != nil {
+		query, err := workerapi.ParseStaleQuery(value)
+		if err != nil {
+			return version, newStatusError(http.StatusBadRequest, "%v", err)
+		}
+		if s.config.IsRefused(version, query) {
+			return version, newStatusError(workerapi.StatusReplaced, "version %d has been replaced", version)
+		}
+	}
+	if s.config.GetCaller != nil {
+		response.caller = s.config.GetCaller(request)
+	}
+	if response.caller.Role == pki.RoleScheduler && s.isLimitTooLow() {
+		return version, newStatusError(workerapi.StatusLimitTooLow, "the query capacity or the upload limit is too low to serve gateways")
+	}
+	response.isEngineQuery = suffix == workerapi.QuerySuffix
+	if response.isGateway() && !response.isEngineQuery && !s.isLimitTooLow() {
+		name, startedAt := response.getGuardedName(), s.getUptime()
+		response.isExempt = s.starvation.startRead(name, response.caller.Name, startedAt)
+		defer func() {
+			refusal, hasStatus := errors.AsType[*statusError](err)
+			s.starvation.finishRead(response, name, hasStatus && refusal.status == workerapi.StatusOverloaded, startedAt)
+		}()
+	}
+	if s.queryLimiter != nil && response.isGateway() {
+		if err := s.admitQuery(request.Context(), response.isExempt); err != nil {
+			return version, err
+		}
+	}
+	if err := response.admitResponse(); err != nil {
+		return version, err
+	}
+	defer response.releaseMemory()
+	pin, err := s.config.Store.Pin(version)
+	if err != nil {
+		return version, err
+	}
+	defer pin.Release()
+	response.startDeadline()
+	switch suffix {
+	case workerapi.ProofSuffix:
+		return version, serveProof(response, pin)
+	case workerapi.RowsProofSuffix:
+		return version, serveRowsProof(response, pin, version)
+	case workerapi.RowsSuffix:
+		return version, serveRows(response, pin, version)
+	case workerapi.QuerySuffix:
+		return version, s.serveEngineQuery(response, pin, version)
+	default:
+		return version, serveBytes(response, pin)
+	}
+}
+
+var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.RowsSuffix, workerapi.QuerySuffix}
+
+func parseRoute(request *http.Request) (version uint64, suffix string, err error) {
+	id, hasPrefix := strings.CutPrefix(request.URL.Path, workerapi.VersionPrefix)
+	if index := strings.IndexByte(id, '/'); index >= 0 {
+		id, suffix = id[:index], id[index:]
+	}
+	version, err = strconv.ParseUint(id, 10, 64)
+	if !hasPrefix || err != nil || !slices.Contains(routeSuffixes, suffix) {
+		return 0, "", newStatusError(http.StatusBadRequest, "invalid path %q", request.URL.Path)
+	}
+	isAllowed := request.Method == http.MethodGet || request.Method == http.MethodHead
+	if suffix == workerapi.QuerySuffix {
+		isAllowed = request.Method == http.MethodPost
+	}
+	if !isAllowed {
+		return 0, "", newStatusError(http.StatusBadRequest, "method %s is not valid for %q", request.Method, request.URL.Path)
+	}
+	return version, suffix, nil
+}

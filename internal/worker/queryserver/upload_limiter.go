@@ -1,0 +1,100 @@
+package queryserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+)
+
+const (
+	// minResponseRate, in bytes per second, is the least share for which a response is admitted: one frame of a proof.
+	minResponseRate = 16 << 10
+	// minQueueLength responses are admitted at any upload limit.
+	minQueueLength = 8
+)
+
+// uploadLimiter shares the upload limit round-robin. A round takes burstDuration, however many
+// responses wait, so that none looks stalled. Only the head of the queue takes tokens, so a
+// cancelled response leaves no debt. All peers together have one position in the queue.
+type uploadLimiter struct {
+	tokens         *rate.Limiter
+	turn, peerTurn *semaphore.Weighted
+
+	mutex sync.Mutex
+	// queuedCount responses, with queuedBytes left to send, wait for tokens. One that waits for its reader does not count.
+	queuedCount int
+	queuedBytes int64
+}
+
+// newUploadLimiter returns nil if bytesPerSecond is zero.
+func newUploadLimiter(bytesPerSecond float64) *uploadLimiter {
+	if bytesPerSecond == 0 {
+		return nil
+	}
+	return &uploadLimiter{tokens: newLimiter(bytesPerSecond), turn: semaphore.NewWeighted(1), peerTurn: semaphore.NewWeighted(1)}
+}
+
+// SetUploadLimit replaces Config.UploadLimit, also for the responses in progress. It must not be negative.
+func (s *Server) SetUploadLimit(bytesPerSecond float64) {
+	s.uploadLimiter.Store(newUploadLimiter(bytesPerSecond))
+}
+
+// waitForTokens returns how many of count bytes the response may send now.
+func (l *uploadLimiter) waitForTokens(ctx context.Context, r *response, count int) (int, error) {
+	if r.isPeer() {
+		if err := l.peerTurn.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer l.peerTurn.Release(1)
+	}
+	if err := l.enqueueResponse(r); err != nil {
+		return 0, err
+	}
+	defer l.dequeueResponse(r)
+	if err := l.turn.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer l.turn.Release(1)
+	count = min(count, l.getGrantSize(r))
+	return count, l.tokens.WaitN(ctx, count)
+}
+
+// enqueueResponse refuses a gateway's response, before its first byte, if it would keep others from finishing.
+func (l *uploadLimiter) enqueueResponse(r *response) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !r.headerSent && r.isGateway() && l.queuedCount > 0 {
+		limit := float64(l.tokens.Limit())
+		isFull := !r.isExempt && float64(l.queuedCount) >= max(limit/minResponseRate, minQueueLength)
+		// An answer of under a second is negligible beside the deadline.
+		isTooLong := float64(r.remainingSize) > limit && !r.deadline.IsZero() && float64(l.queuedBytes+r.remainingSize) > limit*time.Until(r.deadline).Seconds()
+		if isFull || isTooLong {
+			return newStatusError(workerapi.StatusOverloaded, "the worker is at its upload limit of %.0f B/s", limit)
+		}
+	}
+	l.queuedCount++
+	l.queuedBytes += r.remainingSize
+	return nil
+}
+
+func (l *uploadLimiter) dequeueResponse(r *response) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queuedCount--
+	l.queuedBytes -= r.remainingSize
+}
+
+// getGrantSize gives an audit, and the peers, as much as all gateways together.
+func (l *uploadLimiter) getGrantSize(r *response) int {
+	if !r.isGateway() {
+		return l.tokens.Burst()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(l.tokens.Burst()/l.queuedCount, 1)
+}

@@ -1,0 +1,265 @@
+// Package workercore is the logic of a worker: it applies assignments, runs
+// downloads within the budget, and reports how the disk differs from the
+// assignment. It has no I/O, clock or goroutine, and is deterministic.
+//
+// The driver must:
+//  1. call StreamOpened, Receive and StreamClosed for the control stream, and
+//     reopen the stream whenever it closes;
+//  2. answer every Fetch, Verify, Delete and ComputeRoot of Output;
+//  3. call Tick at NextDeadline, which any event can change.
+package workercore
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Config is the state of a worker at its start.
+type Config struct {
+	// Seed determines the sessions and all jitter. It must differ at every start.
+	Seed uint64
+	Spec *pb.WorkerSpec
+	// ClusterID and Number are the values of the last SaveCluster, if any.
+	ClusterID string
+	Number    uint64
+	// RevokedNodes is the last result of GetRevokedNodes.
+	RevokedNodes []string
+	// HasCompleteRevocations and AreRevocationsUnknown are the last results of the methods of those names.
+	HasCompleteRevocations, AreRevocationsUnknown bool
+	// Refusals is the last result of TakeRefusals, which was RefusalsAge ago.
+	Refusals    Refusals
+	RefusalsAge time.Duration
+	Copies      []Copy
+	Partials    []Partial
+	Leaving     bool
+	// HasLocalFile, if set, reports whether the adopt directory has a file with the
+	// chunk's size and SHA-256.
+	HasLocalFile func(chunk *pb.ChunkSpec) bool
+	// OffersLocalFiles means that the driver will call SetOfferedBelow.
+	OffersLocalFiles bool
+	// ConnectionWindow is the number of bytes that one of the driver's connections delivers
+	// in a round trip. Zero is unlimited.
+	ConnectionWindow int64
+}
+
+// Copy is a complete copy on disk. Size and SHA256 are those of its order.
+type Copy struct {
+	Version uint64
+	Size    int64
+	SHA256  string
+	// SharedInode is that of the file if it has several hard links, and otherwise zero.
+	SharedInode uint64
+	// IsUnreadable lets a Partial of the same version resume.
+	IsUnreadable bool
+}
+
+// Partial is an unfinished download on disk.
+type Partial struct {
+	Version  uint64
+	Received int64
+}
+
+// Core is one worker. It is not safe for concurrent use.
+type Core struct {
+	output           Output
+	random           *rand.Rand
+	spec             *pb.WorkerSpec
+	hasLocalFile     func(chunk *pb.ChunkSpec) bool
+	connectionWindow int64
+	leaving          bool
+	// offeredBelow is the value of the last SetOfferedBelow.
+	offeredBelow uint64
+	// awaitsFirstOffer means that a new data directory may yet adopt the copies that its
+	// name has in the records. Reporting them absent would start their downloads elsewhere.
+	awaitsFirstOffer bool
+
+	settings settings.Settings
+	// hasCommittedSettings is false while settings are defaults or from a Welcome.
+	hasCommittedSettings bool
+	revocations          revocationState
+	// isRestoring is that of the newest assignment or heartbeat.
+	isRestoring bool
+
+	clusterID string
+	// highestNumber never decreases, even across sessions.
+	highestNumber uint64
+	// sampledNumber is the newest number in appliedTimes.
+	sampledNumber uint64
+	// sampleAt is when appliedTimes next takes a sample of highestNumber.
+	sampleAt     time.Duration
+	appliedTimes timeline.Timeline
+	// commitTimes holds the Assignment.commit_ages received.
+	commitTimes timeline.Timeline
+	// synchronizedAt is the last heartbeat after a full assignment, or Never. A scheduler without a quorum sends only the assignment.
+	synchronizedAt time.Duration
+	// haveRefusalsChanged is cleared by TakeRefusals.
+	haveRefusalsChanged bool
+	stream              streamState
+	session             sessionState
+	// registerAt is when the next session starts, or Never.
+	registerAt time.Duration
+	// evictionCount is the number of Unregistered updates in quick succession.
+	evictionCount int
+
+	replicas map[uint64]replica
+	contents contentIndex
+	// linkCounts holds the number of replicas in each link group.
+	linkCounts    map[uint32]int
+	lastLinkGroup uint32
+	// usedBytes is the sum of all charges, one for each link group; transientBytes, of patches
+	// and of the files being deleted.
+	usedBytes, transientBytes int64
+	reporter                  reporter
+	roots                     btree.Map[uint64, *pb.CopyRoot]
+	diskError                 string
+	peerFaults                []peerFault
+
+	// downloads has every version with an ASSIGNED entry, a partial file or a
+	// verification in flight.
+	downloads map[uint64]*download
+	// queue holds the downloads that can make progress, in priority order.
+	queue []*download
+	// fetches holds the ranges in flight.
+	fetches []*fetch
+	// verifying holds the downloads with a verification in flight.
+	verifying []*download
+	budget    budget
+	// originDelays has the key download.getOrigin.
+	originDelays map[string]sourceDelays
+	// slowUntil holds the slow sources, with the end of each mark.
+	slowUntil map[sourceKey]time.Duration
+	// scheduleAt is when a waiting download can next start a range.
+	scheduleAt time.Duration
+}
+
+// sessionState is reset at every new session.
+type sessionState struct {
+	// id is zero during the pause after an Unregistered.
+	id        uint64
+	startedAt time.Duration
+	// incarnation is zero until the first full assignment.
+	incarnation, applied, checksum, sequence uint64
+	entryCount                               int
+	status                                   *pb.WorkerStatus
+	receivedBytes                            int64
+	// commandVersion is that of the session's latest assignment.
+	commandVersion uint32
+	// busyTime is the time with a non-empty queue, up to busyUntil.
+	busyTime, busyUntil time.Duration
+	busy                bool
+}
+
+// New returns a worker with a new session and no stream.
+func New(config Config, output Output, now time.Duration) *Core {
+	c := &Core{
+		output:           output,
+		random:           rand.New(rand.NewPCG(config.Seed, 0)),
+		spec:             config.Spec,
+		hasLocalFile:     config.HasLocalFile,
+		connectionWindow: config.ConnectionWindow,
+		awaitsFirstOffer: config.OffersLocalFiles && len(config.Copies) == 0,
+		leaving:          config.Leaving,
+		settings:         settings.Default(),
+		clusterID:        config.ClusterID,
+		highestNumber:    config.Number,
+		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.HasCompleteRevocations, areUnknown: config.AreRevocationsUnknown},
+		replicas:         make(map[uint64]replica, len(config.Copies)),
+		linkCounts:       map[uint32]int{},
+		downloads:        map[uint64]*download{},
+		budget:           budget{startedAt: now},
+		contents:         make(contentIndex, 0, len(config.Copies)),
+		originDelays:     map[string]sourceDelays{},
+		slowUntil:        map[sourceKey]time.Duration{},
+		scheduleAt:       timeline.Never,
+		synchronizedAt:   timeline.Never,
+	}
+	c.reporter.phase = c.random.Float64()
+	for _, partial := range config.Partials {
+		c.replicas[partial.Version] = replica{file: filePartial, charge: partial.Received}
+		c.downloads[partial.Version] = &download{
+			version: partial.Version, received: partial.Received, nextOffset: partial.Received, untrusted: true,
+			// With nothing to resume, as after an interrupted build, any method may be selected.
+			restarting: partial.Received == 0,
+		}
+	}
+	for _, held := range config.Copies {
+		if partial, found := c.replicas[held.Version]; found && held.IsUnreadable {
+			partial.shadowed = shadowedCopy{held.Size, fileUnreadable}
+			c.replicas[held.Version] = partial
+			continue
+		}
+		fingerprint := nodeprotocol.ComputeFingerprint(held.SHA256)
+		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: fingerprint}
+		c.contents = append(c.contents, contentKey{fingerprint, held.Version})
+		delete(c.downloads, held.Version)
+	}
+	slices.SortFunc(c.contents, compareContentKeys)
+	for _, held := range c.replicas {
+		c.usedBytes += held.charge + held.shadowed.charge
+	}
+	c.loadLinkGroups(config.Copies)
+	c.loadRefusals(config.Refusals, now-config.RefusalsAge)
+	c.startSession(now)
+	return c
+}
+
+// NextDeadline returns when Tick is next due, or Never.
+func (c *Core) NextDeadline() time.Duration {
+	deadline := min(c.scheduleAt, c.registerAt)
+	if c.stream.open {
+		deadline = min(deadline, c.stream.contactDeadline, c.getReportDeadline())
+	}
+	for _, f := range c.fetches {
+		deadline = min(deadline, f.deadline)
+	}
+	return deadline
+}
+
+// Tick runs the timers that are due.
+func (c *Core) Tick(now time.Duration) {
+	if now >= c.registerAt {
+		c.renewSession(now)
+	}
+	c.checkContact(now)
+	c.cancelHungFetches(now)
+	if now >= c.scheduleAt {
+		c.scheduleDownloads(now)
+	}
+	c.sendDueReport(now)
+}
+
+// SetSpec registers a new session with another spec.
+func (c *Core) SetSpec(spec *pb.WorkerSpec, now time.Duration) {
+	c.spec = spec
+	c.renewSession(now)
+}
+
+// SetLeaving starts or stops asking for a drain.
+func (c *Core) SetLeaving(leaving bool, now time.Duration) {
+	c.leaving = leaving
+	c.reporter.changed = true
+	c.sendDueReport(now)
+}
+
+// SetOfferedBelow says that AdoptLocalFile has been called for every version below
+// this ID that has a file in the adopt directory.
+func (c *Core) SetOfferedBelow(version uint64) { c.offeredBelow = version }
+
+// finishEvent ends every event that can change the queue or the differences.
+func (c *Core) finishEvent(now time.Duration) {
+	c.scheduleDownloads(now)
+	c.sendDueReport(now)
+}
+
+// addJitter returns a random duration in [duration/2, duration].
+func (c *Core) addJitter(duration time.Duration) time.Duration {
+	return duration/2 + time.Duration(c.random.Int64N(int64(duration/2)+1))
+}

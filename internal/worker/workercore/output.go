@@ -1,0 +1,134 @@
+package workercore
+
+import (
+	"time"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Output receives the actions of a Core. Its methods must not block or call the
+// Core. For one version, Fetches, one Verify or one Delete are unanswered, never a mix.
+type Output interface {
+	// SendHello and SendReport write to the open stream.
+	SendHello(hello *pb.Hello)
+	SendReport(report *pb.WorkerReport)
+	// Reconnect closes the stream and opens one to another scheduler. The Core
+	// ignores updates until the next StreamOpened.
+	Reconnect(reason error)
+	// SaveCluster stores the values for the next Config. They must be durable
+	// before any later Fetch, Verify or Delete takes effect.
+	// number is the first that the worker has applied in its highest epoch.
+	SaveCluster(clusterID string, number uint64)
+	// Fetch stores a range in the version's partial file or, for a patch, in a scratch file
+	// that Verify and Delete remove. It is answered by RangeFinished. While bytes arrive, the
+	// driver calls RangeProgressed at least once per heartbeat interval.
+	Fetch(request FetchRequest)
+	// CancelFetch aborts every Fetch of the version. Each is still answered.
+	CancelFetch(version uint64)
+	// Verify makes a durable complete copy that matches the order. It is answered by
+	// VerifyFinished.
+	Verify(request VerifyRequest)
+	// Delete stops new reads of the version and removes its file, if there is one.
+	// DeleteFinished answers it once the reads in flight have ended and the removal
+	// is durable; the driver retries until then.
+	Delete(version uint64, cause DeleteCause)
+	// ComputeRoot asks for the root and the format of a complete copy. RootComputed
+	// answers it, unless the copy is lost first.
+	ComputeRoot(version uint64)
+}
+
+// FetchRequest names a range of a version and its source.
+type FetchRequest struct {
+	Version uint64
+	Order   *pb.DownloadOrder
+	// Offset identifies the range among those of the version, which end in any order.
+	Offset, Length int64
+	// Source is ORIGIN or PEER for a range of the object, and PATCH for one of its patch.
+	Source pb.TransferSource
+	// Peer is the order's source. If it is nil, the driver selects the holder PeerIndex,
+	// modulo the number of other holders.
+	Peer      *pb.RoutingWorker
+	PeerIndex int
+	// Proven asks the peer for a proof under the order's root. The budget covers it.
+	Proven bool
+}
+
+// FetchResult is the outcome of a Fetch.
+type FetchResult struct {
+	// Received is the number of leading bytes stored, those of RangeProgressed included.
+	Received int64
+	// Rejected means that the source certainly sent no data, as after a refused
+	// connection or an error status. Otherwise the whole range counts against the
+	// budget, because unread bytes may have crossed the network.
+	Rejected bool
+	Fault    Fault
+	Message  string
+	// RetryAfter is the delay that a throttling origin has asked for.
+	RetryAfter time.Duration
+	// ResponseDelay is the time from sending the request on an open connection to the
+	// response's header. Zero means unknown.
+	ResponseDelay time.Duration
+	// PeerID is the worker that caused a FaultInvalidProof.
+	PeerID uint32
+}
+
+// VerifyRequest names a file to verify.
+type VerifyRequest struct {
+	Version uint64
+	Order   *pb.DownloadOrder
+	Method  Method
+	// Bases holds the copy to link, or the copies that the patch refers to.
+	Bases []uint64
+	// NeedsRoot asks for a RootComputed just before a successful VerifyFinished.
+	NeedsRoot bool
+}
+
+// Method is where a Verify gets the bytes of a copy.
+type Method uint8
+
+// Methods.
+const (
+	// VerifyDownload checks the partial file.
+	VerifyDownload Method = iota
+	// VerifyAdopted checks a file of the adopt directory.
+	VerifyAdopted
+	// VerifyLink shares the file of a copy with the same bytes.
+	VerifyLink
+	// VerifyPatch builds the file from the fetched patch and its bases.
+	VerifyPatch
+	methodCount
+)
+
+// Fault classifies the failure of a Fetch or a Verify.
+type Fault uint8
+
+// Faults.
+const (
+	FaultNone Fault = iota
+	// FaultTransient is a failure that a retry can resolve, or a cancellation.
+	FaultTransient
+	// FaultNoPeer means that no other worker holds the version.
+	FaultNoPeer
+	// FaultObject means that the object is missing, has another size or hash than the
+	// order, or is invalid in its format.
+	FaultObject
+	// FaultDisk means that the local disk is full or failing.
+	FaultDisk
+	// FaultAccess means that the origin refuses this worker.
+	FaultAccess
+	// FaultInvalidProof means that a peer has sent bytes that are not the object's.
+	FaultInvalidProof
+)
+
+// DeleteCause is why a file is deleted.
+type DeleteCause uint8
+
+// Delete causes.
+const (
+	// DeleteDropped removes a complete copy whose entry is DROPPING.
+	DeleteDropped DeleteCause = iota
+	// DeletePartial removes an unverified file.
+	DeletePartial
+	// DeleteCorrupt removes a file that does not have its version's bytes.
+	DeleteCorrupt
+)

@@ -1,0 +1,119 @@
+package workercore
+
+import (
+	"slices"
+	"time"
+)
+
+// This file divides a download into ranges (journal/ranges-in-flight.md).
+
+const (
+	// maxOutstandingBytes limits the ranges in flight when the budget is larger. It
+	// bounds the delay of a preemption, and keeps large chunks from sharing the link.
+	maxOutstandingBytes = 64 << 20
+	maxFetchCount       = 64
+	// connectionsPerDownload limits the ranges in flight of one download, which together can
+	// hold the whole budget. So the first cycle takes every connection through slow start.
+	connectionsPerDownload = 16
+	// A range waits until its whole length is free, and holds it until its bytes arrive. From a
+	// source whose delay exceeds cycle/distantDelayDivisor, later ranges are therefore up to
+	// distantRangeDivisor times shorter. TCP paces them by the longest that it has delivered.
+	distantDelayDivisor = 8
+	distantRangeDivisor = 4
+	// Free budget is never split below efficientRangeSize, and a cycle has at most
+	// shortRangesPerCycle ranges below it. So a low budget needs few requests and connections.
+	efficientRangeSize  = 128 << 10
+	shortRangesPerCycle = 8
+	// A range may be as long as arrives within cycle/windowsPerCycle at one
+	// Config.ConnectionWindow per round trip.
+	windowsPerCycle = 32
+
+	// A proof has one hash of 32 bytes for each group of 16 KiB. At each end it also has a
+	// partial leaf of under 1 KiB, and a path of at most 40 hashes.
+	bytesPerProofByte = 512
+	fixedProofSize    = 2 * (1024 + 40*32)
+	// minProvenBudget is the smallest cycle budget of which half is twice fixedProofSize.
+	minProvenBudget = 4 * fixedProofSize
+	// minProvenCharge keeps fixedProofSize to a small share of a range.
+	minProvenCharge = 16 * fixedProofSize
+)
+
+func getMaxProofSize(length int64) int64 { return length/bytesPerProofByte + fixedProofSize }
+
+func (c *Core) isProven(d *download) bool {
+	return d.isFromPeer() && d.order.Chunk.Root != "" && c.getCycleBudget() >= minProvenBudget
+}
+
+func (c *Core) getMaxOutstandingBytes() int64 { return min(c.getCycleBudget(), maxOutstandingBytes) }
+
+// getMinCharge returns how much budget must be free for a range of d.
+func (c *Core) getMinCharge(d *download) int64 {
+	budget := c.getMaxOutstandingBytes()
+	charge := budget / connectionsPerDownload
+	if c.getDelays(d).lowestResponse > c.settings.Cycle/distantDelayDivisor {
+		charge /= distantRangeDivisor
+	}
+	if c.isProven(d) {
+		charge = max(charge, min(minProvenCharge, budget/2))
+	}
+	return max(1, charge, min(efficientRangeSize, budget/shortRangesPerCycle))
+}
+
+// getMaxCharge returns the most budget that one range of d takes. It is a multiple of
+// minCharge, so that no unusable remainder is left, or else one connection's share.
+func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
+	charge, delay := c.connectionWindow, c.getDelays(d).lowestResponse
+	switch {
+	case d.source.needsProbe:
+		return minCharge
+	case c.connectionWindow == 0:
+		return maxOutstandingBytes
+	case delay > 0:
+		charge *= max(1, int64(c.settings.Cycle/windowsPerCycle/delay))
+	}
+	return max((charge+minCharge-1)/minCharge*minCharge, c.getMaxOutstandingBytes()/connectionsPerDownload)
+}
+
+// getOpenWindow returns how many more bytes may be in flight, whatever the budget.
+func (c *Core) getOpenWindow() int64 {
+	if len(c.fetches) >= maxFetchCount {
+		return 0
+	}
+	return maxOutstandingBytes - c.budget.downloads.outstanding
+}
+
+// getAllowance returns the bytes that may be requested now.
+func (c *Core) getAllowance(now time.Duration) int64 {
+	return min(c.getFreeDownloadBudget(now), c.getOpenWindow())
+}
+
+func (c *Core) canStartRange(d *download) bool {
+	isProbing := d.source.needsProbe && len(d.fetches) > 0
+	hasConnection := len(d.fetches) < connectionsPerDownload && !isProbing
+	return d.countUnrequestedBytes() > 0 && hasConnection && !slices.ContainsFunc(d.fetches, (*fetch).isCancelled)
+}
+
+// startRanges requests as much of d as the allowance has beyond reserved.
+func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
+	minCharge := c.getMinCharge(d)
+	maxCharge := c.getMaxCharge(d, minCharge)
+	for c.canStartRange(d) {
+		next := d.getNextExtent()
+		freeShare, fetchCount := c.getFreeShare(d.getSourceKey(), now)
+		if freeShare < minCharge && fetchCount > 0 {
+			c.scheduleAt = min(c.scheduleAt, now+c.settings.Cycle)
+			return
+		}
+		available := min(c.getAllowance(now)-reserved, maxCharge, max(freeShare, minCharge))
+		length, overhead := next.end-next.start, int64(0)
+		if c.isProven(d) {
+			overhead = getMaxProofSize(min(length, max(available, minCharge)))
+		}
+		needed := min(length+overhead, minCharge)
+		if available < needed {
+			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(reserved+needed, now))
+			return
+		}
+		c.beginFetch(d, min(length, available-overhead), overhead, now)
+	}
+}

@@ -1,0 +1,59 @@
+package workercore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestRootIsReportedWithCompletion(t *testing.T) {
+	h := startIdleWorker(t)
+	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateAssigned, NeedsRoot: true, Download: newOrder(1, 100, reasonChange)}))
+	h.advanceUntil(func() bool { return len(h.report.Complete) > 0 })
+	assert.Equal(t, []*pb.CopyRoot{newTestRoot(1)}, h.report.Roots)
+	assert.Empty(t, h.rootRequests)
+}
+
+func TestRootOfStoredCopyIsReportedWhileNeeded(t *testing.T) {
+	h := startHolder(t, 1<<40)
+	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateListed, NeedsRoot: true}))
+	h.advanceTime(time.Minute)
+	assert.Equal(t, []*pb.CopyRoot{newTestRoot(1)}, h.report.Roots)
+	assert.Equal(t, []uint64{1}, h.rootRequests)
+	h.setState(1, stateListed)
+	h.advanceTime(time.Minute)
+	assert.Empty(t, h.report.Roots)
+}
+
+func TestDiskErrorFailsHungDownloadUntilRecovery(t *testing.T) {
+	h := startIdleWorker(t)
+	h.verifyTime = time.Hour
+	h.assignVersion(1, 100, reasonChange)
+	h.advanceTime(time.Second)
+	h.core.SetDiskError("fsync hangs", h.now)
+	assert.Equal(t, "fsync hangs", h.report.DiskError)
+	require.Len(t, h.report.Failures, 1)
+	assert.Equal(t, pb.FailureKind_FAILURE_KIND_DISK, h.report.Failures[0].Kind)
+
+	h.verifyTime = 0
+	h.core.SetDiskError("", h.now)
+	h.assignVersion(2, 100, reasonChange)
+	h.advanceTime(time.Second)
+	assert.Empty(t, h.report.DiskError)
+	assert.Equal(t, []uint64{2}, h.report.Complete)
+}
+
+func TestHigherCommandVersionRenewsSessionOnce(t *testing.T) {
+	h := startIdleWorker(t)
+	h.commandVersion++
+	h.sendAssignment(h.buildAssignment())
+	h.advanceTime(h.settings.SilenceTimeout())
+	h.connectStream()
+	h.sendAssignment(h.buildAssignment())
+	h.advanceTime(time.Minute)
+	assert.Equal(t, []error{ErrNewSession}, h.reconnects)
+}
