@@ -11,6 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
+const bitsPerByte = 8
+
 var secondsPerUnit = map[string]float64{"s": 1, "m": 60, "h": 3600}
 
 // ParseSize parses a byte count with an optional SI or IEC unit, such as 500MB
@@ -30,12 +32,21 @@ func FormatSize(size int64) string {
 	return humanize.Bytes(uint64(max(size, 0)))
 }
 
-// ParseByteRate parses a rate such as 50GB/h and returns bytes per second.
+// ParseByteRate parses a rate such as 50GB/h or 100Mbit/s, and returns bytes per second.
 func ParseByteRate(text string) (float64, error) {
 	amount, seconds := splitRate(text)
+	if prefix, isInBits := strings.CutSuffix(strings.ToLower(amount), "bit"); isInBits {
+		amount, seconds = prefix+"B", seconds*bitsPerByte
+	}
 	size, err := ParseSize(amount)
-	if err != nil || seconds == 0 {
-		return 0, fmt.Errorf("invalid rate %q: expected a size per s, m or h, such as 50GB/h", text)
+	switch {
+	case err != nil || seconds == 0:
+		return 0, fmt.Errorf("invalid rate %q: expected a size per s, m or h, such as 50GB/h or 100Mbit/s", text)
+	case size == 0 && strings.ContainsAny(amount, "123456789"):
+		// Zero can mean unlimited.
+		return 0, fmt.Errorf("invalid rate %q: the amount is below one byte; expected a unit, such as 0.5MB/s", text)
+	case size > 0 && strings.HasSuffix(amount, "b"):
+		return 0, fmt.Errorf("ambiguous rate %q: write B for bytes or bit for bits, such as 10MB/s or 80Mbit/s", text)
 	}
 	return float64(size) / seconds, nil
 }

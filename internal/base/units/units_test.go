@@ -25,7 +25,7 @@ func TestParseSize(t *testing.T) {
 }
 
 func TestParseRates(t *testing.T) {
-	for text, expected := range map[string]float64{"0": 0, "36GB/h": 1e7, "60 kB / M": 1000, "1MiB/s": 1 << 20} {
+	for text, expected := range map[string]float64{"0": 0, "36GB/h": 1e7, "60 kB / M": 1000, "1MiB/s": 1 << 20, "80Mbit/s": 1e7, "1 GBit/s": 125e6, "0.5MB/s": 5e5} {
 		rate, err := units.ParseByteRate(text)
 		require.NoError(t, err, text)
 		assert.Equal(t, expected, rate, text)
@@ -40,6 +40,13 @@ func TestParseRates(t *testing.T) {
 		assert.ErrorContains(t, err, `"`+text+`"`)
 		_, err = units.ParseEventRate(text)
 		assert.ErrorContains(t, err, `"`+text+`"`)
+	}
+}
+
+func TestByteRateThatWouldExceedTheTypedLimitIsRefused(t *testing.T) {
+	for text, expected := range map[string]string{"10Mb/s": "bits", "10mb/s": "bits", "1Gib/h": "bits", "0.5/s": "below one byte", "0.0001kB/s": "below one byte"} {
+		_, err := units.ParseByteRate(text)
+		assert.ErrorContains(t, err, expected, text)
 	}
 }
 
