@@ -874,8 +874,10 @@ type WorkerSpec struct {
 	// Under any load, it serves some reads of the gateways that it refuses. With a limit on
 	// its reads or their bytes, other gateways can prevent that.
 	AdmitsStarvedGateways bool `protobuf:"varint,10,opt,name=admits_starved_gateways,json=admitsStarvedGateways,proto3" json:"admits_starved_gateways,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The allocation unit of its file system in bytes; see nodeprotocol.GetCopyCharge.
+	BlockSize     uint32 `protobuf:"varint,11,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerSpec) Reset() {
@@ -976,6 +978,13 @@ func (x *WorkerSpec) GetAdmitsStarvedGateways() bool {
 		return x.AdmitsStarvedGateways
 	}
 	return false
+}
+
+func (x *WorkerSpec) GetBlockSize() uint32 {
+	if x != nil {
+		return x.BlockSize
+	}
+	return 0
 }
 
 // WorkerStatus is the committed condition of a worker.
@@ -1617,7 +1626,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x81\x03\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xa0\x03\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -1630,7 +1639,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\fupload_limit\x18\b \x01(\x01B\x04\x88\xb5\x18\x02R\vuploadLimit\x12)\n" +
 	"\rfeature_level\x18\t \x01(\rB\x04\x88\xb5\x18\x02R\ffeatureLevel\x12<\n" +
 	"\x17admits_starved_gateways\x18\n" +
-	" \x01(\bB\x04\x88\xb5\x18\x03R\x15admitsStarvedGateways\"\x99\x02\n" +
+	" \x01(\bB\x04\x88\xb5\x18\x03R\x15admitsStarvedGateways\x12\x1d\n" +
+	"\n" +
+	"block_size\x18\v \x01(\rR\tblockSize\"\x99\x02\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
 	"\n" +
