@@ -14,6 +14,8 @@ type gatewayResponse struct {
 	err    error
 	// Neither is set unless the response names a snapshot that the client may read.
 	isCurrent, isStale bool
+	// needsAllowStale means that the gateway answers only with the parameter allow_stale.
+	needsAllowStale bool
 }
 
 func (r *gatewayResponse) closeAnswer() {

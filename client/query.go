@@ -146,7 +146,14 @@ func (c *Client) retryGateway(ctx context.Context, query Query, consumeAnswer fu
 	defer search.stale.closeAnswer()
 	var isTransient bool
 	err := c.retry(ctx, c.gatewayNames, &c.gatewayIndex, func(index int, timeout time.Duration) error {
-		response := search.selectResponse(c.requestRows(ctx, index, query, timeout))
+		// The preceding release's gateways refuse the parameter allow_stale, so it only follows a refusal.
+		strictQuery := query
+		strictQuery.AllowStale = false
+		response := c.requestRows(ctx, index, strictQuery, timeout)
+		if query.AllowStale && response.needsAllowStale {
+			response = c.requestRows(ctx, index, query, timeout)
+		}
+		response = search.selectResponse(response)
 		if response.err == nil {
 			response.err = consumeAnswer(response.answer)
 		}
@@ -203,7 +210,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeoutFactor * c.config.AttemptTimeout}
 		return result
 	}
-	problem.Stale, result.err = result.isStale, problem
+	problem.Stale, result.err, result.needsAllowStale = result.isStale, problem, problem.Code == "stale_snapshot"
 	if isTransientStatus(problem.Status) {
 		result.err = transientError{error: problem}
 	}
@@ -223,6 +230,9 @@ func (q Query) buildURL(gateway string) string {
 		q.From, q.To = DatasetStart, DatasetEnd
 	}
 	parameters := url.Values{}
+	if q.AllowStale {
+		parameters.Set("allow_stale", "true")
+	}
 	if q.From != DatasetStart || q.IsFromLiteral {
 		parameters.Set("from", strconv.FormatInt(q.From, 10))
 	}

@@ -16,6 +16,7 @@ paths:
       summary: List the datasets and their visible key ranges
       parameters:
         - $ref: "#/components/parameters/MinSnapshot"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: The datasets, by name.
@@ -36,6 +37,7 @@ paths:
         - $ref: "#/components/parameters/To"
         - $ref: "#/components/parameters/AllowGaps"
         - $ref: "#/components/parameters/MinSnapshot"
+        - $ref: "#/components/parameters/AllowStale"
         - {name: limit, in: query, description: The default lists every chunk., schema: {type: integer, minimum: 1, maximum: 10000}}
         - name: cursor
           in: query
@@ -57,6 +59,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Dataset"
         - $ref: "#/components/parameters/MinSnapshot"
+        - $ref: "#/components/parameters/AllowStale"
         - {name: since, in: query, schema: {$ref: "#/components/schemas/Number"}}
         - {name: cursor, in: query, description: The next_cursor of the previous answer., schema: {type: string}}
       responses:
@@ -75,6 +78,7 @@ paths:
       - $ref: "#/components/parameters/Version"
       - {name: sha256, in: path, required: true, schema: {$ref: "#/components/schemas/SHA256"}}
       - $ref: "#/components/parameters/MinSnapshot"
+      - $ref: "#/components/parameters/AllowStale"
     get:
       operationId: getVersion
       summary: Read the immutable bytes of a visible or retained version
@@ -117,6 +121,7 @@ paths:
       - $ref: "#/components/parameters/VisibleFrom"
       - $ref: "#/components/parameters/Version"
       - $ref: "#/components/parameters/MinSnapshot"
+      - $ref: "#/components/parameters/AllowStale"
     get:
       operationId: getVersionByNumber
       summary: Read a version without naming its SHA-256
@@ -132,6 +137,7 @@ paths:
         - $ref: "#/components/parameters/To"
         - $ref: "#/components/parameters/AllowGaps"
         - $ref: "#/components/parameters/MinSnapshot"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: JSON Lines in key order.
@@ -154,6 +160,7 @@ paths:
         - $ref: "#/components/parameters/To"
         - $ref: "#/components/parameters/AllowGaps"
         - $ref: "#/components/parameters/MinSnapshot"
+        - $ref: "#/components/parameters/AllowStale"
         - name: require_agreement
           in: query
           description: Return only bytes on which the engines of two operators agree. With false, one worker can forge the answer.
@@ -180,7 +187,7 @@ paths:
       operationId: getReadiness
       summary: Check that the gateway serves queries
       responses:
-        "200": {description: The gateway has started. It may be stale.}
+        "200": {description: The gateway answers queries without allow_stale.}
         "503": {description: "The gateway is starting, shutting down, or alone cut off from the schedulers."}
   /metrics:
     get:
@@ -219,6 +226,11 @@ components:
       in: query
       description: Wait briefly for this snapshot, then fail with snapshot_behind.
       schema: {$ref: "#/components/schemas/Number"}
+    AllowStale:
+      name: allow_stale
+      in: query
+      description: Accept a marked answer of a stale gateway instead of stale_snapshot. The gateway's --serve-stale makes it the default.
+      schema: {type: boolean, default: false}
   headers:
     Snapshot:
       description: The snapshot of the answer.
@@ -333,6 +345,7 @@ components:
             - not_ready
             - snapshot_behind
             - stale_snapshot
+            - root_unknown
             - chunk_unavailable
             - workers_overloaded
             - query_timeout

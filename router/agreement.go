@@ -253,7 +253,7 @@ func (s *agreementStream) newError(unmatched []vote) error {
 		failureDetails, causes = append(failureDetails, entry.err.Error()), append(causes, entry.err)
 	}
 	cause := chooseCause(causes)
-	isTransient := errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrReplaced) || errors.Is(cause, ErrUnavailable)
+	isTransient := errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrUnavailable)
 	if len(s.dissenters) > 0 {
 		failureDetails = append(failureDetails, skipAgreementAdvice)
 	}
@@ -269,7 +269,7 @@ func (s *agreementStream) newError(unmatched []vote) error {
 func (s *agreementStream) canRetry(entry voterFailure) bool {
 	request := s.requests[entry.operator]
 	switch {
-	case errors.Is(entry.err, ErrRejected) || errors.Is(entry.err, ErrNoEngine) || errors.Is(entry.err, ErrReplaced):
+	case errors.Is(entry.err, ErrRejected) || errors.Is(entry.err, ErrNoEngine):
 		return false
 	case s.accepted.id.number > request.acceptedNumber:
 		return true

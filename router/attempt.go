@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strconv"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
@@ -32,16 +30,6 @@ type attempt struct {
 	worker  *Worker
 	index   int
 	request httpcodec.Request
-	// staleQuery is the query if it is stale, and otherwise nil.
-	staleQuery *Query
-	// contentRange is the expected Content-Range, or empty if request has no Range.
-	contentRange string
-	// rangeSize is the length of that range.
-	rangeSize int64
-	// root is nil if the answer is unproven.
-	root *proof.Root
-	// repeatedSize is the number of leading bytes of the answer that the stream has already returned.
-	repeatedSize int64
 	// run is nil while the attempt is on the stream's goroutine, to which it and cancelled belong.
 	run       *backgroundRun
 	cancelled bool
@@ -58,13 +46,8 @@ type attempt struct {
 }
 
 func (a *attempt) sendRequest(connection *workerclient.Connection) error {
-	request := a.request
-	if a.staleQuery != nil {
-		// The value includes the query's age, so it is computed at the last moment.
-		request.Fields = append(request.Fields, httpcodec.Field{Name: workerapi.RefuseReplacedHeader, Value: a.staleQuery.describeStaleness().String()})
-	}
 	a.connection = connection
-	return connection.Send(&request)
+	return connection.Send(&a.request)
 }
 
 func (a *attempt) receiveResponse(awaitHeader func(*workerclient.Connection) error) (err error) {
@@ -111,19 +94,12 @@ func (a *attempt) readErrorMessage() {
 
 // checkResponse sets the result fields from the header, and reports success.
 func (a *attempt) checkResponse() bool {
-	response, expectedStatus := a.response, http.StatusOK
-	if a.contentRange != "" {
-		expectedStatus = http.StatusPartialContent
-	}
+	response := a.response
 	a.outcome, a.cause = gatewaycore.Missing, ErrUnavailable
 	switch {
-	case response.StatusCode != expectedStatus:
+	case response.StatusCode != http.StatusOK:
 		a.outcome, a.cause = a.classifyStatus()
 		a.detail = "status " + strconv.Itoa(response.StatusCode)
-	case a.contentRange != "" && response.ContentLength != a.rangeSize:
-		a.detail = fmt.Sprintf("Content-Length is %d, expected %d", response.ContentLength, a.rangeSize)
-	case response.ContentRange != a.contentRange:
-		a.detail = fmt.Sprintf("Content-Range is %q, expected %q", response.ContentRange, a.contentRange)
 	case response.ContentLength < 0 && (a.request.Method != http.MethodPost || !response.IsChunked):
 		// The end of such a body could not be told from a broken connection.
 		a.detail = "the answer has no Content-Length"
@@ -156,8 +132,6 @@ func (a *attempt) classifyStatus() (outcome gatewaycore.Outcome, cause error) {
 		return gatewaycore.Overloaded, ErrOverloaded
 	case status == http.StatusServiceUnavailable:
 		return gatewaycore.Broken, ErrUnavailable
-	case status == workerapi.StatusReplaced && a.staleQuery != nil:
-		return gatewaycore.Rejected, ErrReplaced
 	case status == workerapi.StatusNotRows:
 		return gatewaycore.Missing, ErrNotRows
 	case status == workerapi.StatusNoEngine && isEngine:

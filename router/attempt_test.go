@@ -28,27 +28,6 @@ func startWorker(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *wor
 	return server, pool, &Worker{Name: "worker", Address: server.Listener.Addr().String()}
 }
 
-func TestPartialAnswerMustHaveTheRequestedRange(t *testing.T) {
-	var contentRange atomic.Value
-	_, pool, worker := startWorker(t, func(writer http.ResponseWriter, request *http.Request) {
-		assert.Equal(t, "bytes=12-15", request.Header.Get("Range"))
-		writer.Header().Set("Content-Range", contentRange.Load().(string))
-		writer.WriteHeader(http.StatusPartialContent)
-		_, _ = io.WriteString(writer, "four")
-	})
-	stream := &replicaStream{chunk: &Chunk{Size: 100}, target: readTarget{from: 10, to: 16}, offset: 2}
-	for value, expected := range map[string]gatewaycore.Outcome{
-		"bytes 12-15/100": gatewaycore.Succeeded, "bytes 10-13/100": gatewaycore.Missing, "bytes 12-15/99": gatewaycore.Missing, "": gatewaycore.Missing,
-	} {
-		contentRange.Store(value)
-		started := newProbe(worker)
-		stream.buildBytesRequest(started)
-		require.True(t, started.runExchange(t.Context(), pool))
-		started.releaseConnection()
-		assert.Equal(t, expected, started.outcome, "Content-Range %q", value)
-	}
-}
-
 func TestClosedIdleConnectionsAreNotAFailure(t *testing.T) {
 	var mustAbort atomic.Bool
 	server, pool, worker := startWorker(t, func(writer http.ResponseWriter, _ *http.Request) {

@@ -3,8 +3,6 @@ package router_test
 import (
 	"bytes"
 	"context"
-	"io"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -15,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
@@ -49,9 +46,9 @@ func TestEngineAnswers(t *testing.T) {
 		"misconfigured engines":    {false, faults{rejection, rejection}, nil},
 		"invalid query":            {false, faults{rejection, rejection, rejection}, router.ErrRejected},
 		"unconfirmed rejection":    {false, faults{rejection, overload, overload}, router.ErrOverloaded},
-		"broken answers":           {false, faults{breakage, breakage}, nil},
-		"stalled answers":          {false, faults{stall, stall}, nil},
-		"stalled and broken":       {false, faults{stall, breakage}, nil},
+		"broken answers":           {false, faults{breakage, breakage, breakage}, router.ErrEngineFailed},
+		"crashed engines":          {false, faults{{Status: http.StatusBadGateway}, {Status: http.StatusServiceUnavailable}}, nil},
+		"broken voter":             {true, faults{breakage}, nil},
 		"agreement":                {true, faults{}, nil},
 		"early forgery":            {true, faults{{Alter: flipByte(9)}}, nil},
 		"late forgery":             {true, faults{{Alter: flipByte(90000)}}, nil},
@@ -103,7 +100,8 @@ func TestAnswersOfDifferentEnginesAreNotSpliced(t *testing.T) {
 	})
 	_, err := r.runEngine(false)
 	require.ErrorIs(t, err, router.ErrEngineFailed)
-	assert.ErrorContains(t, err, "its start differs")
+	assert.ErrorContains(t, err, "the answer broke at offset 50000")
+	assert.EqualValues(t, 1, r.getCounter("read_attempts_total", ""))
 }
 
 func TestSilentEngineKeepsAnAnswerThatNoOtherCanRepeat(t *testing.T) {
@@ -145,115 +143,24 @@ func TestWorkersOfOneOperatorAreNoAgreement(t *testing.T) {
 	assert.Empty(t, answer)
 }
 
-func TestLongEngineAnswerIsRequestedAgainAfterWaitingUnread(t *testing.T) {
+func TestEngineAnswersThatWaitUnreadAreComputedOnce(t *testing.T) {
 	r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
-	for size, expectedRequestCount := range map[int]int64{1000: 1, 1 << 20: 2} {
-		var requestCount atomic.Int64
-		r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
-			// Each answer is different, and the worker preempts the first.
-			number := requestCount.Add(1)
-			fault := fakecluster.Fault{Alter: func([]byte) []byte { return bytes.Repeat([]byte{byte(number)}, size) }}
-			if number == 1 {
-				fault.BreakAfter = 512 << 10
-			}
-			return fault
-		})
-		query, chunk := r.pinNewest()
-		reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
-		time.Sleep(workerapi.MinPreemptedStall / 2)
-		answer, err := readAll(reader, err)
+	expected := bytes.Repeat([]byte("0123456789"), 1_700_000)
+	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
+		return fakecluster.Fault{Alter: func([]byte) []byte { return expected }}
+	})
+	query, chunk := r.pinNewest()
+	readers := make([]*router.Reader, 9)
+	for index := range readers {
+		var err error
+		readers[index], err = query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
 		require.NoError(t, err)
-		assert.Equal(t, expectedRequestCount, requestCount.Load())
-		assert.True(t, bytes.Equal(bytes.Repeat([]byte{byte(expectedRequestCount)}, size), answer))
 	}
-}
-
-// requireOneEngineCall reads an intact answer of size bytes after it has waited unread.
-func requireOneEngineCall(t *testing.T, size int, trickleInterval time.Duration, isMemoryExhausted bool) {
-	r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
-	releaseMemory := func() {}
-	if isMemoryExhausted {
-		releaseMemory = r.ExhaustAnswerMemory()
+	time.Sleep(workerapi.MinPreemptedStall / 2)
+	for _, reader := range readers {
+		answer, err := readAll(reader, nil)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, answer))
 	}
-	expected := bytes.Repeat([]byte("0123456789"), size/10)
-	var requestCount atomic.Int64
-	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
-		requestCount.Add(1)
-		return fakecluster.Fault{Alter: func([]byte) []byte { return expected }, TrickleInterval: trickleInterval, TrickleSize: 64 << 10}
-	})
-	query, chunk := r.pinNewest()
-	reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
-	time.Sleep(workerapi.MinPreemptedStall / 2)
-	answer, err := readAll(reader, err)
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(expected, answer))
-	releaseMemory()
-	require.True(t, r.IsAnswerMemoryFree())
-	require.EqualValues(t, 1, requestCount.Load(), "the answer was computed again")
-}
-
-func TestIntactEngineAnswerIsKeptAfterWaitingUnread(t *testing.T) {
-	requireOneEngineCall(t, 600_000, 0, false)
-}
-
-func TestEngineAnswerAboveTheBufferLimitIsComputedOnce(t *testing.T) {
-	requireOneEngineCall(t, 17<<20, 0, false)
-}
-
-func TestSlowEngineAnswerIsComputedOnce(t *testing.T) {
-	requireOneEngineCall(t, 2<<20, 100*time.Millisecond, false)
-}
-
-func TestEngineAnswerIsComputedOnceWithoutFreeBuffers(t *testing.T) {
-	testenv.ExpectFailure(t, "the answer was computed again")
-	requireOneEngineCall(t, 600_000, 0, true)
-}
-
-func TestBufferedEngineAnswerKeepsReadingItsWorker(t *testing.T) {
-	r := startRouter(t, map[string]string{"heartbeat_interval": "10s", "repair_delay": "10m"}, router.Config{})
-	expected := make([]byte, 35<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
-	var requestCount atomic.Int64
-	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
-		fault := fakecluster.Fault{Alter: func([]byte) []byte { return expected }}
-		if requestCount.Add(1) == 1 {
-			// The second request shows that the router has read 1 MiB beyond its buffer.
-			fault.BreakAfter = 17 << 20
-		}
-		return fault
-	})
-	query, chunk := r.pinNewest()
-	reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
-	require.NoError(t, err)
-	time.Sleep(workerapi.MinPreemptedStall / 2)
-	prefix := make([]byte, 2<<20)
-	_, err = io.ReadFull(reader, prefix)
-	assert.EqualValues(t, 2, requestCount.Load(), "the connection was not read while the buffer was forwarded")
-	remainder, err := readAll(reader, err)
-	require.NoError(t, err)
-	assert.True(t, bytes.Equal(expected, append(prefix, remainder...)))
-	assert.True(t, r.IsAnswerMemoryFree())
-}
-
-func TestBufferStaysReservedAfterABackupHasWon(t *testing.T) {
-	r := startRouter(t, map[string]string{"heartbeat_interval": "500ms"}, router.Config{})
-	expected := bytes.Repeat([]byte("0123456789"), 100_000)
-	var requestCount atomic.Int64
-	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault {
-		fault := fakecluster.Fault{Alter: func([]byte) []byte { return expected }}
-		if requestCount.Add(1) == 1 {
-			fault.BreakAfter, fault.Stall = 700_000, true
-		}
-		return fault
-	})
-	query, chunk := r.pinNewest()
-	reader, err := query.OpenEngine(t.Context(), chunk, 0, 1, router.EngineRequest{SkipAgreement: true})
-	require.NoError(t, err)
-	time.Sleep(workerapi.MinPreemptedStall / 2)
-	_, err = io.ReadFull(reader, make([]byte, 1))
-	assert.False(t, r.IsAnswerMemoryFree(), "the buffer is held without a reservation")
-	remainder, err := readAll(reader, err)
-	require.NoError(t, err)
-	assert.True(t, bytes.Equal(expected[1:], remainder))
-	assert.True(t, r.IsAnswerMemoryFree())
+	assert.EqualValues(t, len(readers), r.getCounter("read_attempts_total", ""))
 }

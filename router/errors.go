@@ -9,17 +9,16 @@ import (
 var (
 	// ErrNotReady means that the router has not yet confirmed a current snapshot.
 	ErrNotReady = errors.New("the gateway is starting")
-	// ErrIsolated means that the router alone has lost the schedulers. It still answers queries, as stale.
-	ErrIsolated = errors.New("the gateway is cut off from the schedulers, which workers still reach")
+	// ErrStale means that the router's snapshot is not known to have been the newest within the setting grace_window.
+	ErrStale = errors.New("the gateway is stale")
 	// ErrSnapshotBehind means that the requested snapshot has not arrived in time.
 	ErrSnapshotBehind = errors.New("the gateway is behind the requested snapshot")
 	// ErrUnavailable means that every replica was tried and none served the read.
 	ErrUnavailable = errors.New("no replica could serve the chunk")
 	// ErrOverloaded means that every replica that answered was at its query capacity.
 	ErrOverloaded = errors.New("the chunk's replicas are overloaded")
-	// ErrReplaced means that the query is stale and a worker knows the version to be replaced. If the
-	// router alone is cut off, it also comes from a worker that may have missed a replacement.
-	ErrReplaced = errors.New("the gateway's snapshot is stale and the version has been replaced")
+	// ErrNoRoot means that no read of the chunk can be verified until the leader has hashed its object.
+	ErrNoRoot = errors.New("the chunk has no root yet")
 	// ErrNotRows means that the chunk is not in the JSON Lines format.
 	ErrNotRows = errors.New("the chunk has no rows")
 	// ErrNoEngine means that no replica has a query engine.
@@ -35,3 +34,7 @@ var (
 )
 
 var errNoSnapshot = fmt.Errorf("%w: no scheduler has confirmed a current snapshot since its start", ErrNotReady)
+
+func newStaleError(stale *Snapshot) error {
+	return fmt.Errorf("%w: no scheduler has confirmed its snapshot %d as the newest within the grace_window of %s", ErrStale, stale.Number(), stale.Settings().GraceWindow)
+}

@@ -97,7 +97,7 @@ func chooseCause(failures []error) error {
 		}
 		counts[ErrUnavailable] += counts[cause]
 	}
-	for _, cause := range []error{ErrReplaced, ErrEngineFailed, ErrOverloaded, ErrUnavailable, ErrNoEngine} {
+	for _, cause := range []error{ErrEngineFailed, ErrOverloaded, ErrUnavailable, ErrNoEngine} {
 		if counts[cause] > 0 {
 			return cause
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -143,30 +142,11 @@ func TestForgeryByAllReplicasIsAnError(t *testing.T) {
 	}
 }
 
-func TestRowsResumeBetweenOldAndNewWorkers(t *testing.T) {
-	t.Parallel()
-	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
-	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = worker.Id % 2 })
-	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fakecluster.Fault{BreakAfter: 18001} })
-	for range 5 {
-		r.requireCorrectAnswer(true)
-		r.requireCorrectAnswer(false)
-	}
-}
-
-func TestOnlyOldWorkersAreUnprovenAndOnlyUntilProofsAreRequired(t *testing.T) {
-	t.Parallel()
-	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
+func TestWorkerThatClaimsAnEarlierReleaseMustProveItsReads(t *testing.T) {
+	r := startRouter(t, nil, router.Config{})
 	r.cluster.SetFaults(func(*fakecluster.Worker, uint64) fakecluster.Fault { return fakecluster.Fault{Alter: flipByte(0)} })
-	r.requireCorrectAnswer(true)
-
-	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = 1 })
-	_, err := r.readAnswer(true)
-	require.ErrorContains(t, err, "invalid proof")
-
 	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = 0 })
-	r.cluster.Publish(&pb.SnapshotDelta{ProofsRequired: true})
-	_, err = r.readAnswer(true)
+	_, err := r.readAnswer(true)
 	require.ErrorContains(t, err, "invalid proof")
 }
 
@@ -188,39 +168,4 @@ func TestReadsStayAtTheOwnSiteWhileItServes(t *testing.T) {
 	assert.Equal(t, "site-2", r.cluster.LastReport.Load().Site)
 	isLocalWorkerBroken.Store(true)
 	require.NoError(t, r.readRows(query, chunk))
-}
-
-func TestOldWorkerIsReadOnlyAfterAllUpgradedOnesHaveFailed(t *testing.T) {
-	t.Parallel()
-	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
-	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = min(worker.Id-1, 1) })
-	// The last delay exceeds those of a hedge and of two bypasses.
-	for _, delay := range append(make([]time.Duration, 20), 2*time.Second) {
-		slow := fakecluster.Fault{Delay: delay}
-		r.setWorkerFaults(listForgeries()["flipped byte"], slow, slow)
-		r.requireCorrectAnswer(true)
-	}
-	assert.Zero(t, r.cluster.Workers[0].ReadCount.Load())
-
-	r.setWorkerFaults(fakecluster.Fault{}, fakecluster.Fault{Status: 503}, fakecluster.Fault{Status: 404})
-	r.requireCorrectAnswer(true)
-}
-
-func TestOverloadOfUpgradedHoldersAdmitsNoUnprovenAnswer(t *testing.T) {
-	t.Parallel()
-	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
-	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = min(worker.Id-1, 1) })
-	r.setWorkerFaults(listForgeries()["flipped byte"], fakecluster.Fault{Status: 429}, fakecluster.Fault{Status: 429})
-	_, err := r.readAnswer(true)
-	require.ErrorIs(t, err, router.ErrOverloaded)
-	assert.Zero(t, r.cluster.Workers[0].ReadCount.Load())
-}
-
-func TestOldWorkerAddsCapacityToOverloadedUpgradedOnes(t *testing.T) {
-	testenv.ExpectFailure(t, "the read fails beside an idle holder")
-	r := startRouterOf(t, fakecluster.NewUpgrading(t, nil), router.Config{})
-	r.updateWorkers(func(worker *pb.RoutingWorker) { worker.FeatureLevel = min(worker.Id-1, 1) })
-	r.setWorkerFaults(fakecluster.Fault{}, fakecluster.Fault{Status: 429}, fakecluster.Fault{Status: 429})
-	_, err := r.readAnswer(true)
-	require.NoError(t, err, "the read fails beside an idle holder")
 }

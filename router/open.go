@@ -1,9 +1,9 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -19,11 +19,22 @@ func (q *Query) OpenBytes(ctx context.Context, chunk *Chunk, offset, length int6
 	if offset < 0 || length <= 0 || length > chunk.Size-offset {
 		return nil, fmt.Errorf("%w: offset %d and length %d are not a range within the %d bytes of version %d", ErrRejected, offset, length, chunk.Size, chunk.Version)
 	}
+	if err := CheckRoot(chunk); err != nil {
+		return nil, err
+	}
 	stream, err := q.openStream(ctx, chunk, readTarget{kind: kindBytes, from: offset, to: offset + length})
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{stream: stream, size: length, contentType: workerapi.BytesContentType, isProven: q.IsProven(chunk)}, nil
+	return &Reader{stream: stream, size: length, contentType: workerapi.BytesContentType, isProven: true}, nil
+}
+
+// CheckRoot returns ErrNoRoot for a chunk that was published without a root, until the leader has computed it.
+func CheckRoot(chunk *Chunk) error {
+	if !chunk.HasRoot() {
+		return fmt.Errorf("%w: reads of version %d of [%d, %d) cannot be verified until the leader has hashed its object", ErrNoRoot, chunk.Version, chunk.Start, chunk.End)
+	}
+	return nil
 }
 
 // CheckRowFormat returns ErrNotRows if the snapshot shows that chunk is not JSON Lines.
@@ -39,7 +50,7 @@ func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Re
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
 	}
-	if err := CheckRowFormat(chunk); err != nil {
+	if err := cmp.Or(CheckRowFormat(chunk), CheckRoot(chunk)); err != nil {
 		return nil, err
 	}
 	keyField := q.snapshot.Dataset(chunk.Dataset()).KeyField
@@ -47,7 +58,7 @@ func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Re
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{stream: stream, size: -1, contentType: workerapi.RowsContentType, isProven: q.IsProven(chunk)}, nil
+	return &Reader{stream: stream, size: -1, contentType: workerapi.RowsContentType, isProven: true}, nil
 }
 
 // EngineRequest is what a worker passes to its query engine.
@@ -63,8 +74,8 @@ type EngineRequest struct {
 // OpenEngine opens the answer of a worker's engine for the keys [from, to) of a chunk.
 // That answer cannot be proven, so the Reader returns only bytes that the engines of two operators have
 // sent, and otherwise fails with ErrNoAgreement. The request may run on several replicas, so it must have
-// no side effects. An answer that breaks or stalls continues on another replica only if that one
-// repeats the bytes so far. Otherwise Read fails with ErrEngineFailed, or keeps waiting.
+// no side effects. With SkipAgreement, the read fails over only before its first byte: if the
+// answer breaks later, Read fails with ErrEngineFailed.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
@@ -73,12 +84,11 @@ func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, re
 	if !request.SkipAgreement {
 		return q.openAgreement(ctx, chunk, target)
 	}
-	stream, err := startEngineStream(ctx, &replicaStream{query: q, chunk: chunk, target: target})
+	stream, err := q.openStream(ctx, chunk, target)
 	if err != nil {
 		return nil, err
 	}
-	stream.openedAt = time.Now()
-	return &Reader{stream: stream, size: -1, contentType: stream.primary.transfer.attempt.response.ContentType}, nil
+	return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
 }
 
 func (q *Query) checkKeyRange(chunk *Chunk, from, to int64) error {
@@ -87,6 +97,3 @@ func (q *Query) checkKeyRange(chunk *Chunk, from, to int64) error {
 	}
 	return q.checkChunk(chunk)
 }
-
-// IsProven returns what Reader.IsProven will for the bytes and rows of a chunk.
-func (q *Query) IsProven(chunk *Chunk) bool { return chunk.HasRoot() && q.snapshot.AreProofsRequired() }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 )
 
@@ -26,16 +25,27 @@ type pin struct {
 	router   *Router
 	snapshot *Snapshot
 	stale    bool
-	pinnedAt time.Duration
-	deadline time.Duration
+	// allowStale also applies to the restarts.
+	allowStale bool
+	deadline   time.Duration
 	// rank is the start of the query, which a restart keeps.
 	rank time.Duration
 }
 
 // Pin starts a query on the router's current snapshot. If minSnapshot is not
 // zero, it first waits for that number, for at most one cycle plus the time to leave
-// a silent scheduler. It fails with ErrNotReady, ErrSnapshotBehind or the error of ctx.
+// a silent scheduler. It fails with ErrNotReady, ErrStale, ErrSnapshotBehind or the error of ctx.
 func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
+	return r.pinSnapshot(ctx, minSnapshot, false)
+}
+
+// PinAllowingStale is Pin without ErrStale, for callers that prefer data that may have been
+// corrected or deleted since to no answer. They should pass on Query.IsStale.
+func (r *Router) PinAllowingStale(ctx context.Context, minSnapshot uint64) (*Query, error) {
+	return r.pinSnapshot(ctx, minSnapshot, true)
+}
+
+func (r *Router) pinSnapshot(ctx context.Context, minSnapshot uint64, allowStale bool) (*Query, error) {
 	view := r.published.Load()
 	if minSnapshot > 0 && (view.Snapshot == nil || !nodeprotocol.HasReached(view.Snapshot.Number(), minSnapshot)) {
 		settings := r.selector.Snapshot().Settings()
@@ -53,11 +63,15 @@ func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 	if !view.Snapshot.HasDatasets() {
 		return nil, fmt.Errorf("%w: the cluster has no dataset, so it is new, or its schedulers have lost their disks", ErrNotReady)
 	}
+	now := r.getTime()
+	isStale := r.isStale(view.View, now)
+	if isStale && !allowStale {
+		return nil, newStaleError(view.Snapshot)
+	}
 	if number := view.Snapshot.Number(); !nodeprotocol.HasReached(number, minSnapshot) {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}
-	now := r.getTime()
-	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: r.isStale(view.View, now), pinnedAt: now, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
+	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: isStale, allowStale: allowStale, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
 }
 
 // MaxQueryDuration returns the setting max_query_duration of the newest snapshot.
@@ -69,16 +83,8 @@ func (r *Router) MaxQueryDuration() time.Duration {
 func (q *Query) Snapshot() *Snapshot { return q.snapshot }
 
 // IsStale reports whether, at Pin, the router could not tell that the snapshot
-// had been the newest within the grace window, or knew itself to be cut off from the
-// schedulers. Reads of a stale query fail with ErrReplaced
-// if the worker knows that it had not, and that the version is replaced.
+// had been the newest within the grace window. Only PinAllowingStale returns such a query.
 func (q *Query) IsStale() bool { return q.stale }
-
-func (q *Query) describeStaleness() workerapi.StaleQuery {
-	query := workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.router.getTime()-q.pinnedAt)
-	query.IsIsolated = q.router.published.Load().IsIsolatedBeyondGraceWindow(q.pinnedAt)
-	return query
-}
 
 // Deadline returns the query's start plus max_query_duration. Reads then fail with ErrQueryTimeout.
 func (q *Query) Deadline() time.Time { return q.router.startedAt.Add(q.deadline) }

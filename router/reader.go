@@ -5,7 +5,7 @@ import (
 	"io/fs"
 )
 
-// answerStream is a replicaStream, an engineStream or an agreementStream.
+// answerStream is a replicaStream or an agreementStream.
 type answerStream interface {
 	io.Reader
 	getWorkerName() string
@@ -31,8 +31,7 @@ func (r *Reader) Size() int64 { return r.size }
 func (r *Reader) ContentType() string { return r.contentType }
 
 // IsProven reports whether every byte of the answer, and its end, is verified against the
-// chunk's root, whichever workers send it. It is false for an engine's answer, for a chunk
-// without a root, and during an upgrade until the cluster requires proofs.
+// chunk's root, whichever workers send it. It is false for an engine's answer.
 func (r *Reader) IsProven() bool { return r.isProven }
 
 // WorkerName returns the worker that sent the first bytes. It is final after the first Read.

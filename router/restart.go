@@ -45,7 +45,7 @@ func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) erro
 		}
 		q.router.metrics.restarts.Inc()
 		// The selector has a snapshot a moment before Pin does.
-		if current, err = q.router.Pin(ctx, current.snapshot.Number()+1); err != nil {
+		if current, err = q.router.pinSnapshot(ctx, current.snapshot.Number()+1, q.allowStale); err != nil {
 			return err
 		}
 		current.rank, current.deadline = q.rank, min(current.deadline, q.deadline)

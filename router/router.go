@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
@@ -77,8 +76,6 @@ type Router struct {
 	pool       *workerclient.Pool
 	metrics    *metrics
 	reads      readCounter
-	// answerMemory counts the bytes that engineStream.bufferRemainder has allocated.
-	answerMemory *semaphore.Weighted
 	// invalidProofLog limits the log messages that a worker can cause.
 	invalidProofLog rate.Sometimes
 	// published is the only state that a query reads from the control stream.
@@ -109,7 +106,6 @@ func New(config Config) (*Router, error) {
 		return nil, fmt.Errorf("invalid limit of %d idle connections: expected a positive number", config.MaxIdleConnections)
 	}
 	r := &Router{config: config, logger: cmp.Or(config.Logger, slog.Default()), startedAt: time.Now(), invalidProofLog: rate.Sometimes{Interval: time.Second}}
-	r.answerMemory = semaphore.NewWeighted(maxAnswerMemory)
 	r.suspension = newSuspensionDetector(r.startedAt)
 	var err error
 	if r.storedClusterID, err = loadClusterID(config.DataDirectory); err != nil {
@@ -172,16 +168,14 @@ func (r *Router) Run(ctx context.Context) error {
 	return nil
 }
 
-// CheckReady tells a load balancer whether to send queries. Until Pin succeeds, it fails
-// with ErrNotReady. It fails with ErrIsolated, while Pin still succeeds, if other gateways
-// can have newer snapshots. An outage of all schedulers leaves a router ready.
+// CheckReady tells a load balancer whether to send queries. It fails with ErrNotReady or ErrStale.
 func (r *Router) CheckReady() error {
 	view := r.published.Load()
 	switch {
 	case view.Snapshot == nil:
 		return errNoSnapshot
-	case view.Isolated:
-		return ErrIsolated
+	case r.isStale(view.View, r.getTime()):
+		return newStaleError(view.Snapshot)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func TestChunkThatFailedAheadIsOpenedAgain(t *testing.T) {
 		outageDuration  time.Duration
 	}{
 		{ErrUnavailable, nil, time.Second}, {ErrOverloaded, nil, time.Second},
-		{ErrUnavailable, ErrUnavailable, time.Hour}, {ErrReplaced, ErrReplaced, time.Second},
+		{ErrUnavailable, ErrUnavailable, time.Hour}, {ErrNoRoot, ErrNoRoot, time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startedAt := time.Now()

@@ -27,32 +27,29 @@ func (r *testRouter) setFirstReadFault(first, later fakecluster.Fault) {
 }
 
 func TestReplacementOfASlowWorkerContinuesAtTheSameOffset(t *testing.T) {
-	for name, newCluster := range map[string]func(testing.TB, map[string]string) *fakecluster.Cluster{"proven": fakecluster.New, "unproven": fakecluster.NewUpgrading} {
-		for _, asRows := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, " rows=", asRows), func(t *testing.T) {
-				t.Parallel()
-				r := startRouterOf(t, newCluster(t, nil), router.Config{})
-				// A hedge can win against the slow worker.
-				for deadline := time.Now().Add(waitTimeout); r.getCounter("read_resumes_total", "") == 0; {
-					require.True(t, time.Now().Before(deadline), "no read has left the slow worker")
-					r.setFirstReadFault(fakecluster.Fault{TrickleInterval: 50 * time.Millisecond, TrickleSize: 3500}, fakecluster.Fault{})
-					query, chunk := r.pinNewest()
-					open, from, to := query.OpenBytes, int64(firstKey*fakecluster.RowSize), int64(len(expectedRows))
-					if asRows {
-						open, from, to = query.OpenRows, firstKey, endKey
-					}
-					reader, err := open(t.Context(), chunk, from, to)
-					require.NoError(t, err)
-					// The buffer is partly filled when the replacement starts.
-					answer := make([]byte, len(expectedRows))
-					_, err = io.ReadFull(reader, answer)
-					require.NoError(t, err)
-					require.NoError(t, reader.Close())
-					require.True(t, string(expectedRows) == string(answer), "the answer is wrong")
+	for _, asRows := range []bool{false, true} {
+		t.Run(fmt.Sprint("rows=", asRows), func(t *testing.T) {
+			r := startRouter(t, nil, router.Config{})
+			// A hedge can win against the slow worker.
+			for deadline := time.Now().Add(waitTimeout); r.getCounter("read_resumes_total", "") == 0; {
+				require.True(t, time.Now().Before(deadline), "no read has left the slow worker")
+				r.setFirstReadFault(fakecluster.Fault{TrickleInterval: 50 * time.Millisecond, TrickleSize: 3500}, fakecluster.Fault{})
+				query, chunk := r.pinNewest()
+				open, from, to := query.OpenBytes, int64(firstKey*fakecluster.RowSize), int64(len(expectedRows))
+				if asRows {
+					open, from, to = query.OpenRows, firstKey, endKey
 				}
-				assert.Zero(t, r.getCounter("invalid_proofs_total", ""))
-			})
-		}
+				reader, err := open(t.Context(), chunk, from, to)
+				require.NoError(t, err)
+				// The buffer is partly filled when the replacement starts.
+				answer := make([]byte, len(expectedRows))
+				_, err = io.ReadFull(reader, answer)
+				require.NoError(t, err)
+				require.NoError(t, reader.Close())
+				require.True(t, string(expectedRows) == string(answer), "the answer is wrong")
+			}
+			assert.Zero(t, r.getCounter("invalid_proofs_total", ""))
+		})
 	}
 }
 

@@ -5,17 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
-
-var errDifferentPrefix = errors.New("its start differs from the bytes that another worker has sent")
 
 // replicaStream reads an answer from one replica at a time.
 type replicaStream struct {
@@ -39,46 +35,28 @@ type replicaStream struct {
 
 	// offset counts the bytes returned.
 	offset int64
-	// rowsResumeOffset is the corresponding offset in the file of a rows answer, or zero if unknown.
+	// rowsResumeOffset is the corresponding offset in the file of a rows answer.
 	rowsResumeOffset int64
-	// engineDigest covers the bytes returned of an engine's answer. It is nil for other answers.
-	engineDigest *maphash.Hash
-	// silentWorkers are not asked while this stream is a backup for theirs (see engineStream).
-	silentWorkers []string
-	// isResumeDisabled makes a broken transfer end the stream.
-	isResumeDisabled bool
 	// err is returned by every further Read.
 	err error
 }
 
 // openStream returns once a worker has started to answer.
 func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
-	s := &replicaStream{query: q, chunk: chunk, target: target}
-	return s, s.startRead(ctx)
-}
-
-// startRead returns once a worker has started to answer from s.offset on.
-func (s *replicaStream) startRead(ctx context.Context) error {
-	q := s.query
-	s.ctx = ctx
+	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
 	q.router.reads.countRead(s.chunk.Version)
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted = &q.isAnswerStarted
 	if s.target.kind == kindEngine {
 		request.Engine, request.Operator = true, s.target.operator
-		request.IsSkipped = func(worker *Worker) bool { return slices.Contains(s.silentWorkers, worker.Name) }
 		request.HasRefused = func(worker *Worker) bool { return !errors.Is(s.failures[worker.Name].cause, ErrEngineFailed) }
-		s.engineDigest = cmp.Or(s.engineDigest, new(maphash.Hash))
-	}
-	if !q.snapshot.AreProofsRequired() {
-		request.IsProven = func(worker *Worker) bool { return s.findRoot(worker) != nil }
 	}
 	if q.router.pool.IsDialBudgetLow() {
 		request.IsConnected = q.router.isConnected
 	}
 	s.read = q.router.selector.StartRead(request, s, q.router.getTime())
 	s.awaitFirstAnswer()
-	return s.err
+	return s, s.err
 }
 
 func (s *replicaStream) getWorkerName() string { return s.workerName }
@@ -99,9 +77,6 @@ func (s *replicaStream) Read(buffer []byte) (int, error) {
 			break
 		}
 		s.offset += int64(byteCount)
-		if s.engineDigest != nil {
-			_, _ = s.engineDigest.Write(buffer[:byteCount]) // It never fails.
-		}
 		switch {
 		case err == io.EOF: //nolint:errorlint // A wrapped EOF is a broken connection.
 			s.closeStream()
@@ -111,9 +86,6 @@ func (s *replicaStream) Read(buffer []byte) (int, error) {
 		case byteCount > 0 || err == nil:
 			// The transfer repeats its error at the next Read.
 			return byteCount, nil
-		case s.isResumeDisabled:
-			s.err = err
-			return 0, err
 		}
 		s.resumeAnswer(err)
 	}
@@ -130,6 +102,11 @@ func (s *replicaStream) resumeAnswer(err error) {
 	if s.err != nil {
 		return
 	}
+	if s.target.kind == kindEngine && s.offset > 0 {
+		// Another engine need not repeat the bytes so far.
+		s.err = fmt.Errorf("%w: version %d: worker %s: the answer broke at offset %d: %s", ErrEngineFailed, s.chunk.Version, worker.Name, s.offset, err.Error())
+		return
+	}
 	router.metrics.resumes.Inc()
 	if s.replacement != nil {
 		s.startTransfer(s.replacement)
@@ -140,11 +117,11 @@ func (s *replicaStream) resumeAnswer(err error) {
 		s.resumeWithBuffer(refusedSize)
 		return
 	}
-	outcome, cause := s.classifyTransferError(err)
+	outcome := classifyTransferError(err)
 	if outcome == gatewaycore.InvalidProof {
 		router.logInvalidProof(worker, s.chunk, err)
 	}
-	s.recordFailure(worker, cause, fmt.Sprintf("the answer broke at offset %d: %v", s.offset, err))
+	s.recordFailure(worker, ErrUnavailable, fmt.Sprintf("the answer broke at offset %d: %v", s.offset, err))
 	s.read.FailTransfer(outcome, hasProgressed, now)
 	s.awaitAnswer()
 }
@@ -186,19 +163,14 @@ func (s *replicaStream) findReplacement(now time.Duration) error {
 	return s.err
 }
 
-func (s *replicaStream) classifyTransferError(err error) (outcome gatewaycore.Outcome, cause error) {
+func classifyTransferError(err error) gatewaycore.Outcome {
 	switch {
 	case errors.Is(err, proof.ErrInvalid):
-		return gatewaycore.InvalidProof, ErrUnavailable
-	case errors.Is(err, errDifferentPrefix):
-		// Engines need not be deterministic.
-		return gatewaycore.Rejected, ErrEngineFailed
+		return gatewaycore.InvalidProof
 	case errors.Is(err, errUnreadResponse):
-		return gatewaycore.Overloaded, ErrUnavailable
-	case s.target.kind == kindEngine && s.offset > 0:
-		return gatewaycore.Missing, ErrEngineFailed
+		return gatewaycore.Overloaded
 	}
-	return gatewaycore.Broken, ErrUnavailable
+	return gatewaycore.Broken
 }
 
 // checkQueryEnd returns an error once the query's deadline has passed or the caller has cancelled it.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -35,9 +34,6 @@ func (s *subscription) publishView() {
 	if view == previous.View {
 		return
 	}
-	if view.Isolated && !previous.Isolated {
-		s.logger.Error("marking answers as stale", "reason", ErrIsolated)
-	}
 	if view.Snapshot == previous.Snapshot {
 		s.published.Store(&publishedView{view, previous.replaced})
 		return
@@ -54,9 +50,6 @@ func (s *subscription) runTimers() {
 	s.handleEvent(func(now time.Duration) {
 		s.reads.drainCounts(s.core.CountReads)
 		s.core.Tick(now)
-		for _, relay := range s.core.TakeRelays() {
-			s.startChallenge(relay, s.core.View().ClusterID, s.core.Snapshot().Number())
-		}
 	})
 }
 
@@ -99,14 +92,8 @@ func (s *subscription) Reconnect(reason error) {
 // Probe implements gatewaycore.Output.
 func (s *subscription) Probe(worker *Worker) {
 	s.probes.Go(func() {
-		isReachable, header := (*Router)(s).runProbe(s.runCtx, newProbe(worker), workerapi.ContactAgeHeader)
-		contactAge, err := time.ParseDuration(header)
-		s.handleEvent(func(now time.Duration) {
-			s.core.ProbeFinished(worker.ID, isReachable, now)
-			if err == nil {
-				s.core.ObserveWorkerContact(worker.ID, contactAge)
-			}
-		})
+		isReachable := (*Router)(s).probeWorker(s.runCtx, worker)
+		s.handleEvent(func(now time.Duration) { s.core.ProbeFinished(worker.ID, isReachable, now) })
 	})
 }
 

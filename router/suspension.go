@@ -12,7 +12,7 @@ const minClockStep = 100 * time.Millisecond
 
 // suspensionDetector finds the time that the monotonic clock omits while the machine is suspended:
 // the wall clock then steps forward. Unlike CLOCK_BOOTTIME, that also shows a paused virtual machine
-// once its clock is set. A step for another reason only marks answers stale until the next acknowledgement.
+// once its clock is set. A step for another reason shortens the lease only until the next acknowledgement.
 type suspensionDetector struct {
 	// readWallTime returns the wall clock's time since the start of the router.
 	readWallTime func() time.Duration

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,12 +13,13 @@ import (
 
 func TestSuspendedTimeCountsTowardStaleness(t *testing.T) {
 	r := startRouter(t, map[string]string{"grace_window": "10m"}, router.Config{})
+	r.pinNewest()
 	var offset atomic.Int64
 	r.AddWallClockOffset(&offset)
 	isStaleAfterStep := func(step time.Duration) bool {
 		offset.Add(int64(step))
-		query, _ := r.pinNewest()
-		return query.IsStale()
+		_, err := r.Pin(t.Context(), 0)
+		return errors.Is(err, router.ErrStale)
 	}
 	require.False(t, isStaleAfterStep(0))
 	r.cluster.Silent.Store(true)

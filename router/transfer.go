@@ -3,7 +3,6 @@ package router
 import (
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"os"
 	"sync"
@@ -36,7 +35,7 @@ type transfer struct {
 	// pendingSize is the number of bytes that a running readAnswer is about to return.
 	pendingSize int64
 	body        responseBody
-	// One verifier is set if the attempt is proven.
+	// One verifier is set unless an engine answers.
 	byteVerifier *proof.Verifier
 	rowVerifier  *rows.Verifier
 	// bufferSize is the reserved memory of rowVerifier, and refusedSize what it needed at errBufferRefused.
@@ -55,16 +54,16 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 	t, target := &s.transfer, &s.target
 	*t = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner, readAt: s.query.router.getTime()}}
 	switch {
-	case winner.root == nil:
+	case target.kind == kindEngine:
 		t.answer = &t.body
 	case target.kind == kindBytes:
 		t.byteVerifier = byteVerifiers.Get().(*proof.Verifier)
-		t.byteVerifier.Reset(&t.body, *winner.root, s.chunk.Size, target.from+s.offset, target.to)
+		t.byteVerifier.Reset(&t.body, s.chunk.Root, s.chunk.Size, target.from+s.offset, target.to)
 		t.answer = t.byteVerifier
 	default:
 		t.rowVerifier = rowVerifiers.Get().(*rows.Verifier)
 		t.rowVerifier.Reset(&t.body, rows.Query{
-			Root: *winner.root, Size: s.chunk.Size, KeyField: target.keyField, From: target.from, To: target.to, ResumeOffset: s.rowsResumeOffset,
+			Root: s.chunk.Root, Size: s.chunk.Size, KeyField: target.keyField, From: target.from, To: target.to, ResumeOffset: s.rowsResumeOffset,
 			Memory: t,
 		})
 		t.answer = t.rowVerifier
@@ -76,7 +75,7 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 func (t *transfer) readAnswer(buffer []byte) (byteCount int, err error) {
 	if !t.isStarted {
 		t.stream.read.StartTransfer(t.stream.query.router.getTime())
-		t.isStarted, t.err = true, t.skipRepeatedBytes()
+		t.isStarted = true
 	}
 	for t.err == nil && byteCount < len(buffer) {
 		var count int
@@ -88,30 +87,11 @@ func (t *transfer) readAnswer(buffer []byte) (byteCount int, err error) {
 			count, t.err = 0, errSlowWorker
 		}
 		byteCount += count
-		if t.attempt.root == nil {
+		if t.stream.target.kind == kindEngine {
 			break
 		}
 	}
 	return byteCount, t.err
-}
-
-// skipRepeatedBytes discards the part of the answer that the stream has already returned.
-func (t *transfer) skipRepeatedBytes() error {
-	if t.attempt.repeatedSize == 0 {
-		return nil
-	}
-	var digest maphash.Hash
-	expected := t.stream.engineDigest
-	if expected != nil {
-		digest.SetSeed(expected.Seed())
-	}
-	_, err := io.CopyN(&digest, t.answer, t.attempt.repeatedSize)
-	isShorter := err == io.EOF //nolint:errorlint // A wrapped EOF is a broken connection.
-	isDifferent := err == nil && expected != nil && digest.Sum64() != expected.Sum64()
-	if isShorter || isDifferent {
-		return errDifferentPrefix
-	}
-	return err
 }
 
 // ReserveBuffer implements rows.MemoryLimit. It never waits, because transfers that hold one

@@ -72,15 +72,16 @@ func (r *Router) deleteObsoleteSessions() {
 	r.credentials.DeleteSessions(pki.RoleWorker, func(name string) bool { return !isMember[name] })
 }
 
-// runProbe reports whether the worker answers probe with 200, and returns the response's field headerName, if any.
-func (r *Router) runProbe(ctx context.Context, probe *attempt, headerName string) (isReachable bool, headerValue string) {
+// probeWorker reports whether the worker answers its health endpoint with 200.
+func (r *Router) probeWorker(ctx context.Context, worker *Worker) bool {
+	probe := newProbe(worker)
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
 	hasFinished := probe.runExchange(ctx, r.pool)
 	if !hasFinished || probe.response == nil {
-		return false, ""
+		return false
 	}
 	defer probe.releaseConnection()
 	probe.drainBody(ctx)
-	return probe.response.StatusCode == http.StatusOK, probe.connection.GetField(headerName)
+	return probe.response.StatusCode == http.StatusOK
 }

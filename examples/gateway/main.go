@@ -50,6 +50,7 @@ func (h countHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		http.Error(writer, "from and to must be integers, with from below to", http.StatusBadRequest)
 		return
 	}
+	// Pin fails with router.ErrStale after grace_window without schedulers.
 	query, err := h.routing.Pin(request.Context(), 0)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
@@ -58,9 +59,6 @@ func (h countHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	var answer map[string]any
 	// Every read of one answer goes through the same Query.
 	err = query.RunWithRestart(request.Context(), func(query *router.Query) error {
-		if query.IsStale() {
-			return errStale
-		}
 		rowCount, err := countRows(request.Context(), query, dataset, from, to)
 		answer = map[string]any{"snapshot": query.Snapshot().Number(), "row_count": rowCount}
 		return err
@@ -80,10 +78,7 @@ func (h countHandler) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-var (
-	errGap   = errors.New("no chunk")
-	errStale = errors.New("the snapshot is stale, because the gateway is out of contact with the schedulers")
-)
+var errGap = errors.New("no chunk")
 
 func countRows(ctx context.Context, query *router.Query, dataset string, from, to int64) (int64, error) {
 	if start, end, found := query.Snapshot().FindGap(dataset, from, to); found {

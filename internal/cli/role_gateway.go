@@ -31,6 +31,7 @@ func newGatewayCommand() *cobra.Command {
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, "127.0.0.1:8080")
 	flags.BoolVar(&config.PublicMetrics, "public-metrics", false, "serve /metrics on --listen even if that is not a loopback address")
 	flags.StringVar(&config.Site, "site", "", "`NAME` of the gateway's region; reads prefer workers with the same --site")
+	flags.BoolVar(&config.ServeStale, "serve-stale", false, "after grace_window without schedulers, stay ready and mark answers as stale instead of refusing queries")
 	flags.StringVar(&config.CORSOrigin, "cors-origin", "*", "`ORIGIN` whose web pages may read the API; empty allows none")
 	allowEmptyValue(flags, "cors-origin")
 	flags.DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a client's idle connection after `DURATION`; it must exceed the load balancer's")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestOnlyVersionURLsAreCacheable(t *testing.T) {
@@ -53,17 +54,18 @@ func TestRebuiltClusterRepeatsNoValidatorOrCacheableURL(t *testing.T) {
 	requireBody(t, after.get(numberedPath, "If-None-Match", etag), http.StatusOK, rebuilt.FormatAnswer(10, 20))
 }
 
-func TestUpgradingClusterListsURLsThatEveryReleaseServes(t *testing.T) {
+func TestVersionWithoutARootIsAnExplicitError(t *testing.T) {
 	t.Parallel()
-	cluster := fakecluster.NewUpgrading(t, nil)
-	cluster.PutChunks(0, 10)
+	cluster := fakecluster.New(t, nil)
+	number := cluster.PutChunks(0, 10)
+	cluster.Publish(&pb.SnapshotDelta{LastVersion: 2, Chunks: []*pb.RoutingChunk{
+		{Version: 2, Dataset: fakecluster.Dataset, Start: 10, End: 20, Size: 10 * fakecluster.RowSize, Replicas: cluster.Replicas, VisibleFrom: number + 1},
+	}})
 	g := startGateway(t, cluster)
-	listed := g.listChunks("").Chunks[0]
-	require.Equal(t, g.url+datasetPath+"/snapshots/2/versions/1", listed.URL)
-	for _, target := range []string{listed.URL, listed.URL + "/" + listed.SHA256, datasetPath + "/rows"} {
+	for _, target := range []string{g.listChunks("").Chunks[1].URL, datasetPath + "/rows"} {
 		actual := g.get(target)
-		requireBody(t, actual, http.StatusOK, cluster.FormatAnswer(0, 10))
-		assert.Equal(t, "false", actual.header.Get("Chunksched-Proven"))
+		requireProblem(t, actual, http.StatusServiceUnavailable, "root_unknown")
 		assert.Equal(t, "no-store", actual.header.Get("Cache-Control"))
 	}
+	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
 }

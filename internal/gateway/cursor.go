@@ -10,7 +10,6 @@ const cursorFormatVersion = 1
 
 // cursor is the rest of a chunk listing. It refers to no state of a gateway, so any gateway can continue it.
 type cursor struct {
-	// ClusterID is empty during an upgrade, while a gateway of the earlier release may continue the listing.
 	ClusterID string
 	Snapshot  uint64
 	Dataset   string
@@ -38,10 +37,7 @@ func decodeCursor(text, dataset, clusterID string) (cursor, error) {
 	if err == nil {
 		_, err = binary.Decode(data, binary.BigEndian, &record)
 	}
-	decoded := cursor{Snapshot: record.Snapshot, Dataset: dataset, From: record.From, To: record.To}
-	if decoded.encode() != text {
-		decoded.ClusterID = clusterID
-	}
+	decoded := cursor{ClusterID: clusterID, Snapshot: record.Snapshot, Dataset: dataset, From: record.From, To: record.To}
 	if err != nil || decoded.encode() != text {
 		return cursor{}, newProblem(codeInvalidCursor, "invalid cursor %q: expected the next_cursor of a listing of dataset %q in this cluster", text, dataset)
 	}

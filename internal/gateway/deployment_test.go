@@ -61,21 +61,6 @@ func TestIdleGatewayAnswersDuringShutdownDelay(t *testing.T) {
 	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
 }
 
-func TestIsolatedGatewayIsUnreadyAndStillAnswers(t *testing.T) {
-	t.Parallel()
-	cluster := fakecluster.New(t, nil)
-	cluster.PutChunks(0, 10)
-	g := startGateway(t, cluster)
-	cluster.CutOff.Store(true)
-	g.waitUntil(func() bool { return g.getRows(0, 10).header.Get("Chunksched-Stale") == "true" })
-	assert.True(t, g.isUnready())
-	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
-
-	cluster.CutOff.Store(false)
-	g.waitUntil(func() bool { return g.get("/readyz").status == http.StatusOK })
-	assert.NotContains(t, g.getRows(0, 10).header, "Chunksched-Stale")
-}
-
 func TestIdleTimeoutClosesConnections(t *testing.T) {
 	t.Parallel()
 	g := launchGateway(t, fakecluster.New(t, nil), gateway.Config{IdleTimeout: 100 * time.Millisecond})

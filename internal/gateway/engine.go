@@ -32,7 +32,7 @@ func serveEngineQuery(e *exchange) error {
 	// A worker chooses the Content-Type, so a browser must neither guess one nor run the answer as a page.
 	e.writer.Header().Set("X-Content-Type-Options", "nosniff")
 	e.writer.Header().Set("Content-Security-Policy", "sandbox")
-	e.setProvenHeader(false)
+	e.writer.Header()[provenHeader] = falseValue
 	readBody := sync.OnceValues(e.readBody)
 	return e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) (err error) {
 		// Admission comes first, so that it bounds the memory of the bodies.

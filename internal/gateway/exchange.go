@@ -49,6 +49,7 @@ type exchange struct {
 	parameters url.Values
 	// minSnapshot is the parameter min_snapshot, or zero.
 	minSnapshot uint64
+	allowStale  bool
 	query       *router.Query
 	// slot is valid once isAdmitted is set.
 	slot       admission.Slot
@@ -104,11 +105,14 @@ func (e *exchange) releaseSlots() {
 
 // pinSnapshot starts the query on a snapshot with at least the given number and min_snapshot.
 func (e *exchange) pinSnapshot(minNumber uint64) error {
-	ctx := e.request.Context()
-	query, err := e.server.router.Pin(ctx, max(minNumber, e.minSnapshot))
-	if errors.Is(err, router.ErrSnapshotBehind) {
+	ctx, pin := e.request.Context(), (*router.Router).Pin
+	if e.allowStale {
+		pin = (*router.Router).PinAllowingStale
+	}
+	query, err := pin(e.server.router, ctx, max(minNumber, e.minSnapshot))
+	if errors.Is(err, router.ErrSnapshotBehind) || errors.Is(err, router.ErrStale) {
 		// The refusal tells the client how far the gateway is.
-		query, _ = e.server.router.Pin(ctx, 0)
+		query, _ = e.server.router.PinAllowingStale(ctx, 0)
 	}
 	if query != nil {
 		e.setQuery(query)
@@ -135,14 +139,6 @@ func (e *exchange) setQuery(query *router.Query) {
 	} else {
 		delete(e.writer.Header(), staleHeader)
 	}
-}
-
-func (e *exchange) setProvenHeader(isProven bool) {
-	value := falseValue
-	if isProven {
-		value = trueValue
-	}
-	e.writer.Header()[provenHeader] = value
 }
 
 // describeSource follows a Read, and has no effect once the header is sent.

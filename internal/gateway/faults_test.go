@@ -128,30 +128,6 @@ func TestStartRule(t *testing.T) {
 	assert.Equal(t, "2", behind.header.Get("Chunksched-Snapshot"))
 }
 
-func TestStaleRule(t *testing.T) {
-	t.Parallel()
-	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "200ms", "grace_window": "600ms"})
-	cluster.PutChunks(0, 10, 20)
-	g := startGateway(t, cluster)
-	for _, worker := range cluster.Workers {
-		worker.Replaced.Store(uint64(2), true)
-	}
-	cluster.Silent.Store(true)
-	// Until then, an acknowledgement in flight could make a stale gateway fresh again.
-	time.Sleep(cluster.Snapshot().Settings().GraceWindow)
-	g.waitUntil(func() bool { return g.getRows(0, 10).header.Get("Chunksched-Stale") == "true" })
-	requireBody(t, g.getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
-	requireProblem(t, g.getRows(10, 20), http.StatusServiceUnavailable, "stale_snapshot")
-	requireProblem(t, g.get(g.listChunks("").Chunks[1].URL), http.StatusServiceUnavailable, "stale_snapshot")
-	assert.Equal(t, http.StatusOK, g.get("/readyz").status)
-
-	cluster.Silent.Store(false)
-	g.waitUntil(func() bool {
-		rows := g.getRows(10, 20)
-		return rows.status == http.StatusOK && rows.header.Get("Chunksched-Stale") == ""
-	})
-}
-
 func TestMaxQueryDurationEndsBlockedQueries(t *testing.T) {
 	t.Parallel()
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "2s", "heartbeat_interval": "2s"})

@@ -50,6 +50,8 @@ type Config struct {
 	PublicMetrics bool
 	// Site is the gateway's region. Reads prefer its workers.
 	Site string
+	// ServeStale makes allow_stale true by default, and keeps a stale gateway ready.
+	ServeStale bool
 	// CORSOrigin is the origin whose web pages may read the API, or "*". Empty allows none.
 	CORSOrigin string
 	// IdleTimeout closes a client's connection between requests. Zero selects DefaultIdleTimeout.

@@ -27,7 +27,7 @@ type chunkEntry struct {
 	End     int64  `json:"end"`
 	Version uint64 `json:"version"`
 	Size    int64  `json:"size"`
-	// Format and SHA256 can be unknown during an upgrade.
+	// Format is unknown while the version has no root.
 	Format   string   `json:"format,omitempty"`
 	SHA256   string   `json:"sha256,omitempty"`
 	URL      string   `json:"url"`
@@ -77,10 +77,7 @@ func (e *exchange) pinCursor() (cursor, error) {
 	if !e.parameters.Has(cursorParameter) {
 		var position cursor
 		err := e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
-			position = cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End}
-			if e.query.Snapshot().AreProofsRequired() {
-				position.ClusterID = e.server.router.ClusterID()
-			}
+			position = cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End, ClusterID: e.server.router.ClusterID()}
 			return nil
 		})
 		return position, err
@@ -117,7 +114,7 @@ func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk],
 			cursorField = fmt.Sprintf(`,"next_cursor":%q`, position.encode())
 			break
 		}
-		entry, err := json.Marshal(newChunkEntry(e.query.Snapshot(), chunk, datasetURL))
+		entry, err := json.Marshal(e.newChunkEntry(chunk, datasetURL))
 		if err != nil {
 			return err
 		}
@@ -133,10 +130,10 @@ func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk],
 	return output.Flush()
 }
 
-func newChunkEntry(pinned *router.Snapshot, chunk *router.Chunk, datasetURL string) chunkEntry {
+func (e *exchange) newChunkEntry(chunk *router.Chunk, datasetURL string) chunkEntry {
 	entry := chunkEntry{
 		Start: chunk.Start, End: chunk.End, Version: chunk.Version, Size: chunk.Size,
-		URL: formatVersionURL(datasetURL, pinned, chunk), Replicas: make([]string, len(chunk.Replicas)),
+		URL: e.formatVersionURL(datasetURL, chunk), Replicas: make([]string, len(chunk.Replicas)),
 	}
 	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
 		entry.Format = format.GetName(chunk.Format)
@@ -145,7 +142,7 @@ func newChunkEntry(pinned *router.Snapshot, chunk *router.Chunk, datasetURL stri
 		entry.SHA256 = hex.EncodeToString(chunk.SHA256[:])
 	}
 	for index, id := range chunk.Replicas {
-		entry.Replicas[index] = pinned.Worker(id).Name
+		entry.Replicas[index] = e.query.Snapshot().Worker(id).Name
 	}
 	return entry
 }

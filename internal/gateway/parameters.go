@@ -14,12 +14,16 @@ const (
 	fromParameter             = "from"
 	toParameter               = "to"
 	allowGapsParameter        = "allow_gaps"
+	allowStaleParameter       = "allow_stale"
 	minSnapshotParameter      = "min_snapshot"
 	cursorParameter           = "cursor"
 	limitParameter            = "limit"
 	sinceParameter            = "since"
 	requireAgreementParameter = "require_agreement"
 )
+
+// commonParameters apply to every endpoint.
+var commonParameters = []string{minSnapshotParameter, allowStaleParameter}
 
 type keyRange = snapshot.KeyRange
 
@@ -30,14 +34,15 @@ func (e *exchange) parseParameters(accepted []string) (err error) {
 		return newProblem(codeInvalidParameter, "invalid query string: %v", err)
 	}
 	for name, values := range e.parameters {
-		if name != minSnapshotParameter && !slices.Contains(accepted, name) {
-			return newProblem(codeInvalidParameter, "unknown parameter %q: expected %s", name, strings.Join(slices.Concat(accepted, []string{minSnapshotParameter}), ", "))
+		if !slices.Contains(commonParameters, name) && !slices.Contains(accepted, name) {
+			return newProblem(codeInvalidParameter, "unknown parameter %q: expected %s", name, strings.Join(slices.Concat(accepted, commonParameters), ", "))
 		}
 		if len(values) > 1 {
 			return newProblem(codeInvalidParameter, "parameter %s has the values %q: expected one", name, values)
 		}
 	}
-	if e.parameters.Has(minSnapshotParameter) {
+	e.allowStale, err = e.parseBoolean(allowStaleParameter, e.server.config.ServeStale)
+	if err == nil && e.parameters.Has(minSnapshotParameter) {
 		e.minSnapshot, err = parseNumber(minSnapshotParameter, e.parameters.Get(minSnapshotParameter))
 	}
 	return err

@@ -42,6 +42,7 @@ const (
 	codeNotReady            code = "not_ready"
 	codeSnapshotBehind      code = "snapshot_behind"
 	codeStaleSnapshot       code = "stale_snapshot"
+	codeRootUnknown         code = "root_unknown"
 	codeChunkUnavailable    code = "chunk_unavailable"
 	codeWorkersOverloaded   code = "workers_overloaded"
 	codeGatewayOverloaded   code = "gateway_overloaded"
@@ -78,6 +79,7 @@ var statusByCode = map[code]int{
 	codeNotReady:            http.StatusServiceUnavailable,
 	codeSnapshotBehind:      http.StatusServiceUnavailable,
 	codeStaleSnapshot:       http.StatusServiceUnavailable,
+	codeRootUnknown:         http.StatusServiceUnavailable,
 	codeChunkUnavailable:    http.StatusServiceUnavailable,
 	codeWorkersOverloaded:   http.StatusServiceUnavailable,
 	codeGatewayOverloaded:   http.StatusServiceUnavailable,
@@ -90,7 +92,7 @@ var codeByError = map[error]code{
 	router.ErrSnapshotBehind: codeSnapshotBehind,
 	router.ErrUnavailable:    codeChunkUnavailable,
 	router.ErrOverloaded:     codeWorkersOverloaded,
-	router.ErrReplaced:       codeStaleSnapshot,
+	router.ErrNoRoot:         codeRootUnknown,
 	router.ErrNotRows:        codeNotRows,
 	router.ErrNoEngine:       codeNoEngine,
 	router.ErrEngineFailed:   codeEngineFailed,
@@ -134,6 +136,9 @@ func convertError(err error) *problem {
 	}
 	if known, ok := errors.AsType[*problem](err); ok {
 		return known
+	}
+	if errors.Is(err, router.ErrStale) {
+		return newProblem(codeStaleSnapshot, "%v; try another gateway, or set allow_stale=true to accept data that may have been corrected or deleted since", err)
 	}
 	for cause, kind := range codeByError {
 		if errors.Is(err, cause) {

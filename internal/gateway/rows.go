@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -18,16 +19,15 @@ func serveRows(e *exchange) error {
 }
 
 func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
-	estimatedSize, isProven := int64(0), true
+	var estimatedSize int64
 	for chunk := range e.listChunks(dataset, keys) {
-		if err := router.CheckRowFormat(chunk); err != nil {
+		if err := cmp.Or(router.CheckRowFormat(chunk), router.CheckRoot(chunk)); err != nil {
 			return err
 		}
 		estimatedSize += estimateRowsSize(chunk, keys)
-		isProven = isProven && e.query.IsProven(chunk)
 	}
 	e.writer.Header()["Content-Type"] = rowsContentType
-	e.setProvenHeader(isProven)
+	e.writer.Header()[provenHeader] = trueValue
 	if e.request.Method == http.MethodHead {
 		return nil
 	}

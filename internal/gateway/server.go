@@ -19,7 +19,7 @@ import (
 type endpoint struct {
 	// name is the value of the metrics label.
 	name, method, pattern string
-	// parameters are the query parameters that it accepts besides min_snapshot.
+	// parameters are the query parameters that it accepts besides commonParameters.
 	parameters []string
 	serve      func(*exchange) error
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/router"
 )
 
 const drainPollInterval = 20 * time.Millisecond
@@ -16,7 +17,11 @@ func (s *server) checkReady() error {
 	if s.isDraining.Load() {
 		return errShuttingDown
 	}
-	return s.router.CheckReady()
+	err := s.router.CheckReady()
+	if s.config.ServeStale && errors.Is(err, router.ErrStale) {
+		return nil
+	}
+	return err
 }
 
 // getQueryTimeout returns the longest time for which a query can run.

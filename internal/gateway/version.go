@@ -32,12 +32,15 @@ func (e *exchange) getDatasetURL(dataset string) string {
 }
 
 // formatVersionURL names VisibleFrom, by which a gateway that is behind tells a version that it has
-// yet to see from an expired one. It names the SHA-256 because a rebuilt cluster repeats both numbers,
-// but only once proofs are required: until then, a gateway that lacks this route may be running.
-func formatVersionURL(datasetURL string, pinned *router.Snapshot, chunk *router.Chunk) string {
+// yet to see from an expired one. It names the SHA-256 because a rebuilt cluster repeats both numbers.
+// It repeats allow_stale, because readers such as DuckDB take the URLs of a listing as they are.
+func (e *exchange) formatVersionURL(datasetURL string, chunk *router.Chunk) string {
 	location := fmt.Sprintf("%s/snapshots/%d/versions/%d", datasetURL, chunk.VisibleFrom, chunk.Version)
-	if chunk.HasSHA256() && pinned.AreProofsRequired() {
+	if chunk.HasSHA256() {
 		location += "/" + hex.EncodeToString(chunk.SHA256[:])
+	}
+	if e.allowStale && e.parameters.Has(allowStaleParameter) {
+		location += "?" + allowStaleParameter + "=true"
 	}
 	return location
 }
@@ -122,10 +125,9 @@ func (e *exchange) describeVersion(chunk *router.Chunk) {
 	if chunk.HasSHA256() {
 		header.Set("Etag", `"`+hex.EncodeToString(chunk.SHA256[:])+`"`)
 	}
-	isProven := e.query.IsProven(chunk)
-	e.setProvenHeader(isProven)
-	// A cache would keep forged bytes, or the stale mark, for as long as the rest.
-	if e.request.PathValue("sha256") != "" && isProven && !e.query.IsStale() {
+	header[provenHeader] = trueValue
+	// A cache would keep the stale mark for as long as the rest.
+	if e.request.PathValue("sha256") != "" && !e.query.IsStale() {
 		header["Cache-Control"] = immutableValue
 	}
 }

@@ -68,7 +68,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 	c := startCluster(t)
 	leader, follower := c.findLeader()
 	allowedMethods := map[pki.Role][]protoreflect.Name{
-		pki.RoleWorker:    {"StreamWorker", "GetChunkSources", "FindVersions", "ProveMissedChange"},
+		pki.RoleWorker:    {"StreamWorker", "GetChunkSources", "FindVersions"},
 		pki.RoleGateway:   {"StreamGateway"},
 		pki.RoleScheduler: {"ForwardReports", "ProbeOrigin", "HashObject", "InspectWorker", "CommitCommand"},
 		pki.RoleOrigin:    {},

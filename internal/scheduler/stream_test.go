@@ -104,13 +104,6 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	for routing.Lookup("blocks", 0) != nil {
 		applyUpdate()
 	}
-	c.waitUntil("a missed change is proven", func() bool {
-		missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange() - 1})
-		return err == nil && len(missed.Signature) > 0
-	})
-	missed, err := node.ProveMissedChange(ctx, &pb.ProveMissedChangeRequest{Snapshot: routing.LastChange()})
-	require.NoError(t, err)
-	assert.Empty(t, missed.Signature, "the snapshot has every change")
 }
 
 func TestWorkerSpeaksOnlyForItself(t *testing.T) {

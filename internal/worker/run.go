@@ -186,7 +186,7 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	roles := []pki.Role{pki.RoleGateway, pki.RoleScheduler, pki.RoleWorker}
 	group.Go(func() error {
 		return httpserver.Serve(ctx, listener, httpserver.Config{
-			Handler: credentials.Require(w, roles...), TLS: credentials.ServerTLS(roles...), FastPath: true, Logger: w.logger,
+			Handler: credentials.Require(w.queryServer, roles...), TLS: credentials.ServerTLS(roles...), FastPath: true, Logger: w.logger,
 			// No node uses HTTP/2 here. Its streams would evade the limit on connections.
 			Configure: func(server *http.Server) { server.HTTP2.MaxConcurrentStreams = 1 },
 		})

@@ -9,11 +9,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
-	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 )
 
 const (
@@ -36,16 +34,9 @@ type storedState struct {
 	// HasCompleteRevocations is false after an earlier release, which replaces RevokedNodes by a restored backup's.
 	HasCompleteRevocations bool `json:"has_complete_revocations,omitempty"`
 	AreRevocationsUnknown  bool `json:"revocations_unknown,omitempty"`
-	// Refusals is nil while no copy is replaced.
-	Refusals *storedRefusals `json:"refusals,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
 	Limits     Limits `json:"limits"`
 	Configured Limits `json:"configured"`
-}
-
-type storedRefusals struct {
-	workercore.Refusals
-	TakenAt time.Time `json:"taken_at"`
 }
 
 // applyConfigured lets the later change of each limit win: a value set at run time
@@ -127,19 +118,6 @@ func (f *stateFile) writeFile(data []byte) error {
 	return err
 }
 
-// recordRefusals takes a result of Core.TakeRefusals.
-func (w *worker) recordRefusals(refusals *workercore.Refusals) {
-	switch {
-	case refusals == nil:
-		return
-	case len(refusals.Versions) == 0:
-		w.refusals.Store(nil)
-	default:
-		w.refusals.Store(&storedRefusals{*refusals, time.Now()})
-	}
-	w.requestSave()
-}
-
 func (w *worker) requestSave() {
 	select {
 	case w.saveRequests <- struct{}{}:
@@ -154,7 +132,7 @@ func (w *worker) saveStateChanges() {
 		// The flag is stored after its list, and so loaded before it.
 		hasCompleteRevocations := w.hasCompleteRevocations.Load()
 		return w.state.updateState(func(state *storedState) {
-			state.RevokedNodes, state.SchedulerNames, state.Refusals = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames(), w.refusals.Load()
+			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
 			state.HasCompleteRevocations, state.AreRevocationsUnknown = hasCompleteRevocations, w.areRevocationsUnknown.Load()
 		})
 	}

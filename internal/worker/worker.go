@@ -43,18 +43,11 @@ type worker struct {
 	fetcher     *fetcher
 	queryServer *queryserver.Server
 	// settings lets a query read the core's settings without mutex.
-	settings atomic.Pointer[settings.Settings]
-	metrics  metrics
-	// lastHeartbeatAt is a time of the core's clock, or zero.
-	lastHeartbeatAt        atomic.Int64
+	settings               atomic.Pointer[settings.Settings]
+	metrics                metrics
 	hasCompleteRevocations atomic.Bool
 	areRevocationsUnknown  atomic.Bool
 	revokedNodes           atomic.Pointer[[]string]
-	refusals               atomic.Pointer[storedRefusals]
-	// hasReceivedAssignment stays true across sessions.
-	hasReceivedAssignment atomic.Bool
-	// relayedCallCount counts the running calls of relayChallenge.
-	relayedCallCount atomic.Int32
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
@@ -118,7 +111,6 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.hasCompleteRevocations.Store(state.HasCompleteRevocations)
 	w.areRevocationsUnknown.Store(state.AreRevocationsUnknown)
-	w.refusals.Store(state.Refusals)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
 	if err := w.createQueryServer(state.Limits.UploadLimit); err != nil {
@@ -161,9 +153,6 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 		described.IsUnreadable = w.store.IsUnreadable(held.Version)
 		config.Copies = append(config.Copies, described)
 	}
-	if stored := state.Refusals; stored != nil {
-		config.Refusals, config.RefusalsAge = stored.Refusals, max(0, time.Since(stored.TakenAt))
-	}
 	partials, err := w.store.ListPartials()
 	for _, partial := range partials {
 		config.Partials = append(config.Partials, workercore.Partial{Version: partial.Version, Received: partial.ResumeOffset})
@@ -181,7 +170,7 @@ func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
 		Address: w.config.AdvertiseAddress, Capacity: limits.Capacity, DownloadBudget: limits.DownloadBudget,
 		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion, Adopts: w.config.AdoptDirectory != "",
 		Site: w.config.Site, UploadLimit: min(cmp.Or(limits.UploadLimit, limits.DownloadBudget), limits.DownloadBudget),
-		FeatureLevel: nodeprotocol.FeatureLevel, AdmitsStarvedGateways: limits.UploadLimit == 0 && w.config.QueryCapacity == 0,
+		FeatureLevel: nodeprotocol.FeatureLevel, AdmitsStarvedGateways: true,
 	}
 }
 
@@ -257,18 +246,13 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			return
 		}
 		w.core.Receive(update, now)
-		w.recordRefusals(w.core.TakeRefusals(now))
 		if areUnknown := w.core.AreRevocationsUnknown(); w.areRevocationsUnknown.Swap(areUnknown) != areUnknown {
 			w.requestSave()
 		}
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
-			w.hasReceivedAssignment.CompareAndSwap(false, w.core.GetStatus().Incarnation != 0)
 			revoked, hasRevoked = w.core.GetRevokedNodes()
 			isComplete = w.core.HasCompleteRevocations()
-		} else if !w.reconnecting && !update.GetHeartbeat().GetRestoring() {
-			// Gateways get no heartbeats during a restore, and must not conclude that they are isolated.
-			w.lastHeartbeatAt.Store(int64(now))
 		}
 		w.logCondition()
 	})

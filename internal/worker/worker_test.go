@@ -84,17 +84,6 @@ func TestCorruptCopyIsReportedAndReplaced(t *testing.T) {
 	w.requireServes(1, data)
 }
 
-func TestStaleGatewayIsRefusedReplacedVersion(t *testing.T) {
-	w, data := startWithReplica(t)
-	request := w.newRequest(1)
-	request.Header.Set(workerapi.RefuseReplacedHeader, workerapi.StaleQuery{}.String())
-	status, _ := sendRequest(w.gateway, request)
-	require.Equal(t, http.StatusOK, status)
-	w.scheduler.setEntry(w.name, &pb.AssignmentEntry{Version: 1, State: pb.ReplicaState_REPLICA_STATE_RETIRED, Replaced: true})
-	w.waitUntil(func() bool { status, _ := sendRequest(w.gateway, request); return status == workerapi.StatusReplaced })
-	w.requireServes(1, data)
-}
-
 func TestUnreachableWorkerIsToldSo(t *testing.T) {
 	w, _ := startWithReplica(t)
 	w.waitForStatus(func(status *Status) bool { return status.Problem == "" })

@@ -3,9 +3,7 @@
 package timeline
 
 import (
-	"iter"
 	"math"
-	"slices"
 	"sort"
 	"time"
 )
@@ -26,16 +24,6 @@ func (t *Timeline) Record(number uint64, now time.Duration) {
 	if count := len(t.points); count == 0 || t.points[count-1].number < number {
 		t.points = append(t.points, point{number, now})
 	}
-}
-
-// Insert is Record for a number and a time in any order. The earliest time of each number wins.
-func (t *Timeline) Insert(number uint64, at time.Duration) {
-	if t.GetNumberAt(at) >= number {
-		return
-	}
-	t.points = slices.DeleteFunc(t.points, func(p point) bool { return p.number <= number && p.time >= at })
-	index := sort.Search(len(t.points), func(i int) bool { return t.points[i].number > number })
-	t.points = slices.Insert(t.points, index, point{number, at})
 }
 
 // Trim discards what GetNumberAt does not need for times from oldest on.
@@ -61,24 +49,4 @@ func (t *Timeline) GetAgeAbove(number uint64, now time.Duration) time.Duration {
 		return 0
 	}
 	return now - t.points[index].time
-}
-
-// All yields each number with its time, in ascending order.
-func (t *Timeline) All(yield func(number uint64, at time.Duration) bool) {
-	for _, recorded := range t.points {
-		if !yield(recorded.number, recorded.time) {
-			return
-		}
-	}
-}
-
-// IterateSamples is All for at most maxCount evenly spread numbers, starting with the first.
-func (t *Timeline) IterateSamples(maxCount int) iter.Seq2[uint64, time.Duration] {
-	return func(yield func(uint64, time.Duration) bool) {
-		for index := 0; index < len(t.points); index += (len(t.points) + maxCount - 1) / maxCount {
-			if !yield(t.points[index].number, t.points[index].time) {
-				return
-			}
-		}
-	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -34,8 +33,8 @@ type Cluster struct {
 	Workers []*Worker
 	// Replicas are the IDs of the workers that PutChunks lists, initially all.
 	Replicas []uint32
-	// Silent makes the scheduler send no heartbeats to any node, and CutOff none to gateways.
-	Silent, CutOff atomic.Bool
+	// Silent makes the scheduler send no heartbeats.
+	Silent atomic.Bool
 	// LastReport is the newest report of any gateway.
 	LastReport atomic.Pointer[pb.GatewayReport]
 
@@ -54,14 +53,7 @@ type Cluster struct {
 }
 
 // New starts a cluster that runs until the test ends. overrides are cluster settings.
-func New(t testing.TB, overrides map[string]string) *Cluster { return startCluster(t, overrides, true) }
-
-// NewUpgrading starts a cluster that does not require proofs yet, and whose workers have feature level 0.
-func NewUpgrading(t testing.TB, overrides map[string]string) *Cluster {
-	return startCluster(t, overrides, false)
-}
-
-func startCluster(t testing.TB, overrides map[string]string, areProofsRequired bool) *Cluster {
+func New(t testing.TB, overrides map[string]string) *Cluster {
 	// A read fails after one heartbeat interval without data, which a busy machine must not cause.
 	values := map[string]string{"cycle": "100ms", "heartbeat_interval": "1s"}
 	maps.Copy(values, overrides)
@@ -70,7 +62,7 @@ func startCluster(t testing.TB, overrides map[string]string, areProofsRequired b
 
 	c := &Cluster{Replicas: []uint32{1, 2, 3}, t: t, id: rand.Text(), identities: pkitest.New(t), streams: map[chan *pb.GatewayUpdate]bool{}}
 	c.current.Store(snapshot.Empty())
-	delta := &pb.SnapshotDelta{Settings: clusterSettings.ToProto(), Datasets: []*pb.Dataset{{Name: Dataset, Replicas: 3, KeyField: "key"}}, ProofsRequired: areProofsRequired}
+	delta := &pb.SnapshotDelta{Settings: clusterSettings.ToProto(), Datasets: []*pb.Dataset{{Name: Dataset, Replicas: 3, KeyField: "key"}}, ProofsRequired: true}
 	for id := uint32(1); id <= 3; id++ {
 		worker := c.startWorker(fmt.Sprint("worker-", id))
 		c.Workers = append(c.Workers, worker)
@@ -84,13 +76,6 @@ func startCluster(t testing.TB, overrides map[string]string, areProofsRequired b
 // CreateToken returns a join token of the role gateway.
 func (c *Cluster) CreateToken() string {
 	return c.identities.CreateToken(pki.RoleGateway, "gateway-1", c.schedulerAddress)
-}
-
-// SignMissedChange returns the scheduler's proof for a gateway's challenge.
-func (c *Cluster) SignMissedChange(number, nonce uint64) []byte {
-	signature, err := c.identities.Authority.SignStatement(nodeprotocol.EncodeMissedChange(c.id, number, nonce))
-	require.NoError(c.t, err)
-	return signature
 }
 
 // Snapshot returns the newest snapshot.

@@ -61,7 +61,7 @@ func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect
 			return err
 		}
 		report := message.GetReport()
-		if report != nil && !s.Silent.Load() && !s.CutOff.Load() {
+		if report != nil && !s.Silent.Load() {
 			s.LastReport.Store(report)
 			s.mutex.Lock()
 			updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{

@@ -3,13 +3,11 @@ package fakecluster
 import (
 	"bytes"
 	"cmp"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,12 +45,6 @@ type Worker struct {
 	Name, Address string
 	// ReadCount counts the requests for versions.
 	ReadCount atomic.Int64
-	// Replaced holds the versions that the worker knows to be replaced, as uint64 keys.
-	Replaced sync.Map
-	// IsDisconnected makes the worker refuse an isolated gateway.
-	IsDisconnected atomic.Bool
-	// RelayChallenge, if not nil, returns the signature for a request of workerapi.MissedChangePath.
-	RelayChallenge atomic.Pointer[func(snapshot, nonce uint64) []byte]
 
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
@@ -62,9 +54,7 @@ type Worker struct {
 func (c *Cluster) startWorker(name string) *Worker {
 	worker := &Worker{Name: name, cluster: c}
 	mux := http.NewServeMux()
-	mux.HandleFunc(workerapi.ProbePath, worker.serveProbe)
-	mux.HandleFunc(workerapi.MissedChangePath, worker.serveChallenge)
-	mux.HandleFunc(workerapi.VersionPrefix+"{version}", worker.serveRead)
+	mux.HandleFunc(workerapi.ProbePath, func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
 	worker.Address = pkitest.Serve(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux)
 	return worker
@@ -74,22 +64,6 @@ func (c *Cluster) startWorker(name string) *Worker {
 func (c *Cluster) SetFaults(choose func(worker *Worker, version uint64) Fault) {
 	for _, worker := range c.Workers {
 		worker.chooseFault.Store(new(func(version uint64) Fault { return choose(worker, version) }))
-	}
-}
-
-func (w *Worker) serveProbe(writer http.ResponseWriter, _ *http.Request) {
-	var contactAge time.Duration
-	if w.cluster.Silent.Load() {
-		contactAge = time.Hour
-	}
-	writer.Header().Set(workerapi.ContactAgeHeader, contactAge.String())
-}
-
-func (w *Worker) serveChallenge(writer http.ResponseWriter, request *http.Request) {
-	if relay := w.RelayChallenge.Load(); relay != nil {
-		number, _ := strconv.ParseUint(request.URL.Query().Get(workerapi.SnapshotParameter), 10, 64)
-		nonce, _ := strconv.ParseUint(request.URL.Query().Get(workerapi.NonceParameter), 10, 64)
-		writer.Header().Set(workerapi.SignatureHeader, hex.EncodeToString((*relay)(number, nonce)))
 	}
 }
 
@@ -109,15 +83,11 @@ func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {
 		}
 	}
 	chunk := w.cluster.Snapshot().Version(version)
-	_, isReplaced := w.Replaced.Load(version)
-	staleQuery, parseErr := workerapi.ParseStaleQuery(request.Header.Get(workerapi.RefuseReplacedHeader))
 	switch {
 	case fault.Status != 0:
 		http.Error(writer, "injected fault", fault.Status)
 	case chunk == nil:
 		http.Error(writer, "not held", workerapi.StatusNotHeld)
-	case isReplaced && parseErr == nil, staleQuery.IsIsolated && w.IsDisconnected.Load():
-		http.Error(writer, "replaced", workerapi.StatusReplaced)
 	default:
 		w.serveChunk(&faultyWriter{writer, request, fault}, request, chunk, body)
 	}
@@ -159,14 +129,9 @@ func (w *Worker) serveChunk(writer *faultyWriter, request *http.Request, chunk *
 	case workerapi.RowsProofSuffix:
 		start := cmp.Or(getParameter(workerapi.StartParameter), max(0, rowsStart-RowSize-1))
 		_ = proof.EncodeWithRange(&answer, data, tree, data.Size(), start, min(data.Size(), rowsEnd+RowSize))
-	case workerapi.RowsSuffix:
-		answer.Write(stored.data[rowsStart+getParameter(workerapi.SkipParameter) : rowsEnd])
 	case workerapi.QuerySuffix:
 		writer.Header().Set("Content-Type", request.Header.Get("Accept"))
 		_, _ = writer.Write(stored.data)
-		return
-	default:
-		http.ServeContent(writer, request, "", time.Time{}, data)
 		return
 	}
 	writer.Header().Set("Content-Length", strconv.Itoa(answer.Len()))

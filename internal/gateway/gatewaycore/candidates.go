@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // unconnectedWeight outweighs load and latency, because the latency of a newly
@@ -135,7 +134,7 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 	var totalWeight float64
 	for index := range r.candidates {
 		entry := &r.candidates[index]
-		if entry.state != candidateReady || r.isSkipped(entry.worker) {
+		if entry.state != candidateReady {
 			continue
 		}
 		entryTier, weight := r.selector.rateWorker(entry.worker, now)
@@ -152,31 +151,6 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 		}
 	}
 	return chosen, chosenTier
-}
-
-// isSkipped reports whether no attempt may start on the worker now.
-func (r *Read) isSkipped(worker *snapshot.Worker) bool {
-	if r.request.IsSkipped != nil && r.request.IsSkipped(worker) {
-		return true
-	}
-	return r.request.IsProven != nil && !r.request.IsProven(worker) && slices.ContainsFunc(r.candidates, r.mayProveAnswer)
-}
-
-// mayProveAnswer reports whether the read waits for entry rather than accept an unproven answer. Any client
-// can make a replica slow or overloaded, so neither ends that wait.
-func (r *Read) mayProveAnswer(entry candidate) bool {
-	isAlive := entry.worker.Liveness == pb.Liveness_LIVENESS_ALIVE
-	switch {
-	case !r.request.IsProven(entry.worker):
-		return false
-	case entry.failure == Overloaded:
-		return true
-	case entry.state == candidateExcluded:
-		return false
-	case entry.failure == Succeeded:
-		return isAlive || entry.state != candidatePending
-	}
-	return isAlive && !r.areProvenRetriesExhausted
 }
 
 // RankReplicas returns the replicas in the order in which a read would try them.

@@ -6,7 +6,7 @@
 //  1. open a stream to a scheduler at start, after Output.Reconnect and after a
 //     stream breaks, and call StreamOpened and StreamClosed;
 //  2. pass each message of the current stream to Receive;
-//  3. call Tick at NextDeadline, which any event can move, and then TakeRelays;
+//  3. call Tick at NextDeadline, which any event can move;
 //  4. take a View at the start of each query.
 //
 // Read is the state machine of one chunk read: replica choice, hedging and
@@ -45,7 +45,7 @@ type Output interface {
 	// Reconnect closes the current stream and opens one to another scheduler.
 	Reconnect(reason error)
 	// Probe requests the health endpoint of a worker. The driver answers with
-	// Core.ProbeFinished, within the silence timeout, and with Core.ObserveWorkerContact.
+	// Core.ProbeFinished, within the silence timeout.
 	Probe(worker *snapshot.Worker)
 }
 
@@ -67,28 +67,20 @@ type View struct {
 	// Snapshot is nil until the start rule allows the gateway to serve.
 	Snapshot  *snapshot.Snapshot
 	ClusterID string
-	// FreshUntil is the last time at which Snapshot is known to have been the
+	// FreshUntil is the end of the lease: the last time at which Snapshot is known to have been the
 	// newest within the grace window.
 	FreshUntil time.Duration
-	// Isolated means that workers are in contact with the schedulers, and the gateway is not.
-	Isolated bool
-	// CutOffAt is the last contact of an isolated gateway.
-	CutOffAt time.Duration
 }
 
 // IsStale reports whether a query that starts at now is stale.
 func (v View) IsStale(now time.Duration) bool { return now > v.FreshUntil }
-
-// IsIsolatedBeyondGraceWindow gives workerapi.StaleQuery.IsIsolated for a query that starts at now.
-func (v View) IsIsolatedBeyondGraceWindow(now time.Duration) bool {
-	return v.Isolated && now > v.CutOffAt+v.Snapshot.Settings().GraceWindow
-}
 
 // Core is the state machine of a gateway's control stream.
 type Core struct {
 	output   Output
 	apply    func(*snapshot.Snapshot, *pb.SnapshotDelta) (*snapshot.Snapshot, error)
 	selector *Selector
+	random   *rand.Rand
 
 	// storedClusterID is Config.ClusterID, until a restored cluster replaces it.
 	clusterID, storedClusterID string
@@ -102,7 +94,6 @@ type Core struct {
 	transfer      *snapshot.Snapshot
 	freshness     freshness
 	recentNumbers recentNumbers
-	isolation     isolation
 
 	connected      bool
 	welcomed       bool
@@ -132,10 +123,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site),
 		storedClusterID: config.ClusterID, settings: empty.Settings(), current: empty, head: empty,
 		freshness: newFreshness(config.Seed), reportedAt: now, earlyReportAt: timeline.Never, readsStartedAt: now,
-		isolation: isolation{
-			random: rand.New(rand.NewPCG(config.Seed, 0)), roundEndsAt: timeline.Never, isInContact: map[uint32]bool{},
-			search: missedChangeSearch{seed: config.Seed, provenAt: map[uint32]time.Duration{}},
-		},
+		random: rand.New(rand.NewPCG(config.Seed, 0)),
 	}
 }
 
@@ -149,9 +137,6 @@ func (c *Core) Snapshot() *snapshot.Snapshot { return c.current }
 func (c *Core) View() View {
 	if !c.freshness.started {
 		return View{FreshUntil: unknownTime}
-	}
-	if c.isolation.isOutdated {
-		return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: unknownTime, Isolated: c.isolation.isIsolated(), CutOffAt: c.isolation.updatedAt}
 	}
 	return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: c.freshness.newestAt + c.current.Settings().GraceWindow}
 }
@@ -279,7 +264,7 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 		c.head = snapshot.Empty()
 		return err
 	}
-	c.recordContact(false, now)
+	c.contactAt = now
 	if delta.Full {
 		c.acknowledgedAt = now
 	}
@@ -310,13 +295,13 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		return err
 	}
 	c.hasHeartbeat = true
-	c.recordContact(heartbeat.GetNumber() <= c.current.Number(), now)
+	c.contactAt = now
 	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
 	if isAcknowledged {
 		c.acknowledgedAt, c.contactBackoff = now, 0
 		c.recentNumbers.addSample(c.current.Number(), c.freshness.newestAt, c.settings.Retention())
 	}
-	c.selector.startDisputeProbes(heartbeat.GetDisputedWorkers(), c.output.Probe, c.isolation.random, now)
+	c.selector.startDisputeProbes(heartbeat.GetDisputedWorkers(), c.output.Probe, c.random, now)
 	if heartbeat.GetReportNow() {
 		c.sendReport(now)
 	}
@@ -333,7 +318,7 @@ func (c *Core) getContactDeadline() time.Duration {
 
 // NextDeadline returns the time at which Tick is next due.
 func (c *Core) NextDeadline() time.Duration {
-	return min(c.getReportDeadline(), c.getContactDeadline(), c.isolation.roundEndsAt)
+	return min(c.getReportDeadline(), c.getContactDeadline())
 }
 
 // Tick runs the timers that are due.
@@ -342,9 +327,6 @@ func (c *Core) Tick(now time.Duration) {
 		c.contactBackoff = min(c.contactBackoff+1, maxContactBackoff)
 		c.reconnect(fmt.Errorf("lost contact: the scheduler's last barrier was %s ago and its last acknowledgement %s ago",
 			(now - c.contactAt).Round(time.Millisecond), (now - c.acknowledgedAt).Round(time.Millisecond)))
-	}
-	if now >= c.isolation.roundEndsAt {
-		c.advanceIsolationRound(now)
 	}
 	if now >= c.getReportDeadline() {
 		c.sendReport(now)

@@ -8,7 +8,7 @@ import (
 // unknownTime precedes every monotonic time, also after a setting is added to it.
 const unknownTime = time.Duration(math.MinInt64 / 2)
 
-// freshness implements the start and stale rules.
+// freshness implements the start rule and the lease.
 //
 // A heartbeat that acknowledges a report names a number that was the newest at
 // some time after the report was sent. Once that number is applied, the send

@@ -39,8 +39,6 @@ type Read struct {
 	active bool
 	// exhausted is true while no candidate is left to try in this round.
 	exhausted bool
-	// areProvenRetriesExhausted is true once a retry period has passed in which unproven replicas were skipped.
-	areProvenRetriesExhausted bool
 	// winner is the index of the candidate that last succeeded.
 	winner int
 	// servingRecordedAt is when the winner was last recorded as serving.
@@ -119,10 +117,6 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		if r.readmitDuringSilence(now) {
 			r.continueRead(kind, now)
 		}
-	case r.request.IsProven != nil && !r.request.Engine && !r.areProvenRetriesExhausted && r.hasCandidate(candidateReady):
-		r.restartRetryPeriod()
-		r.areProvenRetriesExhausted = true
-		r.continueRead(kind, now)
 	case r.readmitFailedEngines():
 		r.restartRetryPeriod()
 		r.continueRead(kind, now)
@@ -158,7 +152,7 @@ func (r *Read) scheduleRound(now time.Duration) {
 }
 
 func (r *Read) restartRetryPeriod() {
-	r.failingSince, r.roundCount, r.backoffTime, r.areProvenRetriesExhausted = timeline.Never, 0, 0, false
+	r.failingSince, r.roundCount, r.backoffTime = timeline.Never, 0, 0
 }
 
 // discountPause extends the timeout of the retries by the time for which a timer has been overdue.

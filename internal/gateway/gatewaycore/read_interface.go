@@ -26,8 +26,7 @@ const (
 	// Missing means that the worker has refused the request. That is its fault if it
 	// keeps doing so while other replicas serve.
 	Missing
-	// Rejected means that the worker has refused the request for a valid reason: it has
-	// no engine, or the query is stale and the version replaced.
+	// Rejected means that the worker has refused the request for a valid reason: it has no engine.
 	Rejected
 	// InvalidProof means that the worker's answer is wrong or incomplete.
 	InvalidProof
@@ -88,13 +87,8 @@ type ReadRequest struct {
 	IsAnswerStarted *atomic.Bool
 	// Operator, if not empty, limits the read to the workers of that operator.
 	Operator string
-	// IsSkipped, if not nil, selects the replicas on which no attempt starts for now.
-	IsSkipped func(*snapshot.Worker) bool
 	// HasRefused, if not nil, selects the replicas whose outcome Missing was not a failure of their engine.
 	HasRefused func(*snapshot.Worker) bool
-	// IsProven, if not nil, selects the replicas whose answers are verified. The others are tried
-	// only after those have failed for a retry period, and never while one is overloaded.
-	IsProven func(*snapshot.Worker) bool
 	// IsConnected, if not nil, makes the read prefer the replicas that need no handshake.
 	IsConnected func(*snapshot.Worker) bool
 }

@@ -76,7 +76,7 @@ func (c *Core) findRetentionStart(now time.Duration) *uint64 {
 // sendReport also starts the probes that are due, which continue without a stream.
 func (c *Core) sendReport(now time.Duration) {
 	c.reportedAt, c.earlyReportAt = now, timeline.Never
-	unreachable, faults := c.selector.startProbes(c.output.Probe, c.isolation.random, now)
+	unreachable, faults := c.selector.startProbes(c.output.Probe, c.random, now)
 	c.reportedUnreachable = unreachable
 	if !c.connected {
 		return

@@ -104,37 +104,6 @@ func TestSlowFailuresDoNotShortenTheRetryPeriod(t *testing.T) {
 	assert.GreaterOrEqual(t, read.now-time.Duration(len(read.attempts))*90*time.Millisecond, 3*heartbeatInterval)
 }
 
-func TestUnprovenReplicaWaitsForTheRetriesOfProvenOnes(t *testing.T) {
-	const unprovenID = 1
-	for _, test := range []struct {
-		outcome        gatewaycore.Outcome
-		outageDuration time.Duration
-		expected       string
-	}{
-		{gatewaycore.Overloaded, 3 * time.Second, "proven"}, {gatewaycore.Overloaded, time.Hour, "failed"},
-		{gatewaycore.Broken, 3 * time.Second, "proven"}, {gatewaycore.Broken, time.Hour, "unproven"},
-		{gatewaycore.Unreachable, 3 * time.Second, "proven"}, {gatewaycore.Missing, time.Second, "unproven"},
-	} {
-		fleet, h := buildFleet(t, 3, 1), new(readHarness)
-		request := newRequest(fleet, 1)
-		request.IsProven = func(worker *snapshot.Worker) bool { return worker.ID != unprovenID }
-		h.Read = gatewaycore.NewSelector(fleet, "").StartRead(request, h, 0)
-		winner := h.runToEnd(func(attempt recordedAttempt) reply {
-			if attempt.worker.ID != unprovenID && attempt.startedAt < test.outageDuration {
-				return reply{outcome: test.outcome}
-			}
-			return reply{}
-		})
-		actual := "proven"
-		if winner < 0 {
-			actual = "failed"
-		} else if h.attempts[winner].worker.ID == unprovenID {
-			actual = "unproven"
-		}
-		assert.Equal(t, test.expected, actual, "outcome %d for %s", test.outcome, test.outageDuration)
-	}
-}
-
 // runWithOnlyWorker finishes the read while every worker but id is unreachable.
 func (h *readHarness) runWithOnlyWorker(id uint32) {
 	h.runToEnd(func(attempt recordedAttempt) reply {

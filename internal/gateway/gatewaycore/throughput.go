@@ -103,7 +103,7 @@ func (r *Read) findFasterCandidate(now time.Duration) (best *candidate) {
 		entry := &r.candidates[index]
 		expected := cmp.Or(entry.throughput, typical)
 		isUnavailable := entry.state == candidateExcluded || r.IsReplacing() && entry.state != candidateReady
-		if isUnavailable || expected <= required || r.isSkipped(entry.worker) {
+		if isUnavailable || expected <= required {
 			continue
 		}
 		entryTier, _ := r.selector.rateWorker(entry.worker, now)

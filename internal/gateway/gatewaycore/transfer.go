@@ -61,12 +61,6 @@ func (r *Read) RestartTransfer(now time.Duration) {
 	r.continueRead(RetryAttempt, now)
 }
 
-// RecordOvertakenWinner ends an engine's read whose answer another read has continued sooner.
-// That steers this gateway's reads, but is no fault: an honest engine can be slow.
-func (r *Read) RecordOvertakenWinner(now time.Duration) {
-	r.selector.recordFailedAttempt(r.candidates[r.winner].worker.ID, 0, now)
-}
-
 // StallTimeout returns how long the driver waits for more bytes of the winner's
 // answer before it calls FailTransfer. It doubles with each round without progress.
 func (r *Read) StallTimeout() time.Duration {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
 // attempt is one request of a query to one worker.
@@ -84,10 +83,6 @@ func (a *attempt) receive(any) {
 	acceptance := load.getLoad(a.host).acceptance
 	if acceptance < 1 && (q.isOverloaded || isFirstRound && load.random.Float64() > acceptance) {
 		a.answer(gatewaycore.Overloaded, 0)
-		return
-	}
-	if q.isStale && a.process.worker.IsRefused(a.version, workerapi.NewStaleQuery(q.snapshot.Number(), q.snapshot.Settings(), q.s.now-q.startedAt), a.process.readClock()) {
-		a.answer(gatewaycore.Rejected, 0)
 		return
 	}
 	content, isIntact := a.process.readFile(a.version)

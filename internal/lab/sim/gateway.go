@@ -122,10 +122,5 @@ func (p *gatewayProcess) Probe(worker *snapshot.Worker) {
 	if !isReachable && host.process != nil {
 		delay = s.settings.HeartbeatInterval / 2
 	}
-	p.runAfter(delay, func() {
-		if isReachable && host.process != nil {
-			p.gateway.ObserveWorkerContact(worker.ID, s.now-host.process.heartbeatAt)
-		}
-		p.gateway.ProbeFinished(worker.ID, isReachable, p.readClock())
-	})
+	p.runAfter(delay, func() { p.gateway.ProbeFinished(worker.ID, isReachable, p.readClock()) })
 }

@@ -44,8 +44,6 @@ type workerProcess struct {
 	// builds holds the requests to apply a patch or to link a copy. Only the first is running.
 	builds        []workercore.VerifyRequest
 	isProbingDisk bool
-	// heartbeatAt is the arrival of the latest heartbeat.
-	heartbeatAt time.Duration
 }
 
 func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
@@ -151,9 +149,6 @@ func (p *workerProcess) receiveUpdate(message any) {
 	update := message.(*pb.WorkerUpdate)
 	if assignment := update.GetAssignment(); assignment != nil {
 		p.s.checker.checkAssignment(p.name, assignment)
-	}
-	if heartbeat := update.GetHeartbeat(); heartbeat != nil && !heartbeat.Restoring {
-		p.heartbeatAt = p.s.now
 	}
 	p.worker.Receive(update, p.readClock())
 }

@@ -125,7 +125,6 @@ func (e *editor) initializeChunk(chunk *Chunk, dataset *Dataset, message *pb.Rou
 	}
 	e.entrySum.add(hashChunk(chunk))
 	e.lastChange = max(e.lastChange, chunk.VisibleFrom, chunk.ReplacedAt)
-	e.lastReplacedAt = max(e.lastReplacedAt, chunk.ReplacedAt)
 }
 
 func (e *editor) subtractFromTotals(dataset *Dataset, chunk *Chunk) {

@@ -150,7 +150,6 @@ type content struct {
 	historyStart          uint64
 	lastVersion           uint64
 	lastChange            uint64
-	lastReplacedAt        uint64
 	config                *clusterConfig
 	datasets              *btree.Map[string, *Dataset]
 	workers               tree[*Worker]
@@ -220,10 +219,6 @@ func (s *Snapshot) LastVersion() uint64 { return s.lastVersion }
 // LastChange returns the highest VisibleFrom or ReplacedAt that the snapshot has
 // held. It increases whenever a change becomes visible.
 func (s *Snapshot) LastChange() uint64 { return s.lastChange }
-
-// LastRemoval returns the last number at which a version stopped being visible, or a restore ended. Unlike
-// LastChange, it does not depend on when the snapshot was loaded, because HistoryStart covers expired versions.
-func (s *Snapshot) LastRemoval() uint64 { return max(s.lastReplacedAt, s.historyStart) }
 
 // Dataset returns the named dataset, or nil.
 func (s *Snapshot) Dataset(name string) *Dataset {

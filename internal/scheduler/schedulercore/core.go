@@ -168,8 +168,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 	}
 	if commit.Delta != nil {
 		c.commitTimes.Record(c.state.Number(), now)
-		// Workers need the ages up to the horizon of a workerapi.StaleQuery.
-		c.commitTimes.Trim(now - c.state.Retention() - c.state.Settings().AttemptTimeout())
+		c.commitTimes.Trim(now - c.state.Retention())
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -86,17 +85,6 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
 	stream.reportedNumber = report.GetApplied()
 	c.queueGatewayReport(report, confirmsChange, now)
-}
-
-// HasPublishedChangeAfter reports whether gateways are sent a change that can have removed a version of the
-// snapshot with number. An addition can have done so only if a restore or lost commits discarded that version.
-func (c *Core) HasPublishedChangeAfter(number uint64) bool {
-	routing := c.machine.routing
-	changedAt := routing.LastRemoval()
-	if routing.IsSkippedNumber(number) || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(routing.Number()) {
-		changedAt = routing.LastChange()
-	}
-	return !c.withholdsSnapshots() && changedAt > number
 }
 
 // withholdsSnapshots reports whether gateways keep routing by snapshots of another history.

@@ -128,25 +128,12 @@ func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
 		stream.isSynchronized, stream.incarnation = true, worker.Incarnation
 		stream.omitsReplaced = stream.featureLevel < restoreFeatureLevel && c.isFormerSnapshotValid()
 		for _, page := range c.state.BuildFullAssignment(worker) {
-			if !page.GetMorePages() {
-				page.CommitAges = c.listCommitAges(now)
-			}
 			c.sendAssignment(stream, page)
 		}
 	case stream.incarnation != 0:
 		stream.isUnregistered = true
 		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: &pb.Unregistered{}}})
 	}
-}
-
-// listCommitAges adds this process's own exact times to the committed ones, which survive its restart.
-func (c *Core) listCommitAges(now time.Duration) []*pb.CommitAge {
-	const maxSampleCount = 64
-	ages := c.state.ListCommitAges()
-	for number, committedAt := range c.commitTimes.IterateSamples(maxSampleCount) {
-		ages = append(ages, &pb.CommitAge{Number: number, AgeNanoseconds: int64(now - committedAt)})
-	}
-	return ages
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {

@@ -41,11 +41,6 @@ func (c *Client) FindVersionsByID(ctx context.Context, ids []uint64) (*pb.FindVe
 	return callSchedulers(ctx, c, 0, "find versions by ID", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Ids: ids})
 }
 
-// ProveMissedChange asks each scheduler in turn, like GetChunkSources.
-func (c *Client) ProveMissedChange(ctx context.Context, request *pb.ProveMissedChangeRequest) (*pb.ProveMissedChangeResponse, error) {
-	return callSchedulers(ctx, c, 0, "prove a missed change", chunkschedv1connect.NodeServiceClient.ProveMissedChange, request)
-}
-
 type unaryMethod[Request, Response any] = func(chunkschedv1connect.NodeServiceClient, context.Context, *Request) (*Response, error)
 
 func callSchedulers[Request, Response any](ctx context.Context, c *Client, skipCount int, action string, method unaryMethod[Request, Response], request *Request) (*Response, error) {

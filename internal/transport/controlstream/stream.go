@@ -86,16 +86,6 @@ func (s *Stream[Message, Update]) Err() error {
 	return errors.New("not yet connected to a scheduler")
 }
 
-// HaveAllSchedulersFailed reports whether each scheduler's address has had an error since the last stream that lasted.
-func (s *Stream[Message, Update]) HaveAllSchedulersFailed() bool {
-	for _, address := range s.client.addresses.GetAll() {
-		if _, hasFailed := s.loggedErrors.Load(address); !hasFailed {
-			return false
-		}
-	}
-	return true
-}
-
 // Run keeps the stream connected until ctx ends. Call it once.
 func (s *Stream[Message, Update]) Run(ctx context.Context) {
 	// retryCount and timeoutCount count since the last stream that lasted.

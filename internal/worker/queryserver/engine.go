@@ -78,10 +78,6 @@ func (s *Server) serveEngineQuery(response *response, pin *chunkstore.Pin, versi
 		return err
 	}
 	keyField := response.request.URL.Query().Get(workerapi.KeyFieldParameter)
-	if index := pin.Index(); keyField == "" && index != nil {
-		// Gateways up to 673dc45 send no key_field.
-		keyField = index.KeyField
-	}
 	ctx, cancel := response.newContext()
 	defer cancel()
 	output := newVerifiedWriter(response, func() error { return pin.Verify(ctx) })

@@ -18,7 +18,7 @@ func FuzzRequest(f *testing.F) {
 	server := newFixture(f, queryserver.Config{}, object)
 	f.Add("/v1/versions/1", "", "bytes=10-19")
 	f.Add("/v1/versions/1", "", "bytes=-9223372036854775807")
-	f.Add("/v1/versions/1/rows", "from=3&to=7&skip=150", "")
+	f.Add("/v1/versions/1/rows-proof", "from=3&to=7&start=400", "")
 	f.Fuzz(func(t *testing.T, path, query, byteRange string) {
 		request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.URL, request.Header["Range"] = &url.URL{Path: path, RawQuery: query}, []string{byteRange}

@@ -42,12 +42,8 @@ func newLimiter(perSecond float64) *rate.Limiter {
 }
 
 // admitQuery waits for the query's turn, or refuses it at once if that is more
-// than maxQueueDelay away. If isExempt, it takes that turn without waiting.
-func (s *Server) admitQuery(ctx context.Context, isExempt bool) error {
-	if isExempt {
-		s.queryLimiter.Reserve()
-		return nil
-	}
+// than maxQueueDelay away.
+func (s *Server) admitQuery(ctx context.Context) error {
 	if s.queryLimiter.Allow() {
 		return nil
 	}

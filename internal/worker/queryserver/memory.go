@@ -49,8 +49,6 @@ type memoryUse struct {
 // listScopes is empty for a scheduler: an audit is never refused, and the leader limits their number.
 func (r *response) listScopes() []memorybudget.Scope {
 	switch {
-	case r.isExempt:
-		return nil
 	case r.isGateway() && r.isEngineQuery:
 		return engineResponseScopes
 	case r.isGateway():

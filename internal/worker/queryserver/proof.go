@@ -19,7 +19,7 @@ func serveProof(response *response, pin *chunkstore.Pin) error {
 }
 
 func serveRowsProof(response *response, pin *chunkstore.Pin, version uint64) error {
-	request, err := parseRowsRequest(response.request, pin, version, workerapi.StartParameter)
+	request, err := parseRowsRequest(response.request, pin, version)
 	if err != nil {
 		return err
 	}

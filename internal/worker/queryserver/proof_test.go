@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -66,10 +64,4 @@ func TestInvalidProofRequests(t *testing.T) {
 	} {
 		assert.Equal(t, expected, f.sendRequest(http.MethodGet, path, "").Code, path)
 	}
-}
-
-func TestProbeGivesTheContactAge(t *testing.T) {
-	f, recorder := newFixture(t, queryserver.Config{GetContactAge: func() time.Duration { return 1500 * time.Millisecond }}), httptest.NewRecorder()
-	f.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, workerapi.ProbePath, nil))
-	assert.Equal(t, "1.5s", recorder.Header().Get(workerapi.ContactAgeHeader))
 }

@@ -10,11 +10,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
 
-// Header values that all responses share.
-var (
-	bytesContentType = []string{workerapi.BytesContentType}
-	rowsContentType  = []string{workerapi.RowsContentType}
-)
+// bytesContentType is shared by all responses.
+var bytesContentType = []string{workerapi.BytesContentType}
 
 // serveBytes does not use http.ServeContent, which sends the status before it
 // reads and discards read errors.
@@ -64,52 +61,19 @@ type rowsRequest struct {
 	from, to, resumeOffset int64
 }
 
-// parseRowsRequest takes resumeOffset from the optional parameter resumeParameter.
-func parseRowsRequest(request *http.Request, pin *chunkstore.Pin, version uint64, resumeParameter string) (parsed rowsRequest, err error) {
+// parseRowsRequest takes resumeOffset from the optional parameter start.
+func parseRowsRequest(request *http.Request, pin *chunkstore.Pin, version uint64) (parsed rowsRequest, err error) {
 	rawQuery := request.URL.RawQuery
-	_, isResumed := findParameter(rawQuery, resumeParameter)
+	_, isResumed := findParameter(rawQuery, workerapi.StartParameter)
 	parsed.index = pin.Index()
 	parsed.from, parsed.to, err = parseRange(rawQuery, workerapi.FromParameter, workerapi.ToParameter)
 	if err == nil && isResumed {
-		parsed.resumeOffset, err = parseInteger(rawQuery, resumeParameter)
+		parsed.resumeOffset, err = parseInteger(rawQuery, workerapi.StartParameter)
 	}
 	if err == nil && parsed.index == nil {
 		err = newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
 	}
 	return parsed, err
-}
-
-func serveRows(response *response, pin *chunkstore.Pin, version uint64) error {
-	request, err := parseRowsRequest(response.request, pin, version, workerapi.SkipParameter)
-	if err != nil {
-		return err
-	}
-	index, from, to, skip := request.index, request.from, request.to, request.resumeOffset
-	// A short answer takes one read of the file.
-	window := index.FindWindow(from, to)
-	if index.Normalized && skip == 0 && window.Size() <= chunkstore.MaxViewSize {
-		return pin.View(window.Start.FileOffset, window.End.FileOffset, func(data []byte) (err error) {
-			data, err = index.TrimWindow(data, from, to)
-			if err == nil && response.describeBody(rowsContentType, int64(len(data))) {
-				_, err = response.Write(data)
-			}
-			return err
-		})
-	}
-	span, err := index.Locate(pin, from, to)
-	if err != nil {
-		return err
-	}
-	if skip < 0 || skip > span.Size() {
-		return newStatusError(http.StatusBadRequest, "skip %d is outside the %d bytes of the rows", skip, span.Size())
-	}
-	if !response.describeBody(rowsContentType, span.Size()-skip) {
-		return nil
-	}
-	if index.Normalized {
-		return pin.WriteRange(response, span.Start.FileOffset+skip, span.End.FileOffset)
-	}
-	return rows.WriteRows(response, pin, span, skip)
 }
 
 func parseRange(rawQuery, startName, endName string) (start, end int64, err error) {

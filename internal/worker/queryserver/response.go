@@ -24,8 +24,6 @@ type response struct {
 	headerSent    bool
 	caller        pki.Identity
 	isEngineQuery bool
-	// isExempt is the result of starvationGuard.startRead.
-	isExempt bool
 	// remainingSize is the unsent part of the Content-Length, or zero if there is none.
 	remainingSize int64
 	// deadline is zero if there is none.

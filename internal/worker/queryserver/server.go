@@ -24,8 +24,6 @@ import (
 // concurrently, and all but WaitPeerBudget must not block.
 type Config struct {
 	Store *chunkstore.Store
-	// IsRefused reports whether a stale query must not read version.
-	IsRefused func(version uint64, query workerapi.StaleQuery) bool
 	// OnCorrupt is called, possibly several times, for a copy found corrupt.
 	OnCorrupt func(version uint64, err error)
 	// GetCaller returns the authenticated caller. A worker's reads are charged to WaitPeerBudget
@@ -38,8 +36,6 @@ type Config struct {
 	FinishPeerUpload func(byteCount int)
 	// GetMaxQueryDuration bounds how long a response can pin its copy.
 	GetMaxQueryDuration func() time.Duration
-	// GetContactAge returns the time since the last heartbeat from a scheduler.
-	GetContactAge func() time.Duration
 	// UploadLimit limits all response bodies, in bytes per second. Zero is unlimited.
 	UploadLimit float64
 	// QueryCapacity limits reads per second. Zero is unlimited.
@@ -57,7 +53,6 @@ type Server struct {
 	engine        *engine
 	counters      counters
 	responses     responseTable
-	starvation    starvationGuard
 	startedAt     time.Time
 }
 
@@ -96,9 +91,6 @@ func New(config Config) (*Server, error) {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == workerapi.ProbePath {
-		if s.config.GetContactAge != nil {
-			writer.Header().Set(workerapi.ContactAgeHeader, s.config.GetContactAge().Round(time.Millisecond).String())
-		}
 		return
 	}
 	response := &response{server: s, writer: writer, request: request, status: http.StatusOK}
@@ -121,15 +113,6 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 		return 0, err
 	}
 	s.counters.requests.Add(1)
-	if value := request.Header.Get(workerapi.RefuseReplacedHeader); value != "" && s.config.IsRefused != nil {
-		query, err := workerapi.ParseStaleQuery(value)
-		if err != nil {
-			return version, newStatusError(http.StatusBadRequest, "%v", err)
-		}
-		if s.config.IsRefused(version, query) {
-			return version, newStatusError(workerapi.StatusReplaced, "version %d has been replaced", version)
-		}
-	}
 	if s.config.GetCaller != nil {
 		response.caller = s.config.GetCaller(request)
 	}
@@ -137,16 +120,8 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 		return version, newStatusError(workerapi.StatusLimitTooLow, "the query capacity or the upload limit is too low to serve gateways")
 	}
 	response.isEngineQuery = suffix == workerapi.QuerySuffix
-	if response.isGateway() && !response.isEngineQuery && !s.isLimitTooLow() {
-		name, startedAt := response.getGuardedName(), s.getUptime()
-		response.isExempt = s.starvation.startRead(name, response.caller.Name, startedAt)
-		defer func() {
-			refusal, hasStatus := errors.AsType[*statusError](err)
-			s.starvation.finishRead(response, name, hasStatus && refusal.status == workerapi.StatusOverloaded, startedAt)
-		}()
-	}
 	if s.queryLimiter != nil && response.isGateway() {
-		if err := s.admitQuery(request.Context(), response.isExempt); err != nil {
+		if err := s.admitQuery(request.Context()); err != nil {
 			return version, err
 		}
 	}
@@ -165,8 +140,6 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 		return version, serveProof(response, pin)
 	case workerapi.RowsProofSuffix:
 		return version, serveRowsProof(response, pin, version)
-	case workerapi.RowsSuffix:
-		return version, serveRows(response, pin, version)
 	case workerapi.QuerySuffix:
 		return version, s.serveEngineQuery(response, pin, version)
 	default:
@@ -174,7 +147,7 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	}
 }
 
-var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.RowsSuffix, workerapi.QuerySuffix}
+var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.QuerySuffix}
 
 func parseRoute(request *http.Request) (version uint64, suffix string, err error) {
 	id, hasPrefix := strings.CutPrefix(request.URL.Path, workerapi.VersionPrefix)

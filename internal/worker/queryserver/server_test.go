@@ -110,45 +110,21 @@ func TestByteRanges(t *testing.T) {
 	assert.Zero(t, response.Body.Len())
 }
 
-func TestRowsAreIdenticalForAnyLineEnds(t *testing.T) {
-	clean := generateRows(0, 3000)
-	f := newFixture(t, queryserver.Config{}, clean, "\ufeff"+strings.TrimSpace(strings.ReplaceAll(clean, "\n", "\r\n\r\n")))
-	for query, expected := range map[string]string{
-		"from=-5&to=9999":          clean,
-		"from=70&to=2500":          generateRows(70, 2500),
-		"from=70&to=72&skip=99":    generateRows(70, 72)[99:],
-		"from=70&to=72&skip=200":   "",
-		"from=2999&to=3000":        generateRows(2999, 3000),
-		"from=3000&to=4000&skip=0": "",
-	} {
-		for _, version := range []string{"1", "2"} {
-			response := f.sendRequest(http.MethodGet, version+"/rows?"+query, "")
-			require.Equal(t, http.StatusOK, response.Code, query)
-			assert.Equal(t, expected, response.Body.String(), query)
-			assert.Equal(t, fmt.Sprint(len(expected)), response.Header().Get("Content-Length"))
-		}
-	}
-}
-
 func TestErrorStatuses(t *testing.T) {
-	f := newFixture(t, queryserver.Config{IsRefused: func(version uint64, query workerapi.StaleQuery) bool { return version != query.Snapshot }}, generateRows(0, 2), "PAR1")
+	f := newFixture(t, queryserver.Config{}, generateRows(0, 2), "PAR1")
 	for path, expected := range map[string]int{
-		"3":                           workerapi.StatusNotHeld,
-		"2":                           http.StatusOK,
-		"2/rows?from=0&to=1":          workerapi.StatusNotRows,
-		"1/rows?from=0":               http.StatusBadRequest,
-		"1/rows?from=1&to=0":          http.StatusBadRequest,
-		"1/rows?from=0&to=1&skip=101": http.StatusBadRequest,
-		"1/query?from=0&to=1":         http.StatusBadRequest,
-		"../store.json":               http.StatusBadRequest,
+		"3":                                workerapi.StatusNotHeld,
+		"2":                                http.StatusOK,
+		"2/rows-proof?from=0&to=1":         workerapi.StatusNotRows,
+		"1/rows-proof?from=0":              http.StatusBadRequest,
+		"1/rows-proof?from=1&to=0":         http.StatusBadRequest,
+		"1/rows-proof?from=0&to=1&start=x": http.StatusBadRequest,
+		"1/query?from=0&to=1":              http.StatusBadRequest,
+		"../store.json":                    http.StatusBadRequest,
 	} {
 		assert.Equal(t, expected, f.sendRequest(http.MethodGet, path, "").Code, path)
 	}
 	assert.Equal(t, workerapi.StatusNoEngine, f.sendRequest(http.MethodPost, "1/query?from=0&to=1", "").Code)
-	for path, expected := range map[string]int{"1": http.StatusOK, "2": workerapi.StatusReplaced, "3": workerapi.StatusReplaced} {
-		assert.Equal(t, expected, f.sendRequest(http.MethodGet, path, "", workerapi.RefuseReplacedHeader, workerapi.StaleQuery{Snapshot: 1}.String()).Code, path)
-	}
-	assert.Equal(t, http.StatusBadRequest, f.sendRequest(http.MethodGet, "1", "", workerapi.RefuseReplacedHeader, "true").Code)
 }
 
 func TestCorruptionFailsOrAbortsResponse(t *testing.T) {
@@ -271,7 +247,7 @@ func BenchmarkRead4KiB(b *testing.B) {
 			request := httptest.NewRequest(http.MethodGet, workerapi.GetVersionPath(1), nil)
 			request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", key*rowSize, key*rowSize+4095))
 			requests["bytes"] = append(requests["bytes"], request)
-			requests["rows"] = append(requests["rows"], httptest.NewRequest(http.MethodGet, fmt.Sprintf("/v1/versions/1/rows?from=%d&to=%d", key, key+41), nil))
+			requests["rows"] = append(requests["rows"], httptest.NewRequest(http.MethodGet, fmt.Sprintf("/v1/versions/1/rows-proof?from=%d&to=%d", key, key+41), nil))
 		}
 		for _, kind := range []string{"bytes", "rows"} {
 			b.Run(fmt.Sprintf("%s/%dMB", kind, size/1e6), func(b *testing.B) {

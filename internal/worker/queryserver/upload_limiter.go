@@ -70,7 +70,7 @@ func (l *uploadLimiter) enqueueResponse(r *response) error {
 	defer l.mutex.Unlock()
 	if !r.headerSent && r.isGateway() && l.queuedCount > 0 {
 		limit := float64(l.tokens.Limit())
-		isFull := !r.isExempt && float64(l.queuedCount) >= max(limit/minResponseRate, minQueueLength)
+		isFull := float64(l.queuedCount) >= max(limit/minResponseRate, minQueueLength)
 		// An answer of under a second is negligible beside the deadline.
 		isTooLong := float64(r.remainingSize) > limit && !r.deadline.IsZero() && float64(l.queuedBytes+r.remainingSize) > limit*time.Until(r.deadline).Seconds()
 		if isFull || isTooLong {

@@ -61,7 +61,6 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	c.setRestoring(message.Restoring, message.RevocationsUnknown)
 	c.setApplied(message.Number, now)
 	if message.Full {
-		c.recordCommitAges(message.CommitAges, now)
 		c.removeOtherEntries(entries, hadAssignment)
 	}
 	for _, entry := range entries {
@@ -181,7 +180,6 @@ func (c *Core) applyEntry(entry *pb.AssignmentEntry) {
 	if held.state != stateNone {
 		c.session.entryCount++
 		held.replaced = entry.Replaced
-		c.updateRefusable(&held)
 	}
 	if held.state == stateAssigned {
 		c.setOrder(entry.Version, entry.Download)

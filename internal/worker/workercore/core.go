@@ -34,12 +34,9 @@ type Config struct {
 	RevokedNodes []string
 	// HasCompleteRevocations and AreRevocationsUnknown are the last results of the methods of those names.
 	HasCompleteRevocations, AreRevocationsUnknown bool
-	// Refusals is the last result of TakeRefusals, which was RefusalsAge ago.
-	Refusals    Refusals
-	RefusalsAge time.Duration
-	Copies      []Copy
-	Partials    []Partial
-	Leaving     bool
+	Copies                                        []Copy
+	Partials                                      []Partial
+	Leaving                                       bool
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
@@ -91,19 +88,8 @@ type Core struct {
 	clusterID string
 	// highestNumber never decreases, even across sessions.
 	highestNumber uint64
-	// sampledNumber is the newest number in appliedTimes.
-	sampledNumber uint64
-	// sampleAt is when appliedTimes next takes a sample of highestNumber.
-	sampleAt     time.Duration
-	appliedTimes timeline.Timeline
-	// commitTimes holds the Assignment.commit_ages received.
-	commitTimes timeline.Timeline
-	// synchronizedAt is the last heartbeat after a full assignment, or Never. A scheduler without a quorum sends only the assignment.
-	synchronizedAt time.Duration
-	// haveRefusalsChanged is cleared by TakeRefusals.
-	haveRefusalsChanged bool
-	stream              streamState
-	session             sessionState
+	stream        streamState
+	session       sessionState
 	// registerAt is when the next session starts, or Never.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.
@@ -179,7 +165,6 @@ func New(config Config, output Output, now time.Duration) *Core {
 		originDelays:     map[string]sourceDelays{},
 		slowUntil:        map[sourceKey]time.Duration{},
 		scheduleAt:       timeline.Never,
-		synchronizedAt:   timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()
 	for _, partial := range config.Partials {
@@ -206,7 +191,6 @@ func New(config Config, output Output, now time.Duration) *Core {
 		c.usedBytes += held.charge + held.shadowed.charge
 	}
 	c.loadLinkGroups(config.Copies)
-	c.loadRefusals(config.Refusals, now-config.RefusalsAge)
 	c.startSession(now)
 	return c
 }

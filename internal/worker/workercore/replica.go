@@ -29,8 +29,6 @@ type replica struct {
 	state       pb.ReplicaState
 	file        fileState
 	replaced    bool
-	// isRefusable outlives the entry, so that stale gateways are refused between sessions.
-	isRefusable bool
 	needsRoot   bool
 	// formerState is that of the last entry outside a restore.
 	formerState pb.ReplicaState

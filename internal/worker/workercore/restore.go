@@ -23,7 +23,6 @@ func (c *Core) setRestoring(isRestoring, areRevocationsUnknown bool) {
 	c.isRestoring = isRestoring
 	if hasEnded {
 		for version, held := range c.replicas {
-			c.updateRefusable(&held)
 			c.updateFormerState(&held)
 			c.replicas[version] = held
 		}

@@ -2,13 +2,11 @@ package workercore
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -22,27 +20,6 @@ func TestWorkerWithoutChunksJoinsTheRestoredCluster(t *testing.T) {
 	h.openStream("restored")
 	assert.Equal(t, "restored", h.hello.ClusterId)
 	assert.Len(t, h.reconnects, 1)
-}
-
-func TestUnfinishedRestoreOutdatesNoSnapshot(t *testing.T) {
-	h := startWithListedCopy(t)
-	query := workerapi.NewStaleQuery(h.number, h.settings, 0)
-	h.number, h.silent = 1<<nodeprotocol.EpochShift, true
-	message := h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateRetired, Replaced: true})
-	message.Restoring = true
-	h.sendAssignment(message)
-	sendHeartbeats := func(duration time.Duration, isRestoring bool) {
-		for range duration / h.settings.HeartbeatInterval {
-			h.sendHeartbeat(&pb.Heartbeat{Number: h.number, Restoring: isRestoring})
-			h.advanceTime(h.settings.HeartbeatInterval)
-		}
-	}
-	sendHeartbeats(2*h.settings.Retention(), true)
-	assert.False(t, h.core.IsRefused(1, query, h.now))
-	sendHeartbeats(h.settings.GraceWindow, false)
-	assert.False(t, h.core.IsRefused(1, query, h.now), "the grace window starts at the end of the restore")
-	sendHeartbeats(h.settings.GraceWindow, false)
-	assert.True(t, h.core.IsRefused(1, query, h.now))
 }
 
 func TestRepeatedRestoresDoNotLengthenThePause(t *testing.T) {

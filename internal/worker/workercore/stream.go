@@ -106,8 +106,8 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
-	c.clusterID, c.highestNumber, c.sampledNumber, c.appliedTimes = clusterID, 0, 0, timeline.Timeline{}
-	c.hasCommittedSettings, c.revocations, c.commitTimes = false, revocationState{}, timeline.Timeline{}
+	c.clusterID, c.highestNumber = clusterID, 0
+	c.hasCommittedSettings, c.revocations = false, revocationState{}
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)
 }
@@ -129,14 +129,9 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		c.setRestoring(heartbeat.Restoring, heartbeat.RevocationsUnknown)
 	}
 	c.extendContact(now)
-	if c.stream.synchronized && c.stream.firstPage == nil {
-		c.synchronizedAt = now
-		if heartbeat.Number > c.session.applied {
-			c.setApplied(heartbeat.Number, now)
-		}
+	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
+		c.setApplied(heartbeat.Number, now)
 	}
-	// The last number of a burst needs a sample too, even if no other follows.
-	c.sampleApplied(now)
 	if heartbeat.ReportNow {
 		c.sendReport(now)
 	}
@@ -157,18 +152,6 @@ func (c *Core) setApplied(number uint64, now time.Duration) {
 		c.evictionCount = 0
 	}
 	c.session.applied, c.highestNumber = number, number
-	c.sampleApplied(now)
-}
-
-// sampleApplied skips the numbers of an unfinished restore, which supersede no gateway's snapshot.
-func (c *Core) sampleApplied(now time.Duration) {
-	if !c.isRestoring && now >= c.sampleAt && c.highestNumber > c.sampledNumber {
-		const samplesPerGraceWindow = 32
-		c.sampleAt, c.sampledNumber = now+c.settings.GraceWindow/samplesPerGraceWindow, c.highestNumber
-		c.appliedTimes.Record(c.highestNumber, now)
-		c.haveRefusalsChanged = true
-		c.appliedTimes.Trim(now - c.settings.Retention() - c.settings.AttemptTimeout())
-	}
 }
 
 // getContactTimeout doubles after each stream that timed out, so that a link

@@ -7,12 +7,13 @@
 package chunkschedv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 )
 
 const (
@@ -720,8 +721,6 @@ type Assignment struct {
 	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
 	// A restore is in progress, so no gateway gets this number.
 	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	// Samples of the commits within the retention. Set in the last page of a full assignment.
-	CommitAges []*CommitAge `protobuf:"bytes,13,rep,name=commit_ages,json=commitAges,proto3" json:"commit_ages,omitempty"`
 	// As in CheckpointHeader.
 	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -840,13 +839,6 @@ func (x *Assignment) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
-}
-
-func (x *Assignment) GetCommitAges() []*CommitAge {
-	if x != nil {
-		return x.CommitAges
-	}
-	return nil
 }
 
 func (x *Assignment) GetRevocationsUnknown() bool {
@@ -1986,106 +1978,6 @@ func (x *FoundVersion) GetOrder() *DownloadOrder {
 	return nil
 }
 
-type ProveMissedChangeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of the gateway's snapshot.
-	Snapshot uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Random, and used once.
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProveMissedChangeRequest) Reset() {
-	*x = ProveMissedChangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProveMissedChangeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProveMissedChangeRequest) ProtoMessage() {}
-
-func (x *ProveMissedChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProveMissedChangeRequest.ProtoReflect.Descriptor instead.
-func (*ProveMissedChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *ProveMissedChangeRequest) GetSnapshot() uint64 {
-	if x != nil {
-		return x.Snapshot
-	}
-	return 0
-}
-
-func (x *ProveMissedChangeRequest) GetNonce() uint64 {
-	if x != nil {
-		return x.Nonce
-	}
-	return 0
-}
-
-type ProveMissedChangeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The CA's signature of nodeprotocol.EncodeMissedChange. It is empty unless the
-	// scheduler has a recent commit, and a change can have removed a version of the snapshot.
-	Signature     []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProveMissedChangeResponse) Reset() {
-	*x = ProveMissedChangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProveMissedChangeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProveMissedChangeResponse) ProtoMessage() {}
-
-func (x *ProveMissedChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProveMissedChangeResponse.ProtoReflect.Descriptor instead.
-func (*ProveMissedChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *ProveMissedChangeResponse) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
 type GatewayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
@@ -2099,7 +1991,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2003,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2016,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2183,7 +2075,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2087,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2100,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2332,7 +2224,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2236,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2249,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2504,7 +2396,7 @@ type RevokedNames struct {
 
 func (x *RevokedNames) Reset() {
 	*x = RevokedNames{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2408,7 @@ func (x *RevokedNames) String() string {
 func (*RevokedNames) ProtoMessage() {}
 
 func (x *RevokedNames) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2421,7 @@ func (x *RevokedNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedNames.ProtoReflect.Descriptor instead.
 func (*RevokedNames) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokedNames) GetNames() []string {
@@ -2556,7 +2448,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2460,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2473,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2601,7 +2493,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2505,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2518,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2689,7 +2581,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2593,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2606,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2879,7 +2771,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2783,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2796,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3002,7 +2894,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +2906,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +2919,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3110,7 +3002,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3014,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3027,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3231,7 +3123,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3135,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3148,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3319,7 +3211,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3223,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3236,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3427,7 +3319,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3331,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3344,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3522,7 +3414,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3426,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3439,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3572,7 +3464,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3476,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3489,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 type ProbeOriginRequest struct {
@@ -3610,7 +3502,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3514,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3527,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3653,7 +3545,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3557,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3570,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 // The fields are those of the leader's own check.
@@ -3695,7 +3587,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3599,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3612,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3770,7 +3662,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3674,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3687,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3827,7 +3719,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3731,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3744,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3902,7 +3794,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"schedulers\x18\x05 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
 	"\x06update\"\x0e\n" +
-	"\fUnregistered\"\xab\x04\n" +
+	"\fUnregistered\"\xf6\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -3918,10 +3810,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
-	"\trestoring\x18\f \x01(\bR\trestoring\x129\n" +
-	"\vcommit_ages\x18\r \x03(\v2\x18.chunksched.v1.CommitAgeR\n" +
-	"commitAges\x12/\n" +
-	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknown\"L\n" +
+	"\trestoring\x18\f \x01(\bR\trestoring\x12/\n" +
+	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknownJ\x04\b\r\x10\x0e\"L\n" +
 	"\tCommitAge\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12'\n" +
 	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\"\xd3\x01\n" +
@@ -4014,12 +3904,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"\\\n" +
 	"\fFoundVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
-	"\x05order\x18\x02 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\x05order\"L\n" +
-	"\x18ProveMissedChangeRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"9\n" +
-	"\x19ProveMissedChangeResponse\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature\"\x81\x01\n" +
+	"\x05order\x18\x02 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\x05order\"\x81\x01\n" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
@@ -4189,13 +4074,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x13FAILURE_KIND_OBJECT\x10\x01\x12\x15\n" +
 	"\x11FAILURE_KIND_DISK\x10\x02\x12\x17\n" +
 	"\x13FAILURE_KIND_ACCESS\x10\x03\x12\x15\n" +
-	"\x11FAILURE_KIND_LINK\x10\x042\xd1\x03\n" +
+	"\x11FAILURE_KIND_LINK\x10\x042\xe9\x02\n" +
 	"\vNodeService\x12M\n" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse\x12f\n" +
-	"\x11ProveMissedChange\x12'.chunksched.v1.ProveMissedChangeRequest\x1a(.chunksched.v1.ProveMissedChangeResponse2\xe1\x02\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xe1\x02\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
 	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12K\n" +
@@ -4216,71 +4100,69 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_chunksched_v1_node_proto_goTypes = []any{
-	(WorkerFaultKind)(0),              // 0: chunksched.v1.WorkerFaultKind
-	(FailureKind)(0),                  // 1: chunksched.v1.FailureKind
-	(*Hello)(nil),                     // 2: chunksched.v1.Hello
-	(*Welcome)(nil),                   // 3: chunksched.v1.Welcome
-	(*SchedulerAddresses)(nil),        // 4: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),                 // 5: chunksched.v1.Heartbeat
-	(*WorkerMessage)(nil),             // 6: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),              // 7: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),              // 8: chunksched.v1.Unregistered
-	(*Assignment)(nil),                // 9: chunksched.v1.Assignment
-	(*CommitAge)(nil),                 // 10: chunksched.v1.CommitAge
-	(*AssignmentEntry)(nil),           // 11: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),             // 12: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),              // 13: chunksched.v1.WorkerReport
-	(*CopyRoot)(nil),                  // 14: chunksched.v1.CopyRoot
-	(*WorkerFault)(nil),               // 15: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),               // 16: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),           // 17: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),          // 18: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),    // 19: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil),   // 20: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),       // 21: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),      // 22: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),              // 23: chunksched.v1.FoundVersion
-	(*ProveMissedChangeRequest)(nil),  // 24: chunksched.v1.ProveMissedChangeRequest
-	(*ProveMissedChangeResponse)(nil), // 25: chunksched.v1.ProveMissedChangeResponse
-	(*GatewayMessage)(nil),            // 26: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),             // 27: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),             // 28: chunksched.v1.GatewayReport
-	(*RevokedNames)(nil),              // 29: chunksched.v1.RevokedNames
-	(*ServingWorkers)(nil),            // 30: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),              // 31: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),             // 32: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),              // 33: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),             // 34: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),              // 35: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),               // 36: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),              // 37: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),              // 38: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                   // 39: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),    // 40: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),        // 41: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),       // 42: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),         // 43: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),      // 44: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),     // 45: chunksched.v1.InspectWorkerResponse
-	nil,                               // 46: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                               // 47: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                  // 48: chunksched.v1.Settings
-	(*WorkerStatus)(nil),              // 49: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),                 // 50: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),                 // 51: chunksched.v1.ChunkSpec
-	(Reason)(0),                       // 52: chunksched.v1.Reason
-	(*WorkerSpec)(nil),                // 53: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                  // 54: chunksched.v1.ChunkFormat
-	(TransferSource)(0),               // 55: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),       // 56: google.protobuf.Duration
-	(*Dataset)(nil),                   // 57: chunksched.v1.Dataset
-	(Liveness)(0),                     // 58: chunksched.v1.Liveness
-	(ObjectState)(0),                  // 59: chunksched.v1.ObjectState
+	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
+	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
+	(*Hello)(nil),                   // 2: chunksched.v1.Hello
+	(*Welcome)(nil),                 // 3: chunksched.v1.Welcome
+	(*SchedulerAddresses)(nil),      // 4: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),               // 5: chunksched.v1.Heartbeat
+	(*WorkerMessage)(nil),           // 6: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),            // 7: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),            // 8: chunksched.v1.Unregistered
+	(*Assignment)(nil),              // 9: chunksched.v1.Assignment
+	(*CommitAge)(nil),               // 10: chunksched.v1.CommitAge
+	(*AssignmentEntry)(nil),         // 11: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 12: chunksched.v1.DownloadOrder
+	(*WorkerReport)(nil),            // 13: chunksched.v1.WorkerReport
+	(*CopyRoot)(nil),                // 14: chunksched.v1.CopyRoot
+	(*WorkerFault)(nil),             // 15: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 16: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 17: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 18: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 19: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 20: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 21: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 22: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 23: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 24: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
+	(*RevokedNames)(nil),            // 27: chunksched.v1.RevokedNames
+	(*ServingWorkers)(nil),          // 28: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 29: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 30: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 31: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 32: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 33: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 34: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 35: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 36: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 37: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 38: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 39: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 40: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 41: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 42: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 43: chunksched.v1.InspectWorkerResponse
+	nil,                             // 44: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 45: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 46: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 47: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 48: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 49: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 50: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 51: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 52: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 53: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 54: google.protobuf.Duration
+	(*Dataset)(nil),                 // 55: chunksched.v1.Dataset
+	(Liveness)(0),                   // 56: chunksched.v1.Liveness
+	(ObjectState)(0),                // 57: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	48, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	46, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -4289,85 +4171,82 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	49, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	48, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	10, // 11: chunksched.v1.Assignment.commit_ages:type_name -> chunksched.v1.CommitAge
-	50, // 12: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	12, // 13: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	51, // 14: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	52, // 15: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	34, // 16: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	20, // 17: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	53, // 18: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	16, // 19: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	17, // 20: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	18, // 21: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	14, // 22: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
-	15, // 23: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	29, // 24: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	54, // 25: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	50, // 27: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
-	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	55, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	34, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	23, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	12, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 33: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	28, // 34: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 35: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	32, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	31, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	56, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	15, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	15, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	29, // 43: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	15, // 44: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	30, // 45: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	48, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	57, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	34, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	35, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	33, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	54, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	58, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	54, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	39, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	13, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	28, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	37, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	59, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	54, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	46, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	47, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	51, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	51, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 64: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 65: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	26, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 67: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 68: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	24, // 69: chunksched.v1.NodeService.ProveMissedChange:input_type -> chunksched.v1.ProveMissedChangeRequest
-	36, // 70: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	41, // 71: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	43, // 72: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	44, // 73: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 74: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	27, // 75: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 76: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 77: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	25, // 78: chunksched.v1.NodeService.ProveMissedChange:output_type -> chunksched.v1.ProveMissedChangeResponse
-	40, // 79: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	42, // 80: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	37, // 81: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	45, // 82: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	74, // [74:83] is the sub-list for method output_type
-	65, // [65:74] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	47, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	46, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	48, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	12, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	49, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	50, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	32, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	20, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	51, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	16, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	17, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	18, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	14, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
+	15, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	27, // 23: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	52, // 24: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 25: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	48, // 26: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
+	1,  // 27: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	53, // 28: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	32, // 29: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	23, // 30: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	12, // 31: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 32: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	26, // 33: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 34: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	30, // 35: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 36: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 37: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	29, // 38: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	54, // 39: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	15, // 40: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	15, // 41: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	27, // 42: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
+	15, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	28, // 44: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	46, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	55, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	32, // 47: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	33, // 48: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	31, // 49: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	52, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	56, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	52, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	37, // 53: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	13, // 54: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	26, // 55: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	35, // 56: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	57, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	52, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	44, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	45, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	49, // 61: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	49, // 62: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 63: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 64: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 65: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 66: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 67: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	34, // 68: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	39, // 69: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	41, // 70: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	42, // 71: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 72: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 73: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 74: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 75: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	38, // 76: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	40, // 77: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	35, // 78: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	43, // 79: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	72, // [72:80] is the sub-list for method output_type
+	64, // [64:72] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4387,25 +4266,25 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[30].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -36,7 +36,7 @@ var Forgeries = []Forgery{FlipByte, Refuse, DropLastRows, ServeOtherVersion, Dro
 
 // refusalStatuses has every error status of the worker API, and two that it lacks.
 var refusalStatuses = []int{
-	http.StatusBadRequest, workerapi.StatusReplaced, workerapi.StatusNotRows, workerapi.StatusNotHeld, workerapi.StatusCorrupt,
+	http.StatusBadRequest, http.StatusGone, workerapi.StatusNotRows, workerapi.StatusNotHeld, workerapi.StatusCorrupt,
 	workerapi.StatusOverloaded, workerapi.StatusNoEngine, http.StatusForbidden, http.StatusServiceUnavailable,
 }
 

@@ -107,7 +107,7 @@ func (p *Prober) readReplica(ctx context.Context, replica observer.Replica, obje
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	switch {
-	case response.StatusCode == workerapi.StatusNotHeld || response.StatusCode == workerapi.StatusReplaced:
+	case response.StatusCode == workerapi.StatusNotHeld:
 		return checker.ProbeMissing
 	case err != nil || response.StatusCode != http.StatusPartialContent:
 		return checker.ProbeUnavailable

@@ -5,10 +5,12 @@
 package chunkschedv1connect
 
 import (
-	connect "connectrpc.com/connect/v2"
 	context "context"
-	v1 "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	sync "sync"
+
+	connect "connectrpc.com/connect/v2"
+
+	v1 "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -35,9 +37,6 @@ const (
 	NodeServiceGetChunkSourcesProcedure = "/chunksched.v1.NodeService/GetChunkSources"
 	// NodeServiceFindVersionsProcedure is the procedure name of the NodeService's FindVersions RPC.
 	NodeServiceFindVersionsProcedure = "/chunksched.v1.NodeService/FindVersions"
-	// NodeServiceProveMissedChangeProcedure is the procedure name of the NodeService's
-	// ProveMissedChange RPC.
-	NodeServiceProveMissedChangeProcedure = "/chunksched.v1.NodeService/ProveMissedChange"
 	// PeerServiceForwardReportsProcedure is the procedure name of the PeerService's ForwardReports RPC.
 	PeerServiceForwardReportsProcedure = "/chunksched.v1.PeerService/ForwardReports"
 	// PeerServiceProbeOriginProcedure is the procedure name of the PeerService's ProbeOrigin RPC.
@@ -77,13 +76,6 @@ var (
 			Procedure:  NodeServiceFindVersionsProcedure,
 		}
 	})
-	nodeServiceProveMissedChangeSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("NodeService").Methods().ByName("ProveMissedChange"),
-			Procedure:  NodeServiceProveMissedChangeProcedure,
-		}
-	})
 )
 
 // NodeServiceClient is a client for the chunksched.v1.NodeService service.
@@ -95,8 +87,6 @@ type NodeServiceClient interface {
 	// FindVersions returns the pending and visible versions that have one of the
 	// given hashes, so that a worker can offer files that it already has.
 	FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error)
-	// ProveMissedChange answers the challenge of a gateway that reaches no scheduler. A worker relays it.
-	ProveMissedChange(context.Context, *v1.ProveMissedChangeRequest) (*v1.ProveMissedChangeResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the chunksched.v1.NodeService service. Multiple
@@ -187,8 +177,6 @@ type NodeServiceHandler interface {
 	// FindVersions returns the pending and visible versions that have one of the
 	// given hashes, so that a worker can offer files that it already has.
 	FindVersions(context.Context, *v1.FindVersionsRequest) (*v1.FindVersionsResponse, error)
-	// ProveMissedChange answers the challenge of a gateway that reaches no scheduler. A worker relays it.
-	ProveMissedChange(context.Context, *v1.ProveMissedChangeRequest) (*v1.ProveMissedChangeResponse, error)
 }
 
 // RegisterNodeServiceHandler registers svc as the chunksched.v1.NodeService implementation on
@@ -200,7 +188,6 @@ func RegisterNodeServiceHandler(server *connect.Server, svc NodeServiceHandler) 
 		connect.Method{Spec: nodeServiceStreamGatewaySpec(), Handler: adapter.streamGateway},
 		connect.Method{Spec: nodeServiceGetChunkSourcesSpec(), Handler: adapter.getChunkSources},
 		connect.Method{Spec: nodeServiceFindVersionsSpec(), Handler: adapter.findVersions},
-		connect.Method{Spec: nodeServiceProveMissedChangeSpec(), Handler: adapter.proveMissedChange},
 	)
 }
 
@@ -272,10 +259,6 @@ func (UnimplementedNodeServiceHandler) FindVersions(context.Context, *v1.FindVer
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.NodeService.FindVersions is not implemented")
 }
 
-func (UnimplementedNodeServiceHandler) ProveMissedChange(context.Context, *v1.ProveMissedChangeRequest) (*v1.ProveMissedChangeResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.NodeService.ProveMissedChange is not implemented")
-}
-
 type nodeServiceClient struct {
 	client *connect.Client
 }
@@ -312,14 +295,6 @@ func (c *nodeServiceClient) FindVersions(ctx context.Context, req *v1.FindVersio
 	return &res, nil
 }
 
-func (c *nodeServiceClient) ProveMissedChange(ctx context.Context, req *v1.ProveMissedChangeRequest) (*v1.ProveMissedChangeResponse, error) {
-	var res v1.ProveMissedChangeResponse
-	if err := c.client.CallUnary(ctx, nodeServiceProveMissedChangeSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
 type nodeServiceHandler struct{ svc NodeServiceHandler }
 
 func (h nodeServiceHandler) streamWorker(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -348,18 +323,6 @@ func (h nodeServiceHandler) findVersions(ctx context.Context, _ connect.Spec, st
 		return err
 	}
 	res, err := h.svc.FindVersions(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h nodeServiceHandler) proveMissedChange(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req v1.ProveMissedChangeRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.ProveMissedChange(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,16 +1,19 @@
 package e2e
 
 import (
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
 )
 
-func TestMissedCorrectionIsRefusedWhileAMinorityOfWorkersIsInContact(t *testing.T) {
+func TestGatewayThatMissesACorrectionAnswersOnlyWithAllowStale(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "4", "--gateways", "1", "--set", "heartbeat_interval=300ms", "--set", "repair_delay=2s", "--set", "grace_window=3s")
 	w.runCommand("dataset create events --replicas 1")
@@ -30,14 +33,26 @@ func TestMissedCorrectionIsRefusedWhileAMinorityOfWorkersIsInContact(t *testing.
 	}
 	gateway := dev.getNode("gateway-1")
 	servesFirstRevision := func() bool {
-		rows, _, err := fetchRows(gateway, 10)
-		return err == nil && rows == buildRows(0, 10, 1)
+		response, err := httpClient.Get(gateway.URL + "/v1/datasets/events/rows?allow_stale=true")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		rows, err := io.ReadAll(response.Body)
+		return err == nil && string(rows) == buildRows(0, 10, 1)
+	}
+	requireRefusal := func() {
+		_, _, err := fetchRows(gateway, 10)
+		require.ErrorContains(t, err, "stale_snapshot")
+		status, _ := fetchMonitoring(gateway, "/readyz")
+		require.Equal(t, http.StatusServiceUnavailable, status)
 	}
 	restartBehindProxies(gateway)
 	waitUntil(t, "the gateway serves", servesFirstRevision)
 	for _, started := range proxies {
 		started.Close()
 	}
+	leaseEnd := time.Now().Add(3 * time.Second)
 	workers, holder := dev.listNodes("worker"), w.listChunks()[0].Replicas[0].Worker
 	relayIndex := slices.IndexFunc(workers, func(worker node) bool { return worker.Name != holder })
 	for _, worker := range slices.Delete(workers, relayIndex, relayIndex+1) {
@@ -47,14 +62,15 @@ func TestMissedCorrectionIsRefusedWhileAMinorityOfWorkersIsInContact(t *testing.
 
 	w.writeFile("rows.jsonl", buildRows(0, 10, 2))
 	w.runCommand("chunk put events rows.jsonl --range 0:10")
-	waitUntil(t, "the replaced version is refused", func() bool {
-		_, _, err := fetchRows(gateway, 10)
-		return err != nil && strings.Contains(err.Error(), "stale_snapshot")
-	})
+	time.Sleep(time.Until(leaseEnd))
+	requireRefusal()
+	require.True(t, servesFirstRevision())
 
-	// The remaining scheduler has no quorum, and so must sign nothing.
 	for _, scheduler := range dev.listNodes("scheduler")[1:] {
 		killNode(t, scheduler)
 	}
 	waitUntil(t, "reads continue in the outage", servesFirstRevision)
+	requireRefusal()
+	require.Contains(t, w.runFailingCommand("query events"), "--allow-stale")
+	require.Contains(t, w.runCommand("query events --allow-stale"), strings.TrimSpace(buildRows(0, 10, 1)))
 }
