@@ -1,8 +1,12 @@
 package catalog
 
-import "fmt"
+import (
+	"fmt"
 
-// ErrorCode classifies the refusal of a command.
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// ErrorCode classifies the refusal of a command. The values are stored.
 type ErrorCode int
 
 // The reasons for which a command is refused.
@@ -16,12 +20,18 @@ const (
 	Unavailable
 	// PermissionDenied is decided by the scheduler that receives a call.
 	PermissionDenied
+	// KeyConflict means that a precondition of a change does not hold. Error.Conflict describes it.
+	KeyConflict
+	// Stale means that the catalog has changed since the effect was resolved. The leader resolves its request again.
+	Stale
 )
 
 // Error is the refusal of a command, which then has no effect.
 type Error struct {
 	Code    ErrorCode
 	Message string
+	// Conflict is nil unless Code is KeyConflict. It is never modified.
+	Conflict *pb.Conflict
 }
 
 func (e *Error) Error() string { return e.Message }

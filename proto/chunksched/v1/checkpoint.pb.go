@@ -1894,7 +1894,7 @@ var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xb4\x06\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xb4\x06\n" +
 	"\x10CheckpointRecord\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
 	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x128\n" +
@@ -2168,6 +2168,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 	if File_chunksched_v1_checkpoint_proto != nil {
 		return
 	}
+	file_chunksched_v1_catalog_proto_init()
 	file_chunksched_v1_log_proto_init()
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_checkpoint_proto_msgTypes[0].OneofWrappers = []any{

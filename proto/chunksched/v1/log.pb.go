@@ -557,222 +557,6 @@ func (*Command_ForgetUploads) isCommand_Command() {}
 
 func (*Command_RecordOutcome) isCommand_Command() {}
 
-// Call identifies an API call across its attempts.
-type Call struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the caller's name and the call_id. Empty without one. The requests of
-	// submit_changes have their own keys.
-	ReceiptKey  []byte `protobuf:"bytes,1,opt,name=receipt_key,json=receiptKey,proto3" json:"receipt_key,omitempty"`
-	RequestHash uint64 `protobuf:"fixed64,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
-	// The name whose limit the call's receipts count toward. Administrative calls share the empty one.
-	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	// If not empty, another cluster refuses the command.
-	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// If not zero, the command is refused unless this is GetSettingsResponse.last_call.
-	PreviousCall uint64 `protobuf:"fixed64,5,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
-	// If the cluster has had no change yet, its change IDs start above this one.
-	ChangeIdOffset uint64 `protobuf:"varint,6,opt,name=change_id_offset,json=changeIdOffset,proto3" json:"change_id_offset,omitempty"`
-	// Set for a submission with elapsed_microseconds.
-	Beginning     *HistoryPosition `protobuf:"bytes,7,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Call) Reset() {
-	*x = Call{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Call) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Call) ProtoMessage() {}
-
-func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Call.ProtoReflect.Descriptor instead.
-func (*Call) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Call) GetReceiptKey() []byte {
-	if x != nil {
-		return x.ReceiptKey
-	}
-	return nil
-}
-
-func (x *Call) GetRequestHash() uint64 {
-	if x != nil {
-		return x.RequestHash
-	}
-	return 0
-}
-
-func (x *Call) GetOwner() string {
-	if x != nil {
-		return x.Owner
-	}
-	return ""
-}
-
-func (x *Call) GetClusterId() string {
-	if x != nil {
-		return x.ClusterId
-	}
-	return ""
-}
-
-func (x *Call) GetPreviousCall() uint64 {
-	if x != nil {
-		return x.PreviousCall
-	}
-	return 0
-}
-
-func (x *Call) GetChangeIdOffset() uint64 {
-	if x != nil {
-		return x.ChangeIdOffset
-	}
-	return 0
-}
-
-func (x *Call) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
-}
-
-// CallOutcome is the result of a call, or of one of its change requests.
-type CallOutcome struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The state.ErrorCode of a refusal, or zero.
-	ErrorCode uint32 `protobuf:"varint,1,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	// The text of a refusal, or the attempt that may perform a call whose effect is not a command.
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Change        uint64 `protobuf:"varint,3,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CallOutcome) Reset() {
-	*x = CallOutcome{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CallOutcome) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CallOutcome) ProtoMessage() {}
-
-func (x *CallOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CallOutcome.ProtoReflect.Descriptor instead.
-func (*CallOutcome) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *CallOutcome) GetErrorCode() uint32 {
-	if x != nil {
-		return x.ErrorCode
-	}
-	return 0
-}
-
-func (x *CallOutcome) GetMessage() string {
-	if x != nil {
-		return x.Message
-	}
-	return ""
-}
-
-func (x *CallOutcome) GetChange() uint64 {
-	if x != nil {
-		return x.Change
-	}
-	return 0
-}
-
-// Initialize is the first command of a cluster. A repetition has no effect.
-type Initialize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Settings      *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Initialize) Reset() {
-	*x = Initialize{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Initialize) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Initialize) ProtoMessage() {}
-
-func (x *Initialize) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Initialize.ProtoReflect.Descriptor instead.
-func (*Initialize) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Initialize) GetClusterId() string {
-	if x != nil {
-		return x.ClusterId
-	}
-	return ""
-}
-
-func (x *Initialize) GetSettings() *Settings {
-	if x != nil {
-		return x.Settings
-	}
-	return nil
-}
-
 // Barrier proves that a leader is in office. It takes a number only if it
 // removes a gateway from the list, or skips numbers.
 type Barrier struct {
@@ -810,7 +594,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
+	mi := &file_chunksched_v1_log_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +606,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
+	mi := &file_chunksched_v1_log_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +619,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Barrier) GetBatches() []*BatchID {
@@ -929,50 +713,6 @@ func (x *Barrier) GetSkipUnixMilliseconds() int64 {
 	return 0
 }
 
-type NameList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NameList) Reset() {
-	*x = NameList{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NameList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NameList) ProtoMessage() {}
-
-func (x *NameList) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NameList.ProtoReflect.Descriptor instead.
-func (*NameList) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *NameList) GetNames() []string {
-	if x != nil {
-		return x.Names
-	}
-	return nil
-}
-
 // SubmitChanges accepts or refuses each request separately, in order.
 type SubmitChanges struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -993,7 +733,7 @@ type SubmitChanges struct {
 
 func (x *SubmitChanges) Reset() {
 	*x = SubmitChanges{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +745,7 @@ func (x *SubmitChanges) String() string {
 func (*SubmitChanges) ProtoMessage() {}
 
 func (x *SubmitChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +758,7 @@ func (x *SubmitChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChanges.ProtoReflect.Descriptor instead.
 func (*SubmitChanges) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubmitChanges) GetRequests() []*ChangeRequest {
@@ -1079,7 +819,7 @@ type StageChunks struct {
 
 func (x *StageChunks) Reset() {
 	*x = StageChunks{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +831,7 @@ func (x *StageChunks) String() string {
 func (*StageChunks) ProtoMessage() {}
 
 func (x *StageChunks) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +844,7 @@ func (x *StageChunks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageChunks.ProtoReflect.Descriptor instead.
 func (*StageChunks) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StageChunks) GetStagingId() uint64 {
@@ -1135,77 +875,6 @@ func (x *StageChunks) GetPartIndex() uint32 {
 	return 0
 }
 
-// DeleteDataset removes a dataset with all its chunks.
-type DeleteDataset struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Author string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
-	// If set, as in DeleteDatasetRequest.
-	PreviousDeletion *uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3,oneof" json:"previous_deletion,omitempty"`
-	// As in DeleteDatasetRequest.
-	PreviousChange *uint64 `protobuf:"varint,10,opt,name=previous_change,json=previousChange,proto3,oneof" json:"previous_change,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *DeleteDataset) Reset() {
-	*x = DeleteDataset{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeleteDataset) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeleteDataset) ProtoMessage() {}
-
-func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
-func (*DeleteDataset) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *DeleteDataset) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *DeleteDataset) GetAuthor() string {
-	if x != nil {
-		return x.Author
-	}
-	return ""
-}
-
-func (x *DeleteDataset) GetPreviousDeletion() uint64 {
-	if x != nil && x.PreviousDeletion != nil {
-		return *x.PreviousDeletion
-	}
-	return 0
-}
-
-func (x *DeleteDataset) GetPreviousChange() uint64 {
-	if x != nil && x.PreviousChange != nil {
-		return *x.PreviousChange
-	}
-	return 0
-}
-
 // RegisterUpload records that the cluster owns the object at content_url + "." + token,
 // unless it already has a reusable one for content_url.
 type RegisterUpload struct {
@@ -1222,7 +891,7 @@ type RegisterUpload struct {
 
 func (x *RegisterUpload) Reset() {
 	*x = RegisterUpload{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +903,7 @@ func (x *RegisterUpload) String() string {
 func (*RegisterUpload) ProtoMessage() {}
 
 func (x *RegisterUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +916,7 @@ func (x *RegisterUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterUpload.ProtoReflect.Descriptor instead.
 func (*RegisterUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RegisterUpload) GetContentUrl() string {
@@ -1294,7 +963,7 @@ type UploadTarget struct {
 
 func (x *UploadTarget) Reset() {
 	*x = UploadTarget{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +975,7 @@ func (x *UploadTarget) String() string {
 func (*UploadTarget) ProtoMessage() {}
 
 func (x *UploadTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +988,7 @@ func (x *UploadTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadTarget.ProtoReflect.Descriptor instead.
 func (*UploadTarget) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UploadTarget) GetDataset() string {
@@ -1364,155 +1033,6 @@ func (x *UploadTarget) GetImportedChunks() []*ChunkSpec {
 	return nil
 }
 
-// CollectUploads makes each of the uploads that is old enough unusable for ever.
-type CollectUploads struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Urls                 []string               `protobuf:"bytes,1,rep,name=urls,proto3" json:"urls,omitempty"`
-	OlderThanNanoseconds int64                  `protobuf:"varint,2,opt,name=older_than_nanoseconds,json=olderThanNanoseconds,proto3" json:"older_than_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *CollectUploads) Reset() {
-	*x = CollectUploads{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CollectUploads) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CollectUploads) ProtoMessage() {}
-
-func (x *CollectUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CollectUploads.ProtoReflect.Descriptor instead.
-func (*CollectUploads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *CollectUploads) GetUrls() []string {
-	if x != nil {
-		return x.Urls
-	}
-	return nil
-}
-
-func (x *CollectUploads) GetOlderThanNanoseconds() int64 {
-	if x != nil {
-		return x.OlderThanNanoseconds
-	}
-	return 0
-}
-
-type CancelChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CancelChange) Reset() {
-	*x = CancelChange{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CancelChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CancelChange) ProtoMessage() {}
-
-func (x *CancelChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CancelChange.ProtoReflect.Descriptor instead.
-func (*CancelChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *CancelChange) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-type SetDraining struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Draining      bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SetDraining) Reset() {
-	*x = SetDraining{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetDraining) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetDraining) ProtoMessage() {}
-
-func (x *SetDraining) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetDraining.ProtoReflect.Descriptor instead.
-func (*SetDraining) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *SetDraining) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *SetDraining) GetDraining() bool {
-	if x != nil {
-		return x.Draining
-	}
-	return false
-}
-
 // MarkDead declares suspect workers dead without waiting for repair_delay.
 type MarkDead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1524,7 +1044,7 @@ type MarkDead struct {
 
 func (x *MarkDead) Reset() {
 	*x = MarkDead{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[14]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1056,7 @@ func (x *MarkDead) String() string {
 func (*MarkDead) ProtoMessage() {}
 
 func (x *MarkDead) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[14]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1069,7 @@ func (x *MarkDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDead.ProtoReflect.Descriptor instead.
 func (*MarkDead) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MarkDead) GetNames() []string {
@@ -1557,50 +1077,6 @@ func (x *MarkDead) GetNames() []string {
 		return x.Names
 	}
 	return nil
-}
-
-type RevokeNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokeNode) Reset() {
-	*x = RevokeNode{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokeNode) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokeNode) ProtoMessage() {}
-
-func (x *RevokeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokeNode.ProtoReflect.Descriptor instead.
-func (*RevokeNode) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *RevokeNode) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
 }
 
 // Cycle is one step of the planner. The state machine rejects it unless term is
@@ -1619,7 +1095,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1107,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[16]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1120,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cycle) GetTerm() uint64 {
@@ -1702,7 +1178,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[17]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1190,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[17]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1203,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -1854,7 +1330,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[18]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1342,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[18]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1355,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Registration) GetName() string {
@@ -1927,7 +1403,7 @@ type RestoreOptions struct {
 
 func (x *RestoreOptions) Reset() {
 	*x = RestoreOptions{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[19]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +1415,7 @@ func (x *RestoreOptions) String() string {
 func (*RestoreOptions) ProtoMessage() {}
 
 func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[19]
+	mi := &file_chunksched_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +1428,7 @@ func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreOptions.ProtoReflect.Descriptor instead.
 func (*RestoreOptions) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreOptions) GetUnixMilliseconds() int64 {
@@ -1993,7 +1469,7 @@ type CommitCommandResponse struct {
 
 func (x *CommitCommandResponse) Reset() {
 	*x = CommitCommandResponse{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[20]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +1481,7 @@ func (x *CommitCommandResponse) String() string {
 func (*CommitCommandResponse) ProtoMessage() {}
 
 func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[20]
+	mi := &file_chunksched_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +1494,7 @@ func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCommandResponse.ProtoReflect.Descriptor instead.
 func (*CommitCommandResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitCommandResponse) GetSubmissions() []*CommittedSubmission {
@@ -2039,7 +1515,7 @@ type CommittedSubmission struct {
 
 func (x *CommittedSubmission) Reset() {
 	*x = CommittedSubmission{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[21]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +1527,7 @@ func (x *CommittedSubmission) String() string {
 func (*CommittedSubmission) ProtoMessage() {}
 
 func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[21]
+	mi := &file_chunksched_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +1540,7 @@ func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedSubmission.ProtoReflect.Descriptor instead.
 func (*CommittedSubmission) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommittedSubmission) GetChange() *Change {
@@ -2085,7 +1561,7 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xb4\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xb4\n" +
 	"\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
@@ -2113,27 +1589,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMilliseconds\x12-\n" +
 	"\x04call\x18\x14 \x01(\v2\x13.chunksched.v1.CallB\x04\x88\xb5\x18\x03R\x04callB\t\n" +
-	"\acommand\"\x8c\x02\n" +
-	"\x04Call\x12\x1f\n" +
-	"\vreceipt_key\x18\x01 \x01(\fR\n" +
-	"receiptKey\x12!\n" +
-	"\frequest_hash\x18\x02 \x01(\x06R\vrequestHash\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12#\n" +
-	"\rprevious_call\x18\x05 \x01(\x06R\fpreviousCall\x12(\n" +
-	"\x10change_id_offset\x18\x06 \x01(\x04R\x0echangeIdOffset\x12<\n" +
-	"\tbeginning\x18\a \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"^\n" +
-	"\vCallOutcome\x12\x1d\n" +
-	"\n" +
-	"error_code\x18\x01 \x01(\rR\terrorCode\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
-	"\x06change\x18\x03 \x01(\x04R\x06change\"`\n" +
-	"\n" +
-	"Initialize\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
-	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\"\xd1\x04\n" +
+	"\acommand\"\xd1\x04\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -2147,9 +1603,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0egateway_number\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\rgatewayNumber\x12'\n" +
 	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\x12-\n" +
 	"\x0fgateway_differs\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0egatewayDiffers\x12:\n" +
-	"\x16skip_unix_milliseconds\x18\x17 \x01(\x03B\x04\x88\xb5\x18\x03R\x14skipUnixMilliseconds\" \n" +
-	"\bNameList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x99\x02\n" +
+	"\x16skip_unix_milliseconds\x18\x17 \x01(\x03B\x04\x88\xb5\x18\x03R\x14skipUnixMilliseconds\"\x99\x02\n" +
 	"\rSubmitChanges\x128\n" +
 	"\brequests\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -2164,15 +1618,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\x12:\n" +
 	"\x16expires_at_nanoseconds\x18\x03 \x01(\x03B\x04\x88\xb5\x18\x03R\x14expiresAtNanoseconds\x12#\n" +
 	"\n" +
-	"part_index\x18\x04 \x01(\rB\x04\x88\xb5\x18\x03R\tpartIndex\"\xd1\x01\n" +
-	"\rDeleteDataset\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06author\x18\x02 \x01(\tR\x06author\x126\n" +
-	"\x11previous_deletion\x18\x03 \x01(\x04B\x04\x88\xb5\x18\x03H\x00R\x10previousDeletion\x88\x01\x01\x122\n" +
-	"\x0fprevious_change\x18\n" +
-	" \x01(\x04B\x04\x88\xb5\x18\x03H\x01R\x0epreviousChange\x88\x01\x01B\x14\n" +
-	"\x12_previous_deletionB\x12\n" +
-	"\x10_previous_change\"\x96\x01\n" +
+	"part_index\x18\x04 \x01(\rB\x04\x88\xb5\x18\x03R\tpartIndex\"\x96\x01\n" +
 	"\x0eRegisterUpload\x12\x1f\n" +
 	"\vcontent_url\x18\x01 \x01(\tR\n" +
 	"contentUrl\x12\x14\n" +
@@ -2185,20 +1631,9 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
 	"\areplace\x18\x04 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12<\n" +
 	"\tbeginning\x18\x05 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\x12A\n" +
-	"\x0fimported_chunks\x18\x06 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x0eimportedChunks\"Z\n" +
-	"\x0eCollectUploads\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
-	"\x16older_than_nanoseconds\x18\x02 \x01(\x03R\x14olderThanNanoseconds\"\x1e\n" +
-	"\fCancelChange\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"=\n" +
-	"\vSetDraining\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\" \n" +
+	"\x0fimported_chunks\x18\x06 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x0eimportedChunks\" \n" +
 	"\bMarkDead\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\" \n" +
-	"\n" +
-	"RevokeNode\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x90\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x90\x01\n" +
 	"\x05Cycle\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12%\n" +
@@ -2290,38 +1725,38 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_chunksched_v1_log_proto_goTypes = []any{
 	(OperationKind)(0),            // 0: chunksched.v1.OperationKind
 	(*Command)(nil),               // 1: chunksched.v1.Command
-	(*Call)(nil),                  // 2: chunksched.v1.Call
-	(*CallOutcome)(nil),           // 3: chunksched.v1.CallOutcome
-	(*Initialize)(nil),            // 4: chunksched.v1.Initialize
-	(*Barrier)(nil),               // 5: chunksched.v1.Barrier
-	(*NameList)(nil),              // 6: chunksched.v1.NameList
-	(*SubmitChanges)(nil),         // 7: chunksched.v1.SubmitChanges
-	(*StageChunks)(nil),           // 8: chunksched.v1.StageChunks
-	(*DeleteDataset)(nil),         // 9: chunksched.v1.DeleteDataset
-	(*RegisterUpload)(nil),        // 10: chunksched.v1.RegisterUpload
-	(*UploadTarget)(nil),          // 11: chunksched.v1.UploadTarget
-	(*CollectUploads)(nil),        // 12: chunksched.v1.CollectUploads
-	(*CancelChange)(nil),          // 13: chunksched.v1.CancelChange
-	(*SetDraining)(nil),           // 14: chunksched.v1.SetDraining
-	(*MarkDead)(nil),              // 15: chunksched.v1.MarkDead
-	(*RevokeNode)(nil),            // 16: chunksched.v1.RevokeNode
-	(*Cycle)(nil),                 // 17: chunksched.v1.Cycle
-	(*Operation)(nil),             // 18: chunksched.v1.Operation
-	(*Registration)(nil),          // 19: chunksched.v1.Registration
-	(*RestoreOptions)(nil),        // 20: chunksched.v1.RestoreOptions
-	(*CommitCommandResponse)(nil), // 21: chunksched.v1.CommitCommandResponse
-	(*CommittedSubmission)(nil),   // 22: chunksched.v1.CommittedSubmission
-	(*Dataset)(nil),               // 23: chunksched.v1.Dataset
-	(*Settings)(nil),              // 24: chunksched.v1.Settings
-	(*HistoryPosition)(nil),       // 25: chunksched.v1.HistoryPosition
-	(*BatchID)(nil),               // 26: chunksched.v1.BatchID
-	(*LeaderTimers)(nil),          // 27: chunksched.v1.LeaderTimers
-	(*ChangeRequest)(nil),         // 28: chunksched.v1.ChangeRequest
-	(*KeyRange)(nil),              // 29: chunksched.v1.KeyRange
+	(*Barrier)(nil),               // 2: chunksched.v1.Barrier
+	(*SubmitChanges)(nil),         // 3: chunksched.v1.SubmitChanges
+	(*StageChunks)(nil),           // 4: chunksched.v1.StageChunks
+	(*RegisterUpload)(nil),        // 5: chunksched.v1.RegisterUpload
+	(*UploadTarget)(nil),          // 6: chunksched.v1.UploadTarget
+	(*MarkDead)(nil),              // 7: chunksched.v1.MarkDead
+	(*Cycle)(nil),                 // 8: chunksched.v1.Cycle
+	(*Operation)(nil),             // 9: chunksched.v1.Operation
+	(*Registration)(nil),          // 10: chunksched.v1.Registration
+	(*RestoreOptions)(nil),        // 11: chunksched.v1.RestoreOptions
+	(*CommitCommandResponse)(nil), // 12: chunksched.v1.CommitCommandResponse
+	(*CommittedSubmission)(nil),   // 13: chunksched.v1.CommittedSubmission
+	(*Initialize)(nil),            // 14: chunksched.v1.Initialize
+	(*CancelChange)(nil),          // 15: chunksched.v1.CancelChange
+	(*Dataset)(nil),               // 16: chunksched.v1.Dataset
+	(*Settings)(nil),              // 17: chunksched.v1.Settings
+	(*SetDraining)(nil),           // 18: chunksched.v1.SetDraining
+	(*RevokeNode)(nil),            // 19: chunksched.v1.RevokeNode
+	(*DeleteDataset)(nil),         // 20: chunksched.v1.DeleteDataset
+	(*CollectUploads)(nil),        // 21: chunksched.v1.CollectUploads
+	(*NameList)(nil),              // 22: chunksched.v1.NameList
+	(*CallOutcome)(nil),           // 23: chunksched.v1.CallOutcome
+	(*Call)(nil),                  // 24: chunksched.v1.Call
+	(*BatchID)(nil),               // 25: chunksched.v1.BatchID
+	(*LeaderTimers)(nil),          // 26: chunksched.v1.LeaderTimers
+	(*ChangeRequest)(nil),         // 27: chunksched.v1.ChangeRequest
+	(*KeyRange)(nil),              // 28: chunksched.v1.KeyRange
+	(*HistoryPosition)(nil),       // 29: chunksched.v1.HistoryPosition
 	(*ChunkSpec)(nil),             // 30: chunksched.v1.ChunkSpec
 	(Reason)(0),                   // 31: chunksched.v1.Reason
 	(Liveness)(0),                 // 32: chunksched.v1.Liveness
@@ -2332,56 +1767,54 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*Change)(nil),                // 37: chunksched.v1.Change
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
-	4,  // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
-	17, // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
-	5,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
-	7,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
-	8,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
-	13, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
-	23, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
-	23, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
-	24, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
-	14, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
-	15, // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
-	16, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
-	9,  // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
-	10, // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
-	12, // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
-	6,  // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
-	3,  // 16: chunksched.v1.Command.record_outcome:type_name -> chunksched.v1.CallOutcome
-	2,  // 17: chunksched.v1.Command.call:type_name -> chunksched.v1.Call
-	25, // 18: chunksched.v1.Call.beginning:type_name -> chunksched.v1.HistoryPosition
-	24, // 19: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	26, // 20: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	6,  // 21: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	27, // 22: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	28, // 23: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	3,  // 24: chunksched.v1.SubmitChanges.refusals:type_name -> chunksched.v1.CallOutcome
-	28, // 25: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	11, // 26: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
-	29, // 27: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
-	29, // 28: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
-	25, // 29: chunksched.v1.UploadTarget.beginning:type_name -> chunksched.v1.HistoryPosition
-	30, // 30: chunksched.v1.UploadTarget.imported_chunks:type_name -> chunksched.v1.ChunkSpec
-	18, // 31: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 32: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	31, // 33: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	32, // 34: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	19, // 35: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	33, // 36: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	34, // 37: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	35, // 38: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
-	36, // 39: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	22, // 40: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	37, // 41: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	3,  // 42: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 43: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	21, // 44: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	44, // [44:45] is the sub-list for method output_type
-	43, // [43:44] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	14, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
+	8,  // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
+	2,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
+	3,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
+	4,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
+	15, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
+	16, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
+	16, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
+	17, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
+	18, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
+	7,  // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
+	19, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
+	20, // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
+	5,  // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
+	21, // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
+	22, // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
+	23, // 16: chunksched.v1.Command.record_outcome:type_name -> chunksched.v1.CallOutcome
+	24, // 17: chunksched.v1.Command.call:type_name -> chunksched.v1.Call
+	25, // 18: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	22, // 19: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	26, // 20: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	27, // 21: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
+	23, // 22: chunksched.v1.SubmitChanges.refusals:type_name -> chunksched.v1.CallOutcome
+	27, // 23: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
+	6,  // 24: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
+	28, // 25: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
+	28, // 26: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
+	29, // 27: chunksched.v1.UploadTarget.beginning:type_name -> chunksched.v1.HistoryPosition
+	30, // 28: chunksched.v1.UploadTarget.imported_chunks:type_name -> chunksched.v1.ChunkSpec
+	9,  // 29: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 30: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	31, // 31: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	32, // 32: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	10, // 33: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	33, // 34: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	34, // 35: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	35, // 36: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
+	36, // 37: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	13, // 38: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	37, // 39: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	23, // 40: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 41: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	12, // 42: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	42, // [42:43] is the sub-list for method output_type
+	41, // [41:42] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -2389,6 +1822,7 @@ func file_chunksched_v1_log_proto_init() {
 	if File_chunksched_v1_log_proto != nil {
 		return
 	}
+	file_chunksched_v1_catalog_proto_init()
 	file_chunksched_v1_node_proto_init()
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_log_proto_msgTypes[0].OneofWrappers = []any{
@@ -2410,14 +1844,13 @@ func file_chunksched_v1_log_proto_init() {
 		(*Command_ForgetUploads)(nil),
 		(*Command_RecordOutcome)(nil),
 	}
-	file_chunksched_v1_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

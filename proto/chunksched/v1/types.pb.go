@@ -453,7 +453,7 @@ const (
 	ChangeState_CHANGE_STATE_UNSPECIFIED ChangeState = 0
 	ChangeState_CHANGE_STATE_PENDING     ChangeState = 1
 	ChangeState_CHANGE_STATE_VISIBLE     ChangeState = 2
-	// It never became visible, because a later change that wholly replaces it did so first.
+	// Only in the history of earlier releases: a later change that wholly replaces it became visible first.
 	ChangeState_CHANGE_STATE_SUPERSEDED ChangeState = 3
 	ChangeState_CHANGE_STATE_CANCELLED  ChangeState = 4
 	ChangeState_CHANGE_STATE_FAILED     ChangeState = 5
@@ -504,6 +504,65 @@ func (x ChangeState) Number() protoreflect.EnumNumber {
 // Deprecated: Use ChangeState.Descriptor instead.
 func (ChangeState) EnumDescriptor() ([]byte, []int) {
 	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
+}
+
+type ConflictKind int32
+
+const (
+	ConflictKind_CONFLICT_KIND_UNSPECIFIED ConflictKind = 0
+	// The keys were decided after the base.
+	ConflictKind_CONFLICT_KIND_DECIDED ConflictKind = 1
+	// Another change of the keys is pending.
+	ConflictKind_CONFLICT_KIND_PENDING ConflictKind = 2
+	// The visible versions are not expected_versions.
+	ConflictKind_CONFLICT_KIND_UNEXPECTED_VERSIONS ConflictKind = 3
+	// The base is from the future, from a lost history, or from before the dataset's creation.
+	ConflictKind_CONFLICT_KIND_INVALID_BASE ConflictKind = 4
+)
+
+// Enum value maps for ConflictKind.
+var (
+	ConflictKind_name = map[int32]string{
+		0: "CONFLICT_KIND_UNSPECIFIED",
+		1: "CONFLICT_KIND_DECIDED",
+		2: "CONFLICT_KIND_PENDING",
+		3: "CONFLICT_KIND_UNEXPECTED_VERSIONS",
+		4: "CONFLICT_KIND_INVALID_BASE",
+	}
+	ConflictKind_value = map[string]int32{
+		"CONFLICT_KIND_UNSPECIFIED":         0,
+		"CONFLICT_KIND_DECIDED":             1,
+		"CONFLICT_KIND_PENDING":             2,
+		"CONFLICT_KIND_UNEXPECTED_VERSIONS": 3,
+		"CONFLICT_KIND_INVALID_BASE":        4,
+	}
+)
+
+func (x ConflictKind) Enum() *ConflictKind {
+	p := new(ConflictKind)
+	*p = x
+	return p
+}
+
+func (x ConflictKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ConflictKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_chunksched_v1_types_proto_enumTypes[8].Descriptor()
+}
+
+func (ConflictKind) Type() protoreflect.EnumType {
+	return &file_chunksched_v1_types_proto_enumTypes[8]
+}
+
+func (x ConflictKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ConflictKind.Descriptor instead.
+func (ConflictKind) EnumDescriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 // Settings holds cluster settings by key, in the syntax of `config set`.
@@ -615,7 +674,9 @@ type Dataset struct {
 	Format ChunkFormat `protobuf:"varint,4,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	// Output only. It has been deleted, and remains until its replaced versions have
 	// expired. Only those can still be read.
-	Deleted       bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Whether new chunks may be placed in parts. Not set selects the default. This release creates no parts.
+	Parts         *bool `protobuf:"varint,100,opt,name=parts,proto3,oneof" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +746,13 @@ func (x *Dataset) GetDeleted() bool {
 	return false
 }
 
+func (x *Dataset) GetParts() bool {
+	if x != nil && x.Parts != nil {
+		return *x.Parts
+	}
+	return false
+}
+
 // ChunkSpec describes an immutable object in the origin and its key range.
 type ChunkSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -699,7 +767,11 @@ type ChunkSpec struct {
 	// If it is empty, workers compute it.
 	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	// Optional: builds the same bytes from versions that workers already hold.
-	Patch         *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
+	Patch *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
+	// Optional: up to 64 parts that tile the object, and a SHA-256 over the range, format,
+	// hashes and parts. This release ignores them.
+	Parts         []*ChunkPart `protobuf:"bytes,100,rep,name=parts,proto3" json:"parts,omitempty"`
+	PartsDigest   string       `protobuf:"bytes,101,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +862,90 @@ func (x *ChunkSpec) GetPatch() *Patch {
 	return nil
 }
 
+func (x *ChunkSpec) GetParts() []*ChunkPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *ChunkSpec) GetPartsDigest() string {
+	if x != nil {
+		return x.PartsDigest
+	}
+	return ""
+}
+
+// ChunkPart is a byte range of a chunk's object, which follows that of the previous part.
+type ChunkPart struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Size   int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Sha256 string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Root   string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// Set if the object is cut between keys.
+	Keys          *KeyRange `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkPart) Reset() {
+	*x = ChunkPart{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkPart) ProtoMessage() {}
+
+func (x *ChunkPart) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkPart.ProtoReflect.Descriptor instead.
+func (*ChunkPart) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChunkPart) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ChunkPart) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+func (x *ChunkPart) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *ChunkPart) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Patch is an object in the origin that turns its bases into a chunk.
 type Patch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -803,7 +959,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +971,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[4]
+	mi := &file_chunksched_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +984,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Patch) GetBaseSha256() []string {
@@ -882,7 +1038,7 @@ type WorkerSpec struct {
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1050,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[5]
+	mi := &file_chunksched_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1063,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerSpec) GetAddress() string {
@@ -1008,7 +1164,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1176,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[6]
+	mi := &file_chunksched_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1189,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkerStatus) GetLiveness() Liveness {
@@ -1085,8 +1241,8 @@ func (x *WorkerStatus) GetQuarantineReason() string {
 	return ""
 }
 
-// ChangeRequest atomically removes and adds chunks of one dataset. It is
-// evaluated against the catalog with all pending changes applied.
+// ChangeRequest atomically removes and adds chunks of one dataset. It is refused if it
+// would alter a key that was decided after its base, or if it overlaps another pending change.
 type ChangeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -1096,30 +1252,33 @@ type ChangeRequest struct {
 	Replace []*KeyRange `protobuf:"bytes,3,rep,name=replace,proto3" json:"replace,omitempty"`
 	// A request that repeats a key of the same dataset returns the first change.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The idempotency key of an import of several changes, and a hash of all its chunks.
-	// A request is refused if the key was used with another hash, or by a single change.
-	// With the hash, an addition is outdated by any change that follows the import's first one.
+	// The snapshot on which the request's work was based. If it is not set, the base is that
+	// of force, expected_versions or revert_change, or else 0, which permits only keys that were never written.
+	BasedOn *uint64 `protobuf:"varint,100,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
+	// A pending change that overlaps the request. One commit cancels it and submits the request.
+	Supersede uint64 `protobuf:"varint,101,opt,name=supersede,proto3" json:"supersede,omitempty"`
+	// Leaves out each addition that has a conflict, and applies the others. Not valid with replace.
+	SkipConflicts bool `protobuf:"varint,102,opt,name=skip_conflicts,json=skipConflicts,proto3" json:"skip_conflicts,omitempty"`
+	// Ignored. Clients of earlier releases send them.
 	ImportKey  string `protobuf:"bytes,20,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`
 	ImportHash uint64 `protobuf:"fixed64,21,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// The formats of the additions were detected, and not stated by the publisher. The
 	// request is refused if one differs from the format of the dataset.
 	DetectedFormats bool `protobuf:"varint,22,opt,name=detected_formats,json=detectedFormats,proto3" json:"detected_formats,omitempty"`
-	// If not empty, exactly these versions must be the ones removed. The single
-	// value 0 requires that nothing is removed.
+	// If not empty, exactly these visible versions must be the ones removed. The single value 0
+	// requires that nothing is removed. Without based_on, the base is the snapshot that published them.
 	ExpectedVersions []uint64       `protobuf:"varint,5,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	Priority         ChangePriority `protobuf:"varint,6,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
-	// A request is refused if it repeats earlier contents and would undo a later
-	// change. force permits that, as does naming the versions that those contents replace.
+	// Without based_on, the base is the current snapshot. A client that retries reads that number once, and sets based_on instead.
 	Force bool `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
-	// Leaves out each such addition and applies the others. Not valid with replace.
+	// For a revert, the same as skip_conflicts. Otherwise ignored: clients of earlier releases set it for every import.
 	SkipOutdated bool `protobuf:"varint,8,opt,name=skip_outdated,json=skipOutdated,proto3" json:"skip_outdated,omitempty"`
 	// No worker can have the objects yet, so a migration does not hold their downloads.
 	NewObjects bool `protobuf:"varint,9,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
 	// Permits additions without bytes or rows.
 	AllowEmpty bool `protobuf:"varint,10,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	// Restores what this visible change removed, and removes what it added. Not valid
-	// with add or replace. It is refused if later changes overlap, unless skip_outdated
-	// is set, which leaves out those chunks.
+	// with add or replace. The default base is the snapshot of that change.
 	RevertChange uint64 `protobuf:"varint,11,opt,name=revert_change,json=revertChange,proto3" json:"revert_change,omitempty"`
 	// Permits additions that have under half the bytes of the keys that they replace.
 	AllowShrink   bool `protobuf:"varint,23,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
@@ -1129,7 +1288,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1300,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[7]
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1313,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeRequest) GetDataset() string {
@@ -1183,6 +1342,27 @@ func (x *ChangeRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *ChangeRequest) GetBasedOn() uint64 {
+	if x != nil && x.BasedOn != nil {
+		return *x.BasedOn
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetSupersede() uint64 {
+	if x != nil {
+		return x.Supersede
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetSkipConflicts() bool {
+	if x != nil {
+		return x.SkipConflicts
+	}
+	return false
 }
 
 func (x *ChangeRequest) GetImportKey() string {
@@ -1270,17 +1450,18 @@ type Change struct {
 	State    ChangeState            `protobuf:"varint,3,opt,name=state,proto3,enum=chunksched.v1.ChangeState" json:"state,omitempty"`
 	Priority ChangePriority         `protobuf:"varint,4,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
 	// Additions have consecutive version IDs in key order, from this one. It is zero
-	// if they do not, after the change has inherited some from an aborted one.
+	// if they do not, because an upgrade has merged several pending changes.
 	FirstVersion uint64 `protobuf:"varint,5,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
 	AddedCount   uint32 `protobuf:"varint,6,opt,name=added_count,json=addedCount,proto3" json:"added_count,omitempty"`
 	RemovedCount uint32 `protobuf:"varint,7,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	AddedBytes   int64  `protobuf:"varint,8,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
-	// The first snapshot that shows the change, once it is visible.
-	Snapshot     uint64 `protobuf:"varint,9,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The first snapshot that shows the change, or the one that cancelled it. The next change of its keys can be based on it.
+	Snapshot uint64 `protobuf:"varint,9,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The change whose submission cancelled this one, or zero.
 	SupersededBy uint64 `protobuf:"varint,10,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
 	// Why it failed or was cancelled.
 	Error string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
-	// The additions that skip_outdated left out, and why it left out the first.
+	// The additions that skip_conflicts left out, and why it left out the first.
 	SkippedCount uint32 `protobuf:"varint,15,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
 	SkipReason   string `protobuf:"bytes,16,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
 	// For display only: the submitter's name, and the leader's wall clock. Zero if unknown.
@@ -1292,6 +1473,12 @@ type Change struct {
 	Ranges []*KeyRange `protobuf:"bytes,20,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The change that this one reverts, or zero.
 	Reverts uint64 `protobuf:"varint,21,opt,name=reverts,proto3" json:"reverts,omitempty"`
+	// It added and removed nothing, so it was visible at once.
+	Unchanged bool `protobuf:"varint,100,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// It is pending, and can no longer fail or be cancelled. It becomes visible once the archive has that decision.
+	Decided bool `protobuf:"varint,101,opt,name=decided,proto3" json:"decided,omitempty"`
+	// Who cancelled it.
+	CancelledBy string `protobuf:"bytes,102,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	// The remaining fields are observations of the leader, and are not stored.
 	WaitingReason string `protobuf:"bytes,12,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// Additions that have their floor of confirmed replicas.
@@ -1306,7 +1493,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1505,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1518,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetId() uint64 {
@@ -1460,6 +1647,27 @@ func (x *Change) GetReverts() uint64 {
 	return 0
 }
 
+func (x *Change) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
+}
+
+func (x *Change) GetDecided() bool {
+	if x != nil {
+		return x.Decided
+	}
+	return false
+}
+
+func (x *Change) GetCancelledBy() string {
+	if x != nil {
+		return x.CancelledBy
+	}
+	return ""
+}
+
 func (x *Change) GetWaitingReason() string {
 	if x != nil {
 		return x.WaitingReason
@@ -1488,6 +1696,103 @@ func (x *Change) GetClusterId() string {
 	return ""
 }
 
+// Conflict is the detail of a refusal that repeating the request cannot resolve.
+type Conflict struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    ConflictKind           `protobuf:"varint,1,opt,name=kind,proto3,enum=chunksched.v1.ConflictKind" json:"kind,omitempty"`
+	Dataset string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// The first conflicting keys.
+	Keys *KeyRange `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The snapshot that decided them, or that created the dataset. Zero for a pending change.
+	Snapshot uint64 `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The change that decided them or is pending, and who submitted or cancelled it. Zero and empty if unknown.
+	Change uint64 `protobuf:"varint,5,opt,name=change,proto3" json:"change,omitempty"`
+	Author string `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
+	// The lowest base that is not older than any key that the request alters.
+	RequiredBase  uint64 `protobuf:"varint,7,opt,name=required_base,json=requiredBase,proto3" json:"required_base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conflict) Reset() {
+	*x = Conflict{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conflict) ProtoMessage() {}
+
+func (x *Conflict) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
+func (*Conflict) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Conflict) GetKind() ConflictKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ConflictKind_CONFLICT_KIND_UNSPECIFIED
+}
+
+func (x *Conflict) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *Conflict) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Conflict) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *Conflict) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *Conflict) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Conflict) GetRequiredBase() uint64 {
+	if x != nil {
+		return x.RequiredBase
+	}
+	return 0
+}
+
 // HistoryPosition orders the beginning of an upload among changes and other uploads.
 type HistoryPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1503,7 +1808,7 @@ type HistoryPosition struct {
 
 func (x *HistoryPosition) Reset() {
 	*x = HistoryPosition{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1820,7 @@ func (x *HistoryPosition) String() string {
 func (*HistoryPosition) ProtoMessage() {}
 
 func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1833,7 @@ func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
 func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryPosition) GetChange() uint64 {
@@ -1606,13 +1911,15 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xb0\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd5\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
 	"\tkey_field\x18\x03 \x01(\tR\bkeyField\x128\n" +
 	"\x06format\x18\x04 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatB\x04\x88\xb5\x18\x02R\x06format\x12\x1e\n" +
-	"\adeleted\x18\x05 \x01(\bB\x04\x88\xb5\x18\x02R\adeleted\"\xf1\x01\n" +
+	"\adeleted\x18\x05 \x01(\bB\x04\x88\xb5\x18\x02R\adeleted\x12\x19\n" +
+	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01B\b\n" +
+	"\x06_parts\"\xc4\x02\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
@@ -1621,7 +1928,14 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x06sha256\x18\x05 \x01(\tR\x06sha256\x122\n" +
 	"\x06format\x18\x06 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x18\n" +
 	"\x04root\x18\a \x01(\tB\x04\x88\xb5\x18\x02R\x04root\x120\n" +
-	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchB\x04\x88\xb5\x18\x02R\x05patch\"N\n" +
+	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchB\x04\x88\xb5\x18\x02R\x05patch\x12.\n" +
+	"\x05parts\x18d \x03(\v2\x18.chunksched.v1.ChunkPartR\x05parts\x12!\n" +
+	"\fparts_digest\x18e \x01(\tR\vpartsDigest\"x\n" +
+	"\tChunkPart\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\x12+\n" +
+	"\x04keys\x18\x04 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\"N\n" +
 	"\x05Patch\x12\x1f\n" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
@@ -1652,12 +1966,15 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xed\x04\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xdf\x05\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
 	"\areplace\x18\x03 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12#\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
+	"\bbased_on\x18d \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1c\n" +
+	"\tsupersede\x18e \x01(\x04R\tsupersede\x12%\n" +
+	"\x0eskip_conflicts\x18f \x01(\bR\rskipConflicts\x12#\n" +
 	"\n" +
 	"import_key\x18\x14 \x01(\tB\x04\x88\xb5\x18\x03R\timportKey\x12%\n" +
 	"\vimport_hash\x18\x15 \x01(\x06B\x04\x88\xb5\x18\x03R\n" +
@@ -1673,7 +1990,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	" \x01(\bB\x04\x88\xb5\x18\x02R\n" +
 	"allowEmpty\x12)\n" +
 	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\x12'\n" +
-	"\fallow_shrink\x18\x17 \x01(\bB\x04\x88\xb5\x18\x03R\vallowShrink\"\xac\x06\n" +
+	"\fallow_shrink\x18\x17 \x01(\bB\x04\x88\xb5\x18\x03R\vallowShrinkB\v\n" +
+	"\t_based_on\"\x87\a\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -1696,13 +2014,24 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x1esubmitted_at_unix_milliseconds\x18\x12 \x01(\x03R\x1bsubmittedAtUnixMilliseconds\x12;\n" +
 	"\x1aended_at_unix_milliseconds\x18\x13 \x01(\x03R\x17endedAtUnixMilliseconds\x12/\n" +
 	"\x06ranges\x18\x14 \x03(\v2\x17.chunksched.v1.KeyRangeR\x06ranges\x12\x18\n" +
-	"\areverts\x18\x15 \x01(\x04R\areverts\x12%\n" +
+	"\areverts\x18\x15 \x01(\x04R\areverts\x12\x1c\n" +
+	"\tunchanged\x18d \x01(\bR\tunchanged\x12\x18\n" +
+	"\adecided\x18e \x01(\bR\adecided\x12!\n" +
+	"\fcancelled_by\x18f \x01(\tR\vcancelledBy\x12%\n" +
 	"\x0ewaiting_reason\x18\f \x01(\tR\rwaitingReason\x12\x1f\n" +
 	"\vready_count\x18\r \x01(\rR\n" +
 	"readyCount\x12\x16\n" +
 	"\x06served\x18\x0e \x01(\bR\x06served\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x1e \x01(\tR\tclusterId\"\x8c\x01\n" +
+	"cluster_id\x18\x1e \x01(\tR\tclusterId\"\xf3\x01\n" +
+	"\bConflict\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.chunksched.v1.ConflictKindR\x04kind\x12\x18\n" +
+	"\adataset\x18\x02 \x01(\tR\adataset\x12+\n" +
+	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x12\x1a\n" +
+	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\x16\n" +
+	"\x06change\x18\x05 \x01(\x04R\x06change\x12\x16\n" +
+	"\x06author\x18\x06 \x01(\tR\x06author\x12#\n" +
+	"\rrequired_base\x18\a \x01(\x04R\frequiredBase\"\x8c\x01\n" +
 	"\x0fHistoryPosition\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1760,7 +2089,13 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x14CHANGE_STATE_VISIBLE\x10\x02\x12\x1b\n" +
 	"\x17CHANGE_STATE_SUPERSEDED\x10\x03\x12\x1a\n" +
 	"\x16CHANGE_STATE_CANCELLED\x10\x04\x12\x17\n" +
-	"\x13CHANGE_STATE_FAILED\x10\x05:S\n" +
+	"\x13CHANGE_STATE_FAILED\x10\x05*\xaa\x01\n" +
+	"\fConflictKind\x12\x1d\n" +
+	"\x19CONFLICT_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15CONFLICT_KIND_DECIDED\x10\x01\x12\x19\n" +
+	"\x15CONFLICT_KIND_PENDING\x10\x02\x12%\n" +
+	"!CONFLICT_KIND_UNEXPECTED_VERSIONS\x10\x03\x12\x1e\n" +
+	"\x1aCONFLICT_KIND_INVALID_BASE\x10\x04:S\n" +
 	"\x15since_command_version\x12\x1d.google.protobuf.FieldOptions\x18ц\x03 \x01(\rR\x13sinceCommandVersion:`\n" +
 	"\x1akind_since_command_version\x12!.google.protobuf.EnumValueOptions\x18ц\x03 \x01(\rR\x17kindSinceCommandVersionBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
@@ -1776,8 +2111,8 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_types_proto_rawDescData
 }
 
-var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),                      // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),                      // 1: chunksched.v1.ObjectState
@@ -1787,39 +2122,46 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(Liveness)(0),                         // 5: chunksched.v1.Liveness
 	(ChangePriority)(0),                   // 6: chunksched.v1.ChangePriority
 	(ChangeState)(0),                      // 7: chunksched.v1.ChangeState
-	(*Settings)(nil),                      // 8: chunksched.v1.Settings
-	(*KeyRange)(nil),                      // 9: chunksched.v1.KeyRange
-	(*Dataset)(nil),                       // 10: chunksched.v1.Dataset
-	(*ChunkSpec)(nil),                     // 11: chunksched.v1.ChunkSpec
-	(*Patch)(nil),                         // 12: chunksched.v1.Patch
-	(*WorkerSpec)(nil),                    // 13: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),                  // 14: chunksched.v1.WorkerStatus
-	(*ChangeRequest)(nil),                 // 15: chunksched.v1.ChangeRequest
-	(*Change)(nil),                        // 16: chunksched.v1.Change
-	(*HistoryPosition)(nil),               // 17: chunksched.v1.HistoryPosition
-	nil,                                   // 18: chunksched.v1.Settings.ValuesEntry
-	(*descriptorpb.FieldOptions)(nil),     // 19: google.protobuf.FieldOptions
-	(*descriptorpb.EnumValueOptions)(nil), // 20: google.protobuf.EnumValueOptions
+	(ConflictKind)(0),                     // 8: chunksched.v1.ConflictKind
+	(*Settings)(nil),                      // 9: chunksched.v1.Settings
+	(*KeyRange)(nil),                      // 10: chunksched.v1.KeyRange
+	(*Dataset)(nil),                       // 11: chunksched.v1.Dataset
+	(*ChunkSpec)(nil),                     // 12: chunksched.v1.ChunkSpec
+	(*ChunkPart)(nil),                     // 13: chunksched.v1.ChunkPart
+	(*Patch)(nil),                         // 14: chunksched.v1.Patch
+	(*WorkerSpec)(nil),                    // 15: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),                  // 16: chunksched.v1.WorkerStatus
+	(*ChangeRequest)(nil),                 // 17: chunksched.v1.ChangeRequest
+	(*Change)(nil),                        // 18: chunksched.v1.Change
+	(*Conflict)(nil),                      // 19: chunksched.v1.Conflict
+	(*HistoryPosition)(nil),               // 20: chunksched.v1.HistoryPosition
+	nil,                                   // 21: chunksched.v1.Settings.ValuesEntry
+	(*descriptorpb.FieldOptions)(nil),     // 22: google.protobuf.FieldOptions
+	(*descriptorpb.EnumValueOptions)(nil), // 23: google.protobuf.EnumValueOptions
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	18, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	21, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
-	12, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
-	5,  // 4: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
-	11, // 5: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
-	9,  // 6: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
-	6,  // 7: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	7,  // 8: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	6,  // 9: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	9,  // 10: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	19, // 11: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
-	20, // 12: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	11, // [11:13] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
+	13, // 4: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
+	10, // 5: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
+	5,  // 6: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
+	12, // 7: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
+	10, // 8: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
+	6,  // 9: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
+	7,  // 10: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 11: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	10, // 12: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	8,  // 13: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 14: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	22, // 15: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
+	23, // 16: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	15, // [15:17] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -1827,13 +2169,15 @@ func file_chunksched_v1_types_proto_init() {
 	if File_chunksched_v1_types_proto != nil {
 		return
 	}
+	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
+	file_chunksched_v1_types_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
-			NumEnums:      8,
-			NumMessages:   11,
+			NumEnums:      9,
+			NumMessages:   13,
 			NumExtensions: 2,
 			NumServices:   0,
 		},
