@@ -48,6 +48,16 @@ linters:
             - {pkg: github.com/fathom-archive/chunksched/internal/chunk, desc: base has no knowledge of the product}
             - {pkg: github.com/fathom-archive/chunksched/internal/protocol, desc: base has no knowledge of the product}
             - {pkg: github.com/fathom-archive/chunksched/internal/transport, desc: base has no knowledge of the product}
+        migration:
+          files: ["$all", "!**/internal/scheduler/migrate/**"]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen, desc: only the migration imports the frozen state machine}
+        frozen:
+          files: ["**/internal/scheduler/migrate/frozen/**"]
+          list-mode: lax
+          allow: [github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen]
+          deny:
+            - {pkg: github.com/fathom-archive/chunksched, desc: the frozen state machine depends on no code that can change}
         lab:
           files: ["$all", "!**/internal/lab/**", "!**/internal/cli/*.go", "!$test"]
           deny:

@@ -15,10 +15,10 @@ const (
 	ProtocolVersion = 1
 	// MinProtocolVersion is the oldest version that this build accepts from a peer.
 	MinProtocolVersion = 1
-	// FeatureLevel states what this build adds within ProtocolVersion. Level 1 has
-	// proofs, patches and sites; a release before it sends zero. Level 2 checks the keys
-	// and the whole layout of every Parquet file, and exempts audits from the query capacity.
-	FeatureLevel = 2
+	// FeatureLevel identifies a release within ProtocolVersion: b376605 sends 0, 673dc45 1, and 43b8777 2.
+	FeatureLevel = 3
+	// MinFeatureLevel is the oldest level that a scheduler accepts from a worker or gateway.
+	MinFeatureLevel = 2
 	// MaxReportEntries limits each list of a worker report.
 	MaxReportEntries = 2048
 	// ServingReportHeartbeats is the interval of GatewayReport.serving_workers, in heartbeat intervals.

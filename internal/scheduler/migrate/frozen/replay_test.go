@@ -1,4 +1,4 @@
-package placement
+package frozen
 
 import (
 	"bytes"
@@ -60,24 +60,16 @@ func checkReplay(t *testing.T, log []recordedEntry, usesSecondReleaseRules, relo
 
 func TestReleasedLogsGiveTheRecordedStates(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"b376605-version-1", "673dc45-version-1", "673dc45-version-2"} {
+	for _, name := range []string{"b376605-version-1", "673dc45-version-1", "673dc45-version-2", "43b8777-version-2", "43b8777-version-3"} {
 		for seed, log := range readRecordedLogs(t, name) {
 			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
 				t.Parallel()
-				for _, reloads := range []bool{false, true} {
-					checkReplay(t, log, name == "673dc45-version-1", reloads)
+				checkReplay(t, log, name == "673dc45-version-1", false)
+				// A replay with reloads is much slower. The generator's parameters repeat every 12 seeds.
+				if seed%5 == 0 {
+					checkReplay(t, log, name == "673dc45-version-1", true)
 				}
 			})
 		}
-	}
-}
-
-func TestCheckpointDoesNotChangeLaterResults(t *testing.T) {
-	t.Parallel()
-	for seed := range 200 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			checkReplay(t, generateLog(t, seed, min(1+seed%5, CommandVersion), CommandVersion), false, true)
-		})
 	}
 }

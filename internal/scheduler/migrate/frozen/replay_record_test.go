@@ -1,4 +1,4 @@
-package placement
+package frozen
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	pb "github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen/frozenpb"
 )
 
 // testdata/record-logs also compiles this file into the released builds. Commands are text, so
@@ -45,8 +45,8 @@ func TestRecordLogs(t *testing.T) {
 
 // logGenerator draws commands from few keys, contents and URLs, so that requests collide.
 type logGenerator struct {
-	// hasSecretTokens means that no version names an upload before its registration, as with random tokens.
-	hasSecretTokens bool
+	// reachesVersion3 means that submissions have calls, and that no version names an upload before its registration, as with random tokens.
+	reachesVersion3 bool
 	t               *testing.T
 	random          *rand.Rand
 	state           *State
@@ -60,7 +60,7 @@ type logGenerator struct {
 
 func generateLog(t *testing.T, seed, firstVersion, raisedVersion int) []recordedEntry {
 	const stepCount = 60
-	g := &logGenerator{t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), state: New(), term: 1, hasSecretTokens: raisedVersion >= 3}
+	g := &logGenerator{t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), state: New(), term: 1, reachesVersion3: raisedVersion >= 3}
 	g.keyCount, g.contentCount = []int{1, 3, 3}[seed%3], []int{1, 2, 3, 100}[seed%4]
 	g.applyCommand(`command_version: %d initialize {cluster_id: "cluster"}`, firstVersion)
 	g.applyCommand(`create_dataset {name: "events" replicas: 1}`)
@@ -156,7 +156,14 @@ func (g *logGenerator) submitRequest() {
 		g.applyCommand(`stage_chunks {staging_id: 1 part {add {start: 3 end: 4 size: 1 url: "http://origin.test/staged" sha256: "%064x"}}}`, 1+g.random.IntN(3))
 		g.term += g.random.Uint64N(4) / 3
 	}
-	g.applyCommand("records_deletions: %t submit_changes {requests {%s} %s}", g.random.IntN(10) > 0, request, staging)
+	call := ""
+	if g.reachesVersion3 && g.random.IntN(2) == 0 {
+		key := fmt.Sprintf("%016d", g.random.IntN(40))
+		staging += fmt.Sprintf(" receipt_keys: %q", key)
+		call = fmt.Sprintf("unix_milliseconds: %d call {receipt_key: %q beginning {change: %d version: %d}}",
+			len(g.log), key, g.random.Uint64N(g.state.lastChange+1), g.random.Uint64N(g.state.LastVersion()+1))
+	}
+	g.applyCommand("%s records_deletions: %t submit_changes {requests {%s} %s}", call, g.random.IntN(10) > 0, request, staging)
 	for _, change := range slices.Collect(g.state.PendingChanges()) {
 		if !change.Started && g.random.IntN(2) == 0 {
 			g.applyOperation("START_CHANGE change: %d", change.ID)
@@ -184,7 +191,7 @@ func (g *logGenerator) applyAdministrativeCommand() {
 		g.applyCommand(`update_dataset {name: "events" replicas: 1 format: %d}`, g.random.IntN(3))
 	case 2:
 		namesUpload := func(version *Version) bool { return version.URL == "http://origin.test/upload.token" }
-		if g.hasSecretTokens && slices.ContainsFunc(slices.Collect(g.state.Versions()), namesUpload) {
+		if g.reachesVersion3 && slices.ContainsFunc(slices.Collect(g.state.Versions()), namesUpload) {
 			return
 		}
 		g.applyCommand(`register_upload {content_url: "http://origin.test/upload" token: "token" size: 1}`)

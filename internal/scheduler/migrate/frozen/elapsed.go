@@ -1,0 +1,60 @@
+package frozen
+
+import (
+	"sort"
+	"time"
+
+	pb "github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen/frozenpb"
+)
+
+// This file accumulates the monotonic time that leaders commit in barriers. An
+// interval counts toward an event only if it began after the leader had applied that
+// event, so every duration here is a lower bound, and it survives failovers and restarts.
+
+// commitTimesPerRetention bounds the length of State.commitTimes. The rounding
+// lengthens a retention by at most this fraction.
+const commitTimesPerRetention = 1024
+
+// GetExpiredNumber returns the highest number that is known to be older than the retention.
+func (s *State) GetExpiredNumber() uint64 {
+	if count := s.countExpiredCommitTimes(s.Retention()); count > 0 {
+		return s.commitTimes[count-1].GetNumber()
+	}
+	return 0
+}
+
+func (s *State) countExpiredCommitTimes(maxAge time.Duration) int {
+	limit := int64(s.elapsed - maxAge)
+	return sort.Search(len(s.commitTimes), func(i int) bool { return s.commitTimes[i].GetElapsedNanoseconds() > limit })
+}
+
+// addElapsedTime counts an interval that began after the number since was applied.
+func (s *State) addElapsedTime(interval time.Duration, since uint64) {
+	if interval <= 0 {
+		return
+	}
+	s.recordCommitTime(min(since, s.number))
+	s.elapsed += interval
+	maxAge := s.Retention()
+	if s.HasVersion3() {
+		// ListCommitAges must cover the horizon of a stale query.
+		maxAge += s.settings.AttemptTimeout()
+	}
+	s.commitTimes = s.commitTimes[max(s.countExpiredCommitTimes(maxAge)-1, 0):]
+	for worker := range s.suspects {
+		if worker.suspectSince <= since {
+			worker.SuspectDuration += interval
+		}
+	}
+}
+
+func (s *State) recordCommitTime(number uint64) {
+	if count := len(s.commitTimes); count > 0 {
+		last := s.commitTimes[count-1]
+		isRecent := s.elapsed-time.Duration(last.GetElapsedNanoseconds()) < s.Retention()/commitTimesPerRetention
+		if isRecent || number <= last.GetNumber() {
+			return
+		}
+	}
+	s.commitTimes = append(s.commitTimes, &pb.CommitTime{Number: number, ElapsedNanoseconds: int64(s.elapsed)})
+}
