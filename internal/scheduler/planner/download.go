@@ -232,12 +232,15 @@ func (p *Planner) recordCompletion(entry *download) {
 	if task := p.tasks[entry.version]; task != nil && current.health.overrunSeconds == 0 {
 		p.onTimeSuccessAt, task.hasOnTimeCopy = p.now, true
 	}
+	if task := p.tasks[entry.version]; task != nil {
+		task.stalledAt, task.objectStallCount, task.yieldsUntil = 0, 0, 0
+	}
 	current.health.recordSuccess(entry, p.now)
 	if entry.isFromOrigin() && (!entry.readsPeer || entry.lastError != "") {
 		p.recordOriginSuccess()
 	}
 	if entry.isFromOrigin() && !entry.readsPeer {
-		delete(p.originStalls.hostDeadlines, getOriginHost(entry.version))
+		p.endHostStall(entry.version)
 	}
 	for _, reason := range servingOrder {
 		if nodeprotocol.Precedes(reason, entry.reason) {

@@ -45,11 +45,14 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		p.backOff(task, task.describeFailure())
 		return demandEnded
 	case p.isBlocked(r, &selected):
-		if len(p.originStalls.hostDeadlines) > 0 && p.hasSlotWithoutOriginBudget(*r) {
+		isBehindStalls := selected.node != nil && selected.node.loads[r.reason].stalledCount > 0
+		if len(p.originStalls.hostDeadlines) > 0 && (isBehindStalls || p.hasSlotWithoutOriginBudget(*r)) {
 			return p.blockDemand(task)
 		}
 		task.waitingReason = p.describeBusyWorkers()
 		return demandBlocked
+	case r.exceedsStallLimit(selected.node):
+		return p.blockDemand(task)
 	}
 	source, mustWait := p.findSource(task, r.reason, &selected)
 	if mustWait {
@@ -57,7 +60,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		return demandEnded
 	}
 	if task.change != nil && source == nil && selected.transferSize > 0 && p.hasPreferredDemand(task) {
-		p.postponeTask(task, "waiting for origin_budget after stalled downloads from its origin: "+cmp.Or(task.failureMessage, "no bytes arrived"), p.settings.SilenceTimeout())
+		p.postponeTask(task, "waiting for other downloads, after stalled ones from its origin: "+cmp.Or(task.failureMessage, "no bytes arrived"), p.settings.SilenceTimeout())
 		return demandEnded
 	}
 	if !p.canUseSource(&selected, source) {

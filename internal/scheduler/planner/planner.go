@@ -141,8 +141,12 @@ type task struct {
 	hasOnTimeCopy bool
 	// shareReleaseCount counts toward maxShareReleases.
 	shareReleaseCount int
-	// stalledUntil is the end of its versionStall.
-	stalledUntil time.Duration
+	// stalledAt is when all its downloads were last stalled, or zero.
+	stalledAt time.Duration
+	// objectStallCount of its stalls have outlasted a complete download from its host.
+	// After each, it has no priority before yieldsUntil.
+	objectStallCount int
+	yieldsUntil      time.Duration
 	// moveSource is the worker that a balance move relieves.
 	moveSource *node
 
@@ -163,7 +167,8 @@ func New(current *placement.State, now time.Duration) *Planner {
 		state: current, settings: current.Settings(), now: now,
 		fleet: newFleet(), admission: newAdmission(), hotspots: newHotspots(), balancer: balancer{startedAt: now, inflowAt: now},
 		tasks: map[*placement.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
-		commonOverruns: map[time.Duration]float64{}, originStalls: originStalls{hostDeadlines: map[string]time.Duration{}},
+		commonOverruns: map[time.Duration]float64{},
+		originStalls:   originStalls{hostDeadlines: map[string]time.Duration{}, hostSuccesses: map[string]time.Duration{}},
 	}
 	for worker := range current.Workers() {
 		p.fleet.markStale(p.fleet.getNode(worker))

@@ -9,26 +9,22 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
-// A download whose origin is down is retried without limit, and no replacement is faster. Its worker
-// runs other downloads meanwhile, so it must not hold their queue slots or origin_budget, or block a drain.
+// A download whose origin or object is unreachable is retried without limit, and no replacement is faster. Its
+// worker runs other downloads meanwhile, so it must not hold their queue slots or origin_budget, or block a drain.
 
-// originStalls decides which versions get origin_budget while downloads are stalled.
+// maxStallDoublings limits how long a version whose object keeps failing yields to others.
+const maxStallDoublings = 6
+
+// originStalls decides which versions get origin_budget and queue slots while downloads are stalled.
 type originStalls struct {
 	// hostDeadlines holds, by origin host, the time until which it counts as stalled.
 	hostDeadlines map[string]time.Duration
-	// blockedTask has the lowest stallLevel among the demands that origin_budget blocked. It was last blocked at blockedAt.
+	// hostSuccesses holds when a complete download last ended a host's stall.
+	hostSuccesses map[string]time.Duration
+	// blockedTask has the lowest getStallRank among the demands that stalled downloads may block. It was last blocked at blockedAt.
 	blockedTask *task
 	blockedAt   time.Duration
 }
-
-// stallLevel orders versions by the evidence that their origin object is unreachable.
-type stallLevel int
-
-const (
-	noStall stallLevel = iota
-	hostStall
-	versionStall
-)
 
 func getOriginHost(version *placement.Version) string { return nodeprotocol.GetOriginHost(version.URL) }
 
@@ -45,7 +41,7 @@ func (p *Planner) updateStall(entry *download) {
 	if !entry.isStalled() {
 		entry.stalledSince = p.now
 	}
-	if p.hasStallTimedOut(entry) && (entry.destination.worker.Draining || p.settings.OriginBudget > 0) {
+	if p.hasStallTimedOut(entry) && (entry.destination.worker.Draining || p.settings.OriginBudget > 0 || entry.destination.loads[entry.reason].stalledCount >= maxDownloads) {
 		p.markDirty(p.getTask(entry.version))
 	}
 }
@@ -55,8 +51,8 @@ func (p *Planner) hasStallTimedOut(entry *download) bool {
 	return entry.isStalled() && p.now-entry.stalledSince >= 2*p.settings.SilenceTimeout()
 }
 
-// isQueueFullFor is isQueueFull without the stalled downloads from other hosts. Those from the
-// request's host count at the worker's budget, which bounds the queue during an outage.
+// isQueueFullFor is isQueueFull without the stalled downloads. Until its stall times out, one from the
+// request's host counts at the worker's budget, so that a short outage does not lengthen the queue.
 func (p *Planner) isQueueFullFor(r *request, current *node) bool {
 	f, queued := &p.fleet, current.loads[r.reason]
 	if isFull := f.isQueueFull(current, r.reason); !isFull || queued.stalledCount == 0 {
@@ -68,16 +64,27 @@ func (p *Planner) isQueueFullFor(r *request, current *node) bool {
 			continue
 		}
 		queued.ownSeconds -= entry.getRemainingSeconds(&f.model)
-		switch {
-		case getOriginHost(entry.version) != host:
+		if isInBackoff := entry.lastError != "" && p.hasStallTimedOut(entry); isInBackoff || getOriginHost(entry.version) != host {
 			queued.ownCount--
-		case r.reason == smallChange && entry.lastError != "" && p.hasStallTimedOut(entry):
-			// The error may be specific to its object, so only maxDownloads applies.
-		default:
+		} else {
 			queued.ownSeconds += f.model.getDuration(entry.getRemainingBytes(), current.worker.Spec.GetDownloadBudget())
 		}
 	}
 	return f.exceedsQueueLimit(&queued, r.reason)
+}
+
+// exceedsStallLimit bounds a worker's retries against one host. Beyond it, a request replaces a stalled download.
+func (r *request) exceedsStallLimit(current *node) bool {
+	if current.loads[r.reason].stalledCount < maxDownloads {
+		return false
+	}
+	host, count := getOriginHost(r.version), 0
+	for _, entry := range current.downloads {
+		if entry.reason == r.reason && entry.isStalled() && getOriginHost(entry.version) == host {
+			count++
+		}
+	}
+	return count >= maxDownloads
 }
 
 func (p *Planner) isHostStalled(version *placement.Version) bool {
@@ -85,22 +92,20 @@ func (p *Planner) isHostStalled(version *placement.Version) bool {
 	return len(deadlines) > 0 && p.now < deadlines[getOriginHost(version)]
 }
 
-func (p *Planner) getStallLevel(task *task) stallLevel {
-	switch {
-	case !p.isHostStalled(task.version):
-		// After an outage, the versions that it stalled have their priority again.
-		return noStall
-	case p.now < task.stalledUntil:
-		return versionStall
+// getStallRank orders versions by the evidence that their object is unreachable. Those of a stalled host
+// take turns. After an outage, the versions that it stalled have their priority again.
+func (p *Planner) getStallRank(task *task) time.Duration {
+	if p.isHostStalled(task.version) || p.now < task.yieldsUntil {
+		return task.stalledAt
 	}
-	return hostStall
+	return -1
 }
 
-// hasPreferredDemand reports whether a version with a lower stallLevel waits for origin_budget.
+// hasPreferredDemand reports whether a version with a lower getStallRank is blocked.
 func (p *Planner) hasPreferredDemand(task *task) bool {
 	blocked := p.originStalls.blockedTask
-	isWaiting := p.settings.OriginBudget > 0 && blocked != nil && blocked.queuedAs != noReason && p.now-p.originStalls.blockedAt <= max(p.settings.SilenceTimeout(), 2*p.settings.Cycle)
-	return isWaiting && p.getStallLevel(blocked) < p.getStallLevel(task)
+	isWaiting := blocked != nil && blocked.queuedAs != noReason && p.now-p.originStalls.blockedAt <= max(p.settings.SilenceTimeout(), 2*p.settings.Cycle)
+	return isWaiting && p.getStallRank(blocked) < p.getStallRank(task)
 }
 
 // hasSlotWithoutOriginBudget reports whether an urgent request is blocked only because
@@ -114,7 +119,7 @@ func (p *Planner) hasSlotWithoutOriginBudget(r request) bool {
 	return !p.isBlocked(&r, &cheapest)
 }
 
-// blockDemand leaves a task that needs a share of origin_budget in its queue.
+// blockDemand leaves a task that may need the share or the slot of a stalled download in its queue.
 func (p *Planner) blockDemand(task *task) demandOutcome {
 	if !p.hasPreferredDemand(task) {
 		p.originStalls.blockedTask, p.originStalls.blockedAt = task, p.now
@@ -124,9 +129,9 @@ func (p *Planner) blockDemand(task *task) demandOutcome {
 }
 
 // releaseStalledShares records that all downloads of a pending version are stalled, and
-// cancels them if a preferred demand may need their share of origin_budget.
+// cancels them if a preferred demand may need their slots or their share of origin_budget.
 func (p *Planner) releaseStalledShares(task *task, c *replicaSummary) {
-	if p.settings.OriginBudget == 0 || task.change == nil || len(c.incoming) == 0 {
+	if task.change == nil || len(c.incoming) == 0 {
 		return
 	}
 	if slices.ContainsFunc(c.incoming, func(worker *placement.Worker) bool {
@@ -135,9 +140,14 @@ func (p *Planner) releaseStalledShares(task *task, c *replicaSummary) {
 	}) {
 		return
 	}
-	task.stalledUntil = p.now + max(p.settings.RepairDelay, 4*p.settings.SilenceTimeout())
+	duration := max(p.settings.RepairDelay, 4*p.settings.SilenceTimeout())
+	if task.stalledAt != 0 && p.originStalls.hostSuccesses[getOriginHost(task.version)] > task.stalledAt {
+		task.objectStallCount++
+		task.yieldsUntil = p.now + duration<<min(3*task.objectStallCount, maxStallDoublings)
+	}
+	task.stalledAt = p.now
 	maps.DeleteFunc(p.originStalls.hostDeadlines, func(_ string, deadline time.Duration) bool { return deadline <= p.now })
-	p.originStalls.hostDeadlines[getOriginHost(task.version)] = task.stalledUntil
+	p.originStalls.hostDeadlines[getOriginHost(task.version)] = p.now + duration
 	if !p.hasPreferredDemand(task) {
 		return
 	}
@@ -148,4 +158,13 @@ func (p *Planner) releaseStalledShares(task *task, c *replicaSummary) {
 		p.emit(task, placement.OpCancel, worker, noReason)
 	}
 	c.incoming = nil
+}
+
+func (p *Planner) endHostStall(version *placement.Version) {
+	if stalls := &p.originStalls; len(stalls.hostDeadlines) > 0 {
+		if host := getOriginHost(version); stalls.hostDeadlines[host] != 0 {
+			stalls.hostSuccesses[host] = p.now
+			delete(stalls.hostDeadlines, host)
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -156,14 +155,37 @@ func TestCorrectionPrecedesABackfillAfterAnOriginOutage(t *testing.T) {
 }
 
 func TestFailingObjectsBlockNoImportFromTheSameHost(t *testing.T) {
-	testenv.ExpectFailure(t, "the import is pending")
-	h := newHarness(t)
-	h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
-	h.retrying = h.Put(h.newChunks(100, 30)...).Adds
-	h.runCycles(25)
-	change := h.Put(h.newChunks(200, 30)...)
-	h.runCycles(600)
-	require.False(t, change.IsPending(), "the import is pending")
+	for _, test := range []struct {
+		originBudget                   string
+		failingChangeCount, chunkCount int64
+		priority                       pb.ChangePriority
+		cycleLimit                     int
+	}{
+		{"0", 1, 30, 0, 600},
+		// These exceed maxDownloads on every worker.
+		{"0", 1, 300, 0, 2000},
+		// The import alone takes 450 cycles.
+		{"200B/s", 1, 30, 0, 1500},
+		{"200B/s", 30, 1, pb.ChangePriority_CHANGE_PRIORITY_BULK, 1500},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t)
+			h.SetSetting("origin_budget", test.originBudget)
+			h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
+			var failing []*placement.Change
+			for index := range test.failingChangeCount {
+				failing = append(failing, h.Put(h.newChunks(1000+index, test.chunkCount)...))
+				h.retrying = append(h.retrying, failing[index].Adds...)
+			}
+			h.runCycles(25)
+			status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(200, 30), Priority: test.priority})
+			require.NoError(t, err)
+			t.Log(h.runUntilVisible(test.cycleLimit, h.PendingChange(status.GetId())))
+			h.retrying = nil
+			t.Log(h.runUntil(3000, func() bool { return !slices.ContainsFunc(failing, (*placement.Change).IsPending) }))
+		})
+	}
 }
 
 func TestStalledHostDelaysNoChangeWhileOriginBudgetIsUnused(t *testing.T) {
