@@ -45,17 +45,12 @@ type ParquetSummary struct {
 // ValidateParquet checks a file against the range of chunk. It reads the footer, and the
 // key column of each row group whose statistics do not cover every key.
 func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (summary ParquetSummary, err error) {
-	footerSize, err := readFooterSize(file)
+	footer, release, err := readFooter(file)
 	if err != nil {
 		return summary, err
 	}
-	weight := min(footerSize, maxConcurrentFooterBytes)
-	_ = footerBytes.Acquire(context.Background(), weight) // Only its context can fail it.
-	defer footerBytes.Release(weight)
-	footer, dataEnd := make([]byte, footerSize), file.Size()-parquetTrailerSize-footerSize
-	if err := readSection(file, footer, dataEnd); err != nil {
-		return summary, err
-	}
+	defer release()
+	dataEnd := file.Size() - parquetTrailerSize - int64(len(footer))
 	metadata, err := decodeFooter(footer)
 	if err != nil {
 		return summary, newParquetError("its footer cannot be decoded: %.200v", err)
@@ -91,6 +86,22 @@ func ValidateParquet(file *io.SectionReader, chunk *pb.ChunkSpec, keyField strin
 		}
 	}
 	return summary, nil
+}
+
+// readFooter holds the footer's share of footerBytes until release is called.
+func readFooter(file *io.SectionReader) (footer []byte, release func(), _ error) {
+	footerSize, err := readFooterSize(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	weight := min(footerSize, maxConcurrentFooterBytes)
+	_ = footerBytes.Acquire(context.Background(), weight) // Only its context can fail it.
+	footer, release = make([]byte, footerSize), func() { footerBytes.Release(weight) }
+	if err := readSection(file, footer, file.Size()-parquetTrailerSize-footerSize); err != nil {
+		release()
+		return nil, nil, err
+	}
+	return footer, release, nil
 }
 
 func readFooterSize(file *io.SectionReader) (int64, error) {

@@ -1,0 +1,149 @@
+package format
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/parquet-go/parquet-go/deprecated"
+	parquet "github.com/parquet-go/parquet-go/format"
+)
+
+// maxSchemaDepth bounds the recursion over nested columns.
+const maxSchemaDepth = 100
+
+// Schema holds the type of each top-level column of a Parquet file, by name. It omits what
+// differs between writers of the same table: the order of columns, nullability, the physical
+// type of a decimal, and the names of the groups inside a list or a map.
+type Schema map[string]string
+
+// convertedTypeNames has the logical type that each deprecated annotation stands for.
+var convertedTypeNames = map[deprecated.ConvertedType]string{
+	deprecated.UTF8: "STRING", deprecated.Enum: "ENUM", deprecated.Json: "JSON", deprecated.Bson: "BSON",
+	deprecated.Map: "MAP", deprecated.MapKeyValue: "MAP", deprecated.List: "LIST", deprecated.Date: "DATE", deprecated.Interval: "INTERVAL",
+	deprecated.TimeMillis: "TIME(isAdjustedToUTC=true,unit=MILLIS)", deprecated.TimestampMillis: "TIMESTAMP(isAdjustedToUTC=true,unit=MILLIS)",
+	deprecated.TimeMicros: "TIME(isAdjustedToUTC=true,unit=MICROS)", deprecated.TimestampMicros: "TIMESTAMP(isAdjustedToUTC=true,unit=MICROS)",
+	deprecated.Int8: "INT(8,true)", deprecated.Int16: "INT(16,true)", deprecated.Int32: "INT(32,true)", deprecated.Int64: "INT(64,true)",
+	deprecated.Uint8: "INT(8,false)", deprecated.Uint16: "INT(16,false)", deprecated.Uint32: "INT(32,false)", deprecated.Uint64: "INT(64,false)",
+}
+
+// integerTypeNames makes an annotated integer equal to the physical type that means the same.
+var integerTypeNames = map[string]string{
+	"INT(8,true)": "INT8", "INT(16,true)": "INT16", "INT(32,true)": "INT32", "INT(64,true)": "INT64",
+	"INT(8,false)": "UINT8", "INT(16,false)": "UINT16", "INT(32,false)": "UINT32", "INT(64,false)": "UINT64",
+}
+
+// ReadSchema reads only the footer of a Parquet file.
+func ReadSchema(file *io.SectionReader) (Schema, error) {
+	footer, release, err := readFooter(file)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	var metadata struct {
+		Schema []parquet.SchemaElement `thrift:"2,required"`
+	}
+	if _, err := decodeStruct(footer, &metadata); err != nil || len(metadata.Schema) == 0 {
+		return nil, newParquetError("its schema is empty or cannot be decoded: %.200v", err)
+	}
+	root, _, err := parseSchemaTree(metadata.Schema, 0)
+	if err != nil {
+		return nil, err
+	}
+	return root.describeChildren(), nil
+}
+
+// DescribeDifference names a column in which s differs from expected, or returns "".
+func (s Schema) DescribeDifference(expected Schema) string {
+	for _, name := range slices.Sorted(maps.Keys(expected)) {
+		if actual, exists := s[name]; !exists {
+			return fmt.Sprintf("column %.80q is missing", name)
+		} else if actual != expected[name] {
+			return fmt.Sprintf("column %.80q has the type %.100s, expected %.100s", name, actual, expected[name])
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		if _, exists := expected[name]; !exists {
+			return fmt.Sprintf("column %.80q is new", name)
+		}
+	}
+	return ""
+}
+
+type schemaNode struct {
+	*parquet.SchemaElement
+	children []schemaNode
+}
+
+// parseSchemaTree takes the subtree at the start of elements, which are in depth-first order.
+func parseSchemaTree(elements []parquet.SchemaElement, depth int) (node schemaNode, remaining []parquet.SchemaElement, err error) {
+	if len(elements) == 0 || depth > maxSchemaDepth {
+		return node, nil, newParquetError("its schema is incomplete, or nested more than %d levels deep", maxSchemaDepth)
+	}
+	node.SchemaElement, remaining = &elements[0], elements[1:]
+	for range node.NumChildren.V {
+		var child schemaNode
+		if child, remaining, err = parseSchemaTree(remaining, depth+1); err != nil {
+			return node, nil, err
+		}
+		node.children = append(node.children, child)
+	}
+	return node, remaining, nil
+}
+
+func (n schemaNode) describeChildren() Schema {
+	types := Schema{}
+	for _, child := range n.children {
+		types[child.Name] = child.describeField()
+	}
+	return types
+}
+
+func (n schemaNode) describeField() string {
+	if n.RepetitionType.V == parquet.Repeated {
+		return "LIST<" + n.describeValue() + ">"
+	}
+	return n.describeValue()
+}
+
+// describeValue follows the backward-compatibility rules of Parquet's LogicalTypes.md.
+func (n schemaNode) describeValue() string {
+	annotation := n.getAnnotation()
+	switch {
+	case annotation == "LIST" && len(n.children) == 1:
+		repeated := n.children[0]
+		if len(repeated.children) == 1 && repeated.Name != "array" && repeated.Name != n.Name+"_tuple" {
+			return "LIST<" + repeated.children[0].describeField() + ">"
+		}
+		return repeated.describeField()
+	case annotation == "MAP" && len(n.children) == 1 && len(n.children[0].children) == 2:
+		pair := n.children[0].children
+		return "MAP<" + pair[0].describeField() + ", " + pair[1].describeField() + ">"
+	case len(n.children) > 0:
+		var fields []string
+		for name, fieldType := range n.describeChildren() {
+			fields = append(fields, fmt.Sprintf("%q %s", name, fieldType))
+		}
+		slices.Sort(fields)
+		return "STRUCT<" + strings.Join(fields, ", ") + ">"
+	case integerTypeNames[annotation] != "":
+		return integerTypeNames[annotation]
+	case annotation != "":
+		return annotation
+	case n.Type.V == parquet.FixedLenByteArray:
+		return fmt.Sprintf("%s(%d)", n.Type.V, n.TypeLength.V)
+	}
+	return n.Type.V.String()
+}
+
+func (n schemaNode) getAnnotation() string {
+	switch {
+	case n.LogicalType.Value != nil || !n.ConvertedType.Valid:
+		return n.LogicalType.String()
+	case n.ConvertedType.V == deprecated.Decimal:
+		return (&parquet.DecimalType{Scale: n.Scale.V, Precision: n.Precision.V}).String()
+	}
+	return convertedTypeNames[n.ConvertedType.V]
+}
