@@ -16,7 +16,8 @@ import (
 
 func newChunkCommand() *cobra.Command {
 	return newParentCommand("chunk", "Publish, correct, delete and inspect chunks",
-		newChunkPutCommand(), newChunkImportCommand(), newChunkDiffCommand(), newChunkDeleteCommand(), newChunkListCommand(), newChunkBelowFloorCommand(), newChunkExplainCommand())
+		newChunkPutCommand(), newChunkImportCommand(), newChunkManifestCommand(), newChunkDiffCommand(),
+		newChunkDeleteCommand(), newChunkListCommand(), newChunkBelowFloorCommand(), newChunkExplainCommand())
 }
 
 func newChunkListCommand() *cobra.Command {

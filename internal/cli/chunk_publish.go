@@ -34,7 +34,7 @@ is skipped. The import is refused if that skips every chunk, or any with --atomi
 	isAtomic := command.Flags().Bool("atomic", false, "make all chunks visible in one snapshot; --replace and --expect imply it")
 	return bindClientCommand(command, func(call invocation) error {
 		changes, err := flags.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
-			chunks, err := readUntilCancelled(ctx, call.arguments[1], func(path string) ([]*pb.ChunkSpec, error) { return readManifest(path, call.InOrStdin()) })
+			chunks, err := readUntilCancelled(ctx, call.arguments[1], func(path string) ([]*pb.ChunkSpec, error) { return readManifest(path, call.InOrStdin(), manifest.Read) })
 			if err != nil {
 				return nil, err
 			}
@@ -55,7 +55,7 @@ is skipped. The import is refused if that skips every chunk, or any with --atomi
 	})
 }
 
-func readManifest(path string, source io.Reader) ([]*pb.ChunkSpec, error) {
+func readManifest(path string, source io.Reader, read func(io.Reader) ([]*pb.ChunkSpec, error)) ([]*pb.ChunkSpec, error) {
 	if path != standardInputPath {
 		file, err := os.Open(path)
 		if err != nil {
@@ -64,7 +64,7 @@ func readManifest(path string, source io.Reader) ([]*pb.ChunkSpec, error) {
 		defer file.Close()
 		source = file
 	}
-	chunks, err := manifest.Read(source)
+	chunks, err := read(source)
 	if err != nil {
 		return nil, fmt.Errorf("manifest %s: %w", path, err)
 	}

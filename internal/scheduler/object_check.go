@@ -131,11 +131,11 @@ func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck
 	if err != nil {
 		return err
 	}
-	object := originObject{ctx: ctx, stallTimeout: timeout, client: s.originClient, url: url, size: check.Spec.GetSize()}
+	object := origin.ObjectReader{Context: ctx, StallTimeout: timeout, Client: s.originClient, URL: url, Size: check.Spec.GetSize()}
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
 		report.State = catalog.ObjectPresent
-		return object.copyRange(io.Discard, 0, min(object.size, 1))
+		return object.CopyRange(io.Discard, 0, min(object.Size, 1))
 	}
 	progress := writerFunc(func(data []byte) (int, error) {
 		s.metrics.objectCheckBytes.Add(float64(len(data)))
@@ -152,16 +152,17 @@ func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck
 }
 
 // verifyContents sets the root and the format of report.
-func verifyContents(object originObject, check schedulercore.ObjectCheck, progress io.Writer, report *pb.ObjectReport) error {
+func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck, progress io.Writer, report *pb.ObjectReport) error {
 	spec, hash := check.Spec, sha256.New()
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
 	// Workers have validated bytes with this hash against a known root and format.
 	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified && !check.ValidatesFormat
-	outputs := []io.Writer{progress, hash, tree}
+	outputs := []io.Writer{hash, tree}
+	object.Progress = progress
 	if !isDescribed {
 		outputs = append(outputs, validator)
 	}
-	if err := object.copyRange(io.MultiWriter(outputs...), 0, object.size); err != nil {
+	if err := object.CopyRange(io.MultiWriter(outputs...), 0, object.Size); err != nil {
 		return err
 	}
 	actual := hex.EncodeToString(hash.Sum(nil))
@@ -177,7 +178,6 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 		report.Root, report.Format = root[:], spec.GetFormat()
 		return nil
 	}
-	object.progress = progress
 	result, err := validator.Finish(object)
 	report.Root, report.Format, report.FormatValidated = root[:], result.Format, true
 	if err == nil && check.NeedsRows && result.IsEmpty && result.Format != format.Opaque {
@@ -193,65 +193,3 @@ func verifyContents(object originObject, check schedulercore.ObjectCheck, progre
 type writerFunc func(data []byte) (int, error)
 
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
-
-// originObject is an io.ReaderAt that makes one request for each read.
-type originObject struct {
-	ctx    context.Context
-	client *origin.Client
-	url    string
-	size   int64
-	// stallTimeout ends a response that sends nothing.
-	stallTimeout time.Duration
-	// progress receives the bytes of ReadAt.
-	progress io.Writer
-}
-
-// copyRange resumes a response that is interrupted or stalls after some progress, because a proxy
-// may limit the size or the duration of every response.
-func (o originObject) copyRange(output io.Writer, offset, length int64) error {
-	var outputErr error
-	countingOutput := writerFunc(func(data []byte) (count int, _ error) {
-		count, outputErr = output.Write(data)
-		offset, length = offset+int64(count), length-int64(count)
-		return count, outputErr
-	})
-	for {
-		startOffset := offset
-		err := o.copyResponse(countingOutput, offset, length)
-		if err == nil || outputErr != nil || offset == startOffset || length == 0 || origin.GetKind(err) != origin.KindTransient {
-			return err
-		}
-	}
-}
-
-func (o originObject) copyResponse(output io.Writer, offset, length int64) error {
-	ctx, cancel := context.WithCancelCause(o.ctx)
-	defer cancel(nil)
-	stallTimer := time.AfterFunc(o.stallTimeout, func() { cancel(fmt.Errorf("the origin has sent nothing for %s", o.stallTimeout)) })
-	defer stallTimer.Stop()
-	body, err := o.client.OpenRange(ctx, o.url, origin.Range{Offset: offset, Length: length, ObjectSize: o.size})
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	timedOutput := writerFunc(func(data []byte) (int, error) {
-		stallTimer.Stop()
-		defer stallTimer.Reset(o.stallTimeout)
-		return output.Write(data)
-	})
-	_, err = io.CopyBuffer(timedOutput, body, make([]byte, min(length+1, objectBufferBytes)))
-	return err
-}
-
-func (o originObject) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	if offset < o.size {
-		err = o.copyRange(writerFunc(func(data []byte) (int, error) {
-			count += copy(buffer[count:], data)
-			return o.progress.Write(data)
-		}), offset, min(int64(len(buffer)), o.size-offset))
-	}
-	if err == nil && count < len(buffer) {
-		err = io.EOF
-	}
-	return count, err
-}

@@ -13,7 +13,8 @@ import (
 type layout struct {
 	separator rune
 	// columns holds the field index of each column, or -1 for an ignored one.
-	columns []int
+	columns  []int
+	required requiredFields
 }
 
 func newCSVReader(text string, separator rune) *csv.Reader {
@@ -27,7 +28,7 @@ func newCSVReader(text string, separator rune) *csv.Reader {
 // detectLayout recognizes a header, or a first record with the required fields in
 // their documented order. It returns an error for a line that resembles a header,
 // and neither result for any other line.
-func detectLayout(line string) (*layout, error) {
+func detectLayout(line string, required requiredFields) (*layout, error) {
 	var headerError error
 	for _, separator := range cellSeparators {
 		cells, err := newCSVReader(line, separator).Read()
@@ -36,18 +37,18 @@ func detectLayout(line string) (*layout, error) {
 		}
 		columns := findColumns(cells)
 		var missing []string
-		for field, name := range fieldNames[:formatField] {
+		for field, name := range fieldNames[:required] {
 			if !slices.Contains(columns, field) {
 				missing = append(missing, name)
 			}
 		}
 		switch {
 		case len(missing) == 0:
-			return &layout{separator, columns}, nil
-		case len(missing) <= formatField-2:
-			headerError = fmt.Errorf("the header has no column %s: expected %s", strings.Join(missing, ", "), requiredFieldList)
-		case len(cells) == formatField && !isSkipped(strings.TrimSpace(line)):
-			headerless := &layout{separator, findColumns(fieldNames[:formatField])}
+			return &layout{separator, columns, required}, nil
+		case len(missing) <= int(required)-2:
+			headerError = fmt.Errorf("the header has no column %s: expected %s", strings.Join(missing, ", "), required)
+		case (len(cells) == formatField || len(cells) == int(required)) && !isSkipped(strings.TrimSpace(line)):
+			headerless := &layout{separator, findColumns(fieldNames[:len(cells)]), required}
 			if _, err := headerless.parseCells(cells); err == nil {
 				return headerless, nil
 			}
@@ -111,7 +112,7 @@ func (l *layout) parseCells(cells []string) (entry, error) {
 			fields[field] = cells[index]
 		}
 	}
-	chunk, err := fields.parse()
+	chunk, err := fields.parse(l.required)
 	return entry{chunk: chunk}, err
 }
 

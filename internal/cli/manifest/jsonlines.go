@@ -13,12 +13,12 @@ import (
 )
 
 // parseJSONLines parses text, whose first line has the number firstLine.
-func parseJSONLines(text string, firstLine int) ([]entry, error) {
+func parseJSONLines(text string, firstLine int, required requiredFields) ([]entry, error) {
 	var entries []entry
 	number := firstLine
 	for line := range strings.Lines(text) {
 		if line = strings.TrimSpace(line); !isSkipped(line) {
-			chunk, err := parseJSONObject(line)
+			chunk, err := parseJSONObject(line, required)
 			if err != nil {
 				return nil, fmt.Errorf("line %d: %w", number, err)
 			}
@@ -29,7 +29,7 @@ func parseJSONLines(text string, firstLine int) ([]entry, error) {
 	return entries, nil
 }
 
-func parseJSONObject(line string) (*pb.ChunkSpec, error) {
+func parseJSONObject(line string, required requiredFields) (*pb.ChunkSpec, error) {
 	// Unlike gjson, encoding/json limits the nesting depth.
 	if err := json.Unmarshal([]byte(line), new(json.RawMessage)); err != nil {
 		return nil, fmt.Errorf("expected one JSON object on each line: %w", err)
@@ -56,5 +56,5 @@ func parseJSONObject(line string) (*pb.ChunkSpec, error) {
 			return nil, fmt.Errorf("%s has the invalid value %.80s", fieldNames[field], value.Raw)
 		}
 	}
-	return fields.parse()
+	return fields.parse(required)
 }

@@ -1,4 +1,4 @@
-// Package manifest reads lists of origin objects, from CSV or JSON Lines.
+// Package manifest reads and completes lists of origin objects, in CSV or JSON Lines.
 //
 // Each record has the fields start, end, url, size and sha256, and optionally
 // format, blake3, and together patch_url, patch_size and base_sha256. Field names
@@ -38,7 +38,12 @@ type entry struct {
 // Read returns the chunks of a manifest in key order. It refuses the whole
 // manifest if a record is invalid or two ranges overlap. A record that is
 // repeated exactly counts once.
-func Read(source io.Reader) ([]*pb.ChunkSpec, error) {
+func Read(source io.Reader) ([]*pb.ChunkSpec, error) { return readRecords(source, formatField) }
+
+// ReadList is Read for records that need only start, end and url.
+func ReadList(source io.Reader) ([]*pb.ChunkSpec, error) { return readRecords(source, sizeField) }
+
+func readRecords(source io.Reader, required requiredFields) ([]*pb.ChunkSpec, error) {
 	var decoded strings.Builder
 	size, err := io.Copy(&decoded, io.LimitReader(transform.NewReader(source, unicode.BOMOverride(unicode.UTF8.NewDecoder())), MaxBytes+1))
 	if err != nil {
@@ -47,7 +52,7 @@ func Read(source io.Reader) ([]*pb.ChunkSpec, error) {
 	if size > MaxBytes {
 		return nil, fmt.Errorf("the manifest is larger than the limit of %d bytes: split it", MaxBytes)
 	}
-	entries, err := parseText(strings.ReplaceAll(strings.ReplaceAll(decoded.String(), "\r\n", "\n"), "\r", "\n"))
+	entries, err := parseText(strings.ReplaceAll(strings.ReplaceAll(decoded.String(), "\r\n", "\n"), "\r", "\n"), required)
 	if err != nil {
 		return nil, err
 	}
@@ -55,19 +60,19 @@ func Read(source io.Reader) ([]*pb.ChunkSpec, error) {
 }
 
 // parseText skips the title, and selects the format by the first line after it.
-func parseText(text string) ([]entry, error) {
+func parseText(text string, required requiredFields) ([]entry, error) {
 	var headerError error
 	var precedingLines []string
 	for number := 1; text != "" && number <= maxTitleLines; number++ {
 		line, rest, _ := strings.Cut(text, "\n")
 		trimmed := strings.TrimSpace(line)
 		if strings.HasPrefix(trimmed, "{") {
-			return parseJSONLines(text, number)
+			return parseJSONLines(text, number, required)
 		}
-		layout, err := detectLayout(line)
+		layout, err := detectLayout(line, required)
 		switch {
 		case layout != nil:
-			if digestPattern.MatchString(line) { // There is no header.
+			if resemblesRecord(line) { // There is no header.
 				if err := cmp.Or(headerError, layout.checkTitle(precedingLines)); err != nil {
 					return nil, err
 				}
@@ -82,13 +87,13 @@ func parseText(text string) ([]entry, error) {
 			return nil, fmt.Errorf("line %d: found a NUL byte: expected UTF-8 text, or UTF-16 with a byte order mark", number)
 		case digestPattern.MatchString(line):
 			// Skipping a record as if it were a title would lose a chunk.
-			return nil, cmp.Or(headerError, fmt.Errorf("line %d: found a record before a header with the columns %s", number, requiredFieldList))
+			return nil, cmp.Or(headerError, fmt.Errorf("line %d: found a record before a header with the columns %s", number, required))
 		case resemblesRecord(line):
-			return nil, cmp.Or(headerError, newAmbiguousTitleError(number))
+			return nil, cmp.Or(headerError, newAmbiguousTitleError(number, required))
 		}
 		text, precedingLines = rest, append(precedingLines, line)
 	}
-	return nil, cmp.Or(headerError, errors.New("found no JSON object, and no CSV header with the columns "+requiredFieldList))
+	return nil, cmp.Or(headerError, fmt.Errorf("found no JSON object, and no CSV header with the columns %s", required))
 }
 
 func sortEntries(entries []entry) ([]*pb.ChunkSpec, error) {

@@ -31,7 +31,13 @@ const (
 	fieldCount
 )
 
-const requiredFieldList = "start,end,url,size,sha256"
+// UnknownSize is the size of a chunk whose record has none.
+const UnknownSize = -1
+
+// requiredFields is the number of leading fields that each record must have.
+type requiredFields int
+
+func (f requiredFields) String() string { return strings.Join(fieldNames[:f], ",") }
 
 var fieldNames = [fieldCount]string{"start", "end", "url", "size", "sha256", "format", "blake3", "patch_url", "patch_size", "base_sha256"}
 
@@ -57,20 +63,24 @@ func normalizeName(name string) string {
 	}, name)
 }
 
-func (r record) parse() (*pb.ChunkSpec, error) {
+func (r record) parse(required requiredFields) (*pb.ChunkSpec, error) {
 	for field := range r {
 		r[field] = strings.TrimSpace(r[field])
 	}
-	if err := r.requireFields(startField, formatField); err != nil {
+	if err := r.requireFields(startField, int(required)); err != nil {
 		return nil, err
 	}
-	chunk := &pb.ChunkSpec{}
+	chunk := &pb.ChunkSpec{Size: UnknownSize}
 	var failures [fieldCount]error
 	chunk.Start, failures[startField] = r.parseInteger(startField)
 	chunk.End, failures[endField] = r.parseInteger(endField)
 	chunk.Url, failures[urlField] = r.parseURL(urlField)
-	chunk.Size, failures[sizeField] = r.parseInteger(sizeField)
-	chunk.Sha256, failures[sha256Field] = parseDigest(sha256Field, r[sha256Field])
+	if r[sizeField] != "" {
+		chunk.Size, failures[sizeField] = r.parseInteger(sizeField)
+	}
+	if r[sha256Field] != "" {
+		chunk.Sha256, failures[sha256Field] = parseDigest(sha256Field, r[sha256Field])
+	}
 	chunk.Format, failures[formatField] = ParseFormat(r[formatField])
 	if r[blake3Field] != "" {
 		chunk.Root, failures[blake3Field] = parseDigest(blake3Field, r[blake3Field])
@@ -84,7 +94,7 @@ func (r record) parse() (*pb.ChunkSpec, error) {
 		return nil, err
 	case chunk.Start >= chunk.End:
 		return nil, fmt.Errorf("invalid range %d:%d: start must be below end", chunk.Start, chunk.End)
-	case chunk.Size < 0:
+	case chunk.Size < 0 && r[sizeField] != "":
 		return nil, fmt.Errorf("size %d is negative", chunk.Size)
 	}
 	return chunk, nil

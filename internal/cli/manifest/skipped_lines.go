@@ -21,7 +21,7 @@ var (
 func resemblesRecord(line string) bool {
 	return digestPattern.MatchString(line) || spreadsheetErrorPattern.MatchString(line) ||
 		strings.ContainsFunc(cellSeparators, func(separator rune) bool {
-			return strings.Count(line, string(separator)) >= sizeField && countNumbers(line, separator) >= 2
+			return (strings.Count(line, string(separator)) >= sizeField || strings.Contains(line, "://")) && countNumbers(line, separator) >= 2
 		})
 }
 
@@ -46,14 +46,14 @@ func (l *layout) checkTitle(lines []string) error {
 	for index, line := range lines {
 		cells := strings.Split(line, string(l.separator))
 		if !isSkipped(strings.TrimSpace(line)) && !areBlank(cells) && (cells[0] == "" || countNumbers(line, l.separator) > 0) {
-			return newAmbiguousTitleError(index + 1)
+			return newAmbiguousTitleError(index+1, l.required)
 		}
 	}
 	return nil
 }
 
-func newAmbiguousTitleError(line int) error {
-	return fmt.Errorf("line %d: found a title or an invalid record: start a title with \"# \", or give the record its %s", line, requiredFieldList)
+func newAmbiguousTitleError(line int, required requiredFields) error {
+	return fmt.Errorf("line %d: found a title or an invalid record: start a title with \"# \", or give the record its %s", line, required)
 }
 
 // detectComment classifies the text of one CSV row, which starts at the line firstLine. It

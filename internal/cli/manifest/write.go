@@ -1,0 +1,30 @@
+package manifest
+
+import (
+	"encoding/json"
+	"io"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// WriteRecord writes chunk as one line of JSON, in one write.
+func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(struct {
+		Start      int64    `json:"start"`
+		End        int64    `json:"end"`
+		URL        string   `json:"url"`
+		Size       int64    `json:"size"`
+		SHA256     string   `json:"sha256"`
+		BLAKE3     string   `json:"blake3"`
+		Format     string   `json:"format"`
+		PatchURL   string   `json:"patch_url,omitempty"`
+		PatchSize  int64    `json:"patch_size,omitempty"`
+		BaseSHA256 []string `json:"base_sha256,omitempty"`
+	}{
+		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format),
+		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(),
+	})
+}
