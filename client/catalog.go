@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -9,29 +8,20 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // CreateDataset creates a dataset. Zero fields select the defaults.
 func (c *Client) CreateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.CreateDataset, &pb.CreateDatasetRequest{Dataset: dataset})
-	return response.GetDataset(), cmp.Or(err, checkStoredFormat(dataset, response.GetDataset()))
+	return response.GetDataset(), err
 }
 
 // UpdateDataset changes the replica floor or the format of a dataset. Zero fields change nothing.
 func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
 	request := &pb.UpdateDatasetRequest{Dataset: dataset}
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.UpdateDataset, request)
-	return response.GetDataset(), cmp.Or(err, checkStoredFormat(dataset, response.GetDataset()))
-}
-
-// checkStoredFormat detects a scheduler of b376605, which ignores the format.
-func checkStoredFormat(requested, stored *pb.Dataset) error {
-	if requested.GetFormat() != format.Unspecified && stored.GetFormat() == format.Unspecified {
-		return fmt.Errorf("dataset %q is stored without its format: upgrade all three schedulers, and then run `dataset set --format`", requested.Name)
-	}
-	return nil
+	return response.GetDataset(), err
 }
 
 // DeleteDataset cancels a dataset's pending changes and removes it. It returns the
@@ -39,16 +29,6 @@ func checkStoredFormat(requested, stored *pb.Dataset) error {
 func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, error) {
 	request := &pb.DeleteDatasetRequest{Name: name}
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
-	if !hasRefusalCode(err, connect.CodeFailedPrecondition) {
-		return response.GetChange(), err
-	}
-	// A name that has been deleted before needs its PreviousDeletion.
-	info, lookupErr := c.getDatasetInfo(ctx, name)
-	if info.GetPreviousDeletion() == 0 {
-		return nil, cmp.Or(lookupErr, err)
-	}
-	request.PreviousDeletion = info.GetPreviousDeletion()
-	response, err = callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
 	return response.GetChange(), err
 }
 
@@ -67,11 +47,6 @@ func (c *Client) ListDatasets(ctx context.Context) ([]*pb.DatasetInfo, error) {
 
 // GetDataset returns the definition of a dataset.
 func (c *Client) GetDataset(ctx context.Context, name string) (*pb.Dataset, error) {
-	info, err := c.getDatasetInfo(ctx, name)
-	return info.GetDataset(), err
-}
-
-func (c *Client) getDatasetInfo(ctx context.Context, name string) (*pb.DatasetInfo, error) {
 	datasets, err := c.ListDatasets(ctx)
 	if err != nil {
 		return nil, err
@@ -80,7 +55,7 @@ func (c *Client) getDatasetInfo(ctx context.Context, name string) (*pb.DatasetIn
 	if index < 0 {
 		return nil, &RefusalError{Code: connect.CodeNotFound, Message: fmt.Sprintf("dataset %q does not exist, or these credentials do not cover it", name)}
 	}
-	return datasets[index], nil
+	return datasets[index].Dataset, nil
 }
 
 // ListChunks yields the visible chunks that overlap keys, in key order; nil selects

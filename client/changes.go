@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
@@ -15,46 +14,39 @@ import (
 const waitPollInterval = 500 * time.Millisecond
 
 // ChangeOptions are the optional parts of a change.
+//
+// A change is refused with ErrConflict if it would alter a key that was decided after its base, or that
+// has another pending change. Without BasedOn, ExpectedVersions or Force, it can therefore only
+// write keys that were never written. Content that is already visible is a success.
 type ChangeOptions struct {
-	// IdempotencyKey makes a repeated submission return the first change. If it is
-	// empty, a random key covers the retries of this one call.
-	IdempotencyKey string
-	// ExpectedVersions, if not empty, must be exactly the versions that the change
-	// removes. The single value 0 requires that it removes none.
+	// BasedOn is the base: the snapshot from which the job read its input. See GetSnapshot.
+	BasedOn uint64
+	// ExpectedVersions, if not empty, must be exactly the visible versions that the change removes. The single
+	// value 0 requires that it removes none. Without BasedOn, the base is the snapshot that published them.
 	ExpectedVersions []uint64
+	// Force reads the current snapshot when the call starts, and uses it as the base, unless BasedOn
+	// is set. It also permits the URL of another cluster's upload.
+	Force bool
+	// Supersede is a pending change that the same commit cancels.
+	Supersede uint64
+	// IdempotencyKey makes a repeated submission return the first change.
+	IdempotencyKey string
 	// Replace removes every chunk inside these ranges.
 	Replace  []*pb.KeyRange
 	Priority pb.ChangePriority
-	// Force permits a change that repeats earlier contents and so undoes a later
-	// change. Without it, or the current ExpectedVersions, such a change is refused.
-	Force bool
 	// AllowEmpty permits an added chunk without bytes or rows.
 	AllowEmpty bool
 	// AllowShrink lets a change replace keys with under half their former bytes,
 	// and Import remove keys that none of its chunks covers.
 	AllowShrink bool
-	// StartedAt is when the job began to produce its input. A change of the range since then
-	// is a later change. Zero selects the start of the call.
-	StartedAt time.Time
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
 
-	// hasRecordedBeginning is set by Put, unless the schedulers are below command version 3.
-	hasRecordedBeginning bool
-	// validatesBeginning adds the marker's beginning to a dry run, whose refusal does not record it.
-	validatesBeginning bool
-	// sample is set by BeginChange.
-	sample *historySample
 	// These are the fields of pb.ChangeRequest.
-	skipOutdated, newObjects, detectedFormats bool
+	skipConflicts, newObjects, detectedFormats bool
 }
 
-func (o ChangeOptions) sendsBeginning() bool { return !o.DryRun || o.validatesBeginning }
-
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
-	if o.IdempotencyKey == "" {
-		o.IdempotencyKey = rand.Text()
-	}
 	return &pb.ChangeRequest{
 		Dataset:          dataset,
 		Add:              additions,
@@ -64,49 +56,48 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 		Priority:         o.Priority,
 		Force:            o.Force,
 		AllowEmpty:       o.AllowEmpty,
-		SkipOutdated:     o.skipOutdated,
+		SkipConflicts:    o.skipConflicts,
+		Supersede:        o.Supersede,
+		AllowShrink:      o.AllowShrink,
 		NewObjects:       o.newObjects,
 		DetectedFormats:  o.detectedFormats,
+		// Zero is sent too, so that a leader without preconditions refuses the request.
+		BasedOn: new(o.BasedOn),
 	}
 }
 
 // Submit commits one atomic change that adds objects already in the origin. An
 // addition replaces the chunk that has exactly its range.
-func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (change *pb.Change, err error) {
-	options = c.BeginChange(ctx, dataset, options)
-	marker := c.openSubmissionMarker(dataset, hashChunks(additions, options.Replace), options, additions...)
-	options.validatesBeginning = options.DryRun && marker.isRerun
-	if err = c.orderSubmission(ctx, c.newSubmissionCheck(ctx, dataset, additions, options, marker), marker.earlierMarkers); err == nil {
-		change, err = c.submitChange(ctx, dataset, additions, options, marker)
+func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {
+	if err := c.resolveForce(ctx, &options); err != nil {
+		return nil, err
 	}
-	marker.recordOutcome(ctx, err)
-	return change, err
+	return c.submitChange(ctx, dataset, additions, options)
 }
 
-func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions, marker *startMarker) (*pb.Change, error) {
-	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun, AllowShrink: options.AllowShrink}
-	if options.sendsBeginning() && !options.hasRecordedBeginning {
-		var err error
-		if request.Beginning, err = c.fetchBeginning(ctx, marker.startedAt); err != nil {
-			return nil, err
-		}
-	}
-	// With the same key, the check's dry run finds an attempt that was committed.
-	options.IdempotencyKey = request.Change.IdempotencyKey
-	checkOrder := func() error {
-		return c.refuseUnorderedCommand(ctx, c.newSubmissionCheck(ctx, dataset, additions, options, marker))
-	}
-	response, err := callSchedulerWithCheck(ctx, c, 1, checkOrder, func(service schedulerService, ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
-		if !options.hasRecordedBeginning {
-			request.ImportHash, request.ElapsedMicroseconds = hashChunks(additions, options.Replace), getElapsedMicroseconds(marker.startedAt)
-		}
-		return service.SubmitChange(ctx, request)
-	}, request)
+func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {
+	request := &pb.SubmitChangeRequest{Change: options.buildRequest(dataset, additions), DryRun: options.DryRun}
+	response, err := callScheduler(ctx, c, schedulerService.SubmitChange, request)
 	return response.GetChange(), err
 }
 
-// Delete commits a change that removes every chunk inside keys. Repeating it changes
-// nothing, and is refused if a chunk has been submitted there since.
+// GetSnapshot returns the current snapshot number, for ChangeOptions.BasedOn. Call it before reading
+// the job's input. Later queries of this client read that snapshot or a newer one.
+func (c *Client) GetSnapshot(ctx context.Context) (uint64, error) {
+	response, err := callScheduler(ctx, c, schedulerService.GetSnapshot, &pb.GetSnapshotRequest{})
+	c.observeSnapshot(response.GetSnapshot())
+	return response.GetSnapshot(), err
+}
+
+// resolveForce fixes the base before the first attempt, so that a delayed one cannot undo a later change.
+func (c *Client) resolveForce(ctx context.Context, options *ChangeOptions) (err error) {
+	if options.Force && options.BasedOn == 0 {
+		options.BasedOn, err = c.GetSnapshot(ctx)
+	}
+	return err
+}
+
+// Delete commits a change that removes every chunk inside keys. It needs a base, unless the keys are empty.
 func (c *Client) Delete(ctx context.Context, dataset string, keys *pb.KeyRange, options ChangeOptions) (*pb.Change, error) {
 	options.Replace = append([]*pb.KeyRange{keys}, options.Replace...)
 	return c.Submit(ctx, dataset, nil, options)
@@ -118,14 +109,8 @@ func (c *Client) GetChange(ctx context.Context, id uint64) (*pb.Change, error) {
 	return response.GetChange(), err
 }
 
-// CancelChange cancels a pending change, which fails those that depend on it and do not wholly replace it.
+// CancelChange cancels a pending change. That decides its keys, so a later change of them needs Change.Snapshot as its base.
 func (c *Client) CancelChange(ctx context.Context, id uint64) (*pb.Change, error) {
-	if c.config.ClusterID != "" {
-		// An earlier release ignores the cluster ID, which only its answer shows.
-		if _, err := c.GetChange(ctx, id); err != nil {
-			return nil, err
-		}
-	}
 	response, err := callScheduler(ctx, c, schedulerService.CancelChange, &pb.CancelChangeRequest{Id: id})
 	return response.GetChange(), err
 }

@@ -16,13 +16,13 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func TestSubmitKeepsItsKeyThroughFailover(t *testing.T) {
+func TestSubmitKeepsItsCallIDThroughFailover(t *testing.T) {
 	keys := make(chan string, 100)
 	// Probes choose the schedulers, so the faults follow the order of the calls.
 	var callCount atomic.Int32
 	newMock := func(index uint64) mockScheduler {
 		return mockScheduler{submitChange: func(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
-			keys <- request.Change.IdempotencyKey
+			keys <- request.CallId
 			switch callCount.Add(1) {
 			case 1:
 				<-ctx.Done()
@@ -141,7 +141,6 @@ func newImportClient(t *testing.T, refusedKey int64) (*Client, chan *pb.ChangeRe
 			if slices.ContainsFunc(change.Add, func(chunk *pb.ChunkSpec) bool { return chunk.Start == refusedKey }) {
 				result = &pb.SubmitResult{Error: "overlap"}
 			} else if !request.DryRun {
-				change.ImportKey, change.ImportHash = request.ImportKey, request.ImportHash // As a scheduler does.
 				committed <- change
 			}
 			results = append(results, result)
@@ -174,24 +173,28 @@ func TestImportSubmitsEveryChunkOnceWithStableKeys(t *testing.T) {
 	assert.Len(t, slices.Compact(firstKeys), targetChangeCount)
 }
 
-func TestImportBindsItsKeyToAllChunks(t *testing.T) {
-	client, committed := newImportClient(t, -1)
-	getImportHash := func(chunks []*pb.ChunkSpec) uint64 {
-		_, err := client.Import(t.Context(), "blocks", chunks, ImportOptions{ChangeOptions: ChangeOptions{IdempotencyKey: "job"}})
-		require.NoError(t, err)
-		requests := drainChannel(committed)
-		for _, request := range requests {
-			require.Equal(t, []any{"job", requests[0].ImportHash}, []any{request.ImportKey, request.ImportHash})
-		}
-		return requests[0].ImportHash
-	}
-	chunks := buildChunks(3)
-	hash := getImportHash(chunks)
-	assert.NotEqual(t, hash, getImportHash(chunks[:2]))
-	slices.Reverse(chunks)
-	assert.Equal(t, hash, getImportHash(chunks))
-	chunks[0].Url += "-moved"
-	assert.NotEqual(t, hash, getImportHash(chunks))
+func TestForceUsesOneBaseForEveryAttemptAndBatch(t *testing.T) {
+	var snapshot atomic.Uint64
+	bases := make(chan uint64, 100)
+	client := newTestClient(t, serveSchedulers(t, mockScheduler{
+		getSnapshot: func() uint64 { return snapshot.Add(1) },
+		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+			if bases <- request.Change.GetBasedOn(); len(bases) < 3 {
+				return nil, errNoLeader
+			}
+			return &pb.Change{}, nil
+		},
+		submitChanges: func(request *pb.SubmitChangesRequest) []*pb.SubmitResult {
+			bases <- request.Changes[0].GetBasedOn()
+			return slices.Repeat([]*pb.SubmitResult{{Change: &pb.Change{}}}, len(request.Changes))
+		},
+	}))
+	_, err := client.Submit(t.Context(), "blocks", nil, ChangeOptions{Force: true})
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{1, 1, 1}, drainChannel(bases))
+	_, err = client.Import(t.Context(), "blocks", buildChunks(30_000), ImportOptions{ChangeOptions: ChangeOptions{Force: true}})
+	require.NoError(t, err)
+	assert.Equal(t, []uint64{2}, slices.Compact(drainChannel(bases)))
 }
 
 func TestImportCommitsNothingIfAnyChunkIsRefused(t *testing.T) {
@@ -211,13 +214,4 @@ func TestBackupIsRetriedOnlyBeforeItsFirstByte(t *testing.T) {
 	require.NoError(t, newTestClient(t, serveSchedulers(t, unavailable, healthy)).Backup(t.Context(), &backup))
 	assert.Equal(t, "whole backup", backup.String())
 	assert.ErrorContains(t, newTestClient(t, serveSchedulers(t, interrupted, healthy)).Backup(t.Context(), &backup), "interrupted after 4 bytes")
-}
-
-func TestChangeIsNotCancelledOnASchedulerThatIgnoresTheClusterID(t *testing.T) {
-	client := newTestClient(t, serveSchedulers(t, mockScheduler{getChange: func(id uint64) (*pb.Change, error) { return &pb.Change{Id: id}, nil }}))
-	client.config.ClusterID = "other"
-	_, err := client.CancelChange(t.Context(), 1)
-	assert.ErrorContains(t, err, "cannot check the cluster ID")
-	_, err = client.Revert(t.Context(), 1, RevertOptions{})
-	assert.ErrorContains(t, err, "cannot check the cluster ID")
 }

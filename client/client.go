@@ -58,15 +58,12 @@ type Config struct {
 	// after each timeout, so that a slow call completes too. A request to a scheduler
 	// gets it once more for each 256 KiB. An answer that stalls for ten times as long is incomplete.
 	AttemptTimeout time.Duration
-	// ClusterID is the Change.ClusterId of the change IDs that the caller passes. Empty selects
-	// that of the first change that the client sees. Schedulers that have lost all disks run
-	// another cluster until a restore, and refuse the client's calls that concern changes.
+	// ClusterID is the cluster that issued the change IDs and snapshot numbers that the caller passes.
+	// Another cluster refuses them. Empty selects that of the first change or snapshot that the client sees.
 	ClusterID string
 
 	// credentials is set by LoadConfig, for renewal and for uploads to a file origin.
 	credentials *pki.Credentials
-	// credentialsDirectory also holds the files of startMarker.
-	credentialsDirectory string
 }
 
 // Client is safe for concurrent use.

@@ -45,7 +45,7 @@ func loadConfig(path string) (Config, error) {
 	if err := config.credentials.SetSchedulers(file.Schedulers); err != nil {
 		return Config{}, err
 	}
-	config.Schedulers, config.credentialsDirectory = config.credentials.Schedulers(), file.Credentials
+	config.Schedulers = config.credentials.Schedulers()
 	config.SchedulerTLS = config.credentials.ClientTLS(pki.RoleScheduler, "")
 	return config, nil
 }

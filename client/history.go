@@ -29,23 +29,26 @@ func (c *Client) listChanges(ctx context.Context, newRequest func() *pb.ListChan
 	}
 }
 
-// RevertOptions are the optional parts of a revert. Replace is not valid.
+// RevertOptions are the optional parts of a revert. Replace is not valid. The default
+// base is the snapshot of the reverted change.
 type RevertOptions struct {
 	ChangeOptions
-	// SkipChanged leaves out the chunks that later changes overlap. Without it, such a
-	// revert is refused.
+	// SkipChanged leaves out the chunks that are in conflict. Without it, such a revert is refused.
 	SkipChanged bool
 }
 
 // Revert commits one atomic change that restores what the visible change id removed,
 // and removes what it added. Workers that still hold the former copies download nothing.
 func (c *Client) Revert(ctx context.Context, id uint64, options RevertOptions) (*pb.Change, error) {
+	if err := c.resolveForce(ctx, &options.ChangeOptions); err != nil {
+		return nil, err
+	}
 	original, err := c.GetChange(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	request := options.buildRequest(original.GetDataset(), nil)
-	request.RevertChange, request.SkipOutdated = id, options.SkipChanged
+	request.RevertChange, request.SkipConflicts = id, options.SkipChanged
 	response, err := callScheduler(ctx, c, schedulerService.SubmitChange, &pb.SubmitChangeRequest{Change: request, DryRun: options.DryRun})
 	return response.GetChange(), err
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -26,12 +25,12 @@ func setFieldIfDefined(request proto.Message, name protoreflect.Name, value prot
 	}
 }
 
-// bindCluster keeps the cluster of the first change that a response has. Schedulers refuse the
+// bindCluster keeps the cluster of the first change or snapshot that a response has. Schedulers refuse the
 // later requests of another, so it fails only for a call that began before that response.
 func (c *Client) bindCluster(response any) error {
 	id := findChange(response).GetClusterId()
-	if _, isLookup := response.(*pb.GetChangeResponse); isLookup && id == "" && c.config.ClusterID != "" {
-		return errors.New("the leader is of an earlier release, and cannot check the cluster ID: upgrade the schedulers, or omit it")
+	if snapshot, isSnapshot := response.(*pb.GetSnapshotResponse); isSnapshot {
+		id = snapshot.GetClusterId()
 	}
 	if id == "" || c.clusterID.CompareAndSwap(nil, &id) || *c.clusterID.Load() == id {
 		return nil

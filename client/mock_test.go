@@ -23,11 +23,9 @@ var errNoLeader = connect.NewError(connect.CodeUnavailable, "no leader")
 type mockScheduler struct {
 	chunkschedv1connect.UnimplementedSchedulerServiceHandler
 	// chunks is the catalog. A version ID is an index of it.
-	chunks  []*pb.ChunkInfo
-	changes []*pb.Change
+	chunks []*pb.ChunkInfo
 	// completionErrors holds the errors of CompleteUpload, by upload ID.
-	completionErrors  map[string]error
-	recordsBeginnings bool
+	completionErrors map[string]error
 
 	submitChange   func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error)
 	submitChanges  func(*pb.SubmitChangesRequest) []*pb.SubmitResult
@@ -35,8 +33,7 @@ type mockScheduler struct {
 	createUpload   func(*pb.CreateUploadRequest) *pb.CreateUploadResponse
 	completeUpload func(*pb.CompleteUploadRequest)
 	backup         func(send func(data string)) error
-	listChanges    func() []*pb.Change
-	getBeginning   func() *pb.HistoryPosition
+	getSnapshot    func() uint64
 	getLastCall    func() uint64
 	checkOrder     func(previousCall uint64) error
 	drainNode      func(*pb.DrainNodeRequest) error
@@ -72,14 +69,8 @@ func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.L
 	return &pb.ListChunksResponse{Chunks: m.chunks}, nil
 }
 
-func (m mockScheduler) ListChanges(_ context.Context, request *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
-	if m.getBeginning != nil && request.ElapsedMicroseconds != 0 {
-		return &pb.ListChangesResponse{Beginning: m.getBeginning()}, nil
-	}
-	if m.listChanges != nil {
-		return &pb.ListChangesResponse{Changes: m.listChanges()}, nil
-	}
-	return &pb.ListChangesResponse{Changes: m.changes, RecordsBeginnings: m.recordsBeginnings}, nil
+func (m mockScheduler) GetSnapshot(context.Context, *pb.GetSnapshotRequest) (*pb.GetSnapshotResponse, error) {
+	return &pb.GetSnapshotResponse{Snapshot: m.getSnapshot()}, nil
 }
 
 func (m mockScheduler) GetChunkURL(_ context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {

@@ -191,7 +191,7 @@ func (j *patchJob) uploadPatch(ctx context.Context, encoded File) (url string, e
 	case <-ctx.Done():
 		return "", ctx.Err()
 	}
-	upload, err := j.client.createUpload(ctx, request, time.Now())
+	upload, err := j.client.createUpload(ctx, request)
 	if err != nil {
 		return "", err
 	}

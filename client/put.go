@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -34,10 +33,8 @@ type PutOptions struct {
 }
 
 // Put validates an object, uploads it to the origin and submits it: as an append,
-// or as a correction if a chunk has its range. Nothing is uploaded for a change
-// that the scheduler would refuse, or in a dry run. Bytes that were submitted, or whose
-// Put began, before a later change of the range are refused, unless options.Force is
-// set or options.ExpectedVersions names the versions that they replace.
+// or as a correction if a chunk has its range. A correction needs a base; see ChangeOptions.
+// Nothing is uploaded for a change that the scheduler would refuse, or in a dry run.
 //
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
 // which their holders build it. A failure to make the patch does not fail Put.
@@ -48,14 +45,9 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
-	options.ChangeOptions = c.BeginChange(ctx, dataset, options.ChangeOptions)
-	marker := c.openPutMarker(ctx, dataset, object, options)
-	change, err := c.putObject(ctx, dataset, object, options, marker)
-	marker.recordOutcome(ctx, err)
-	return change, err
-}
-
-func (c *Client) putObject(ctx context.Context, dataset string, object Object, options PutOptions, marker *startMarker) (*pb.Change, error) {
+	if err := c.resolveForce(ctx, &options.ChangeOptions); err != nil {
+		return nil, err
+	}
 	definition, err := c.GetDataset(ctx, dataset)
 	if err != nil {
 		return nil, err
@@ -82,29 +74,24 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 	}
 
 	request := &pb.CreateUploadRequest{Dataset: dataset, Size: chunk.Size, Sha256: chunk.Sha256}
-	if !options.DryRun {
-		request.Keys, request.Replace, request.RecordOnFailure = replaced.keys, options.Replace, true
-	}
-	upload, err := c.createUpload(ctx, request, marker.getStartTime())
+	upload, err := c.createUpload(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	chunk.Url, options.newObjects = upload.Url, true
-	options.StartedAt, options.hasRecordedBeginning = marker.getStartTime(), upload.AcceptsDetectedFormats
 	// Another chunk may set the dataset's format during the upload.
-	options.detectedFormats = upload.AcceptsDetectedFormats && chunk.Format != object.Format && definition.Format == format.Unspecified
+	options.detectedFormats = chunk.Format != object.Format && definition.Format == format.Unspecified
 	// AllowEmpty has permitted a file without rows, which the scheduler cannot tell from a truncated one.
 	options.AllowShrink = options.AllowShrink || inspection.IsEmpty
 	validation := options.ChangeOptions
 	validation.DryRun, validation.AllowShrink = true, true
-	preview, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
+	preview, err := c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
 	if err != nil {
 		return nil, err
 	}
-	// A preview has an ID if its idempotency key repeats an earlier change.
+	// A preview has an ID if it repeats a pending change or an idempotency key.
 	addsVersion := preview.AddedCount > 0 && preview.Id == 0
-	// A repair, which a restore admits, has the bytes of the current chunk.
-	if addsVersion && content.temporary != nil && !hasVisibleBytes(replaced, chunk) {
+	if addsVersion && content.temporary != nil && preview.RemovedCount == 0 && options.BasedOn == 0 {
 		if err := c.refuseCompressedRerun(ctx, dataset, object, chunk, validation); err != nil {
 			return nil, err
 		}
@@ -120,16 +107,6 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 	if options.DryRun {
 		return preview, nil
 	}
-	if upload.AcceptsDetectedFormats {
-		// The upload begins after every check, because a refused put must not count as a first run.
-		beginning := &pb.CreateUploadRequest{Dataset: dataset, Sha256: chunk.Sha256, Keys: replaced.keys, Replace: options.Replace, RecordOnly: true, Beginning: upload.Beginning}
-		if _, err := c.createUpload(ctx, beginning, marker.getStartTime()); err != nil {
-			return nil, err
-		}
-	} else if err := c.refuseUnorderedCommand(ctx, c.newSubmissionCheck(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions, marker)); err != nil {
-		return nil, err
-	}
-	marker.hasPassedChecks = true
 	if addsVersion {
 		job.permitUpload()
 	}
@@ -148,22 +125,12 @@ func (c *Client) putObject(ctx context.Context, dataset string, object Object, o
 		}
 		if current != nil {
 			// The idempotency key would return the first change, and leave its wrong object in use.
-			options.IdempotencyKey, options.Replace, options.ExpectedVersions = "", nil, []uint64{current.Version}
+			options.ChangeOptions = ChangeOptions{ExpectedVersions: []uint64{current.Version}, Priority: options.Priority, AllowEmpty: options.AllowEmpty, newObjects: true}
 			// A later change may have given the same bytes another format.
-			chunk.Format, options.detectedFormats = current.Chunk.Format, false
+			chunk.Format = current.Chunk.Format
 		}
 	}
-	change, err := c.Submit(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
-	// Only this refusal shows that the schedulers still have the beginning: those that have lost their disks refuse too.
-	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && options.hasRecordedBeginning && strings.Contains(refusal.Message, " is outdated: ") {
-		marker.removeFile()
-	}
-	return change, err
-}
-
-func hasVisibleBytes(replaced replacedChunks, chunk *pb.ChunkSpec) bool {
-	visible, _ := replaced.listChunks() // After an error, the caller makes its check.
-	return len(visible) == 1 && visible[0].Chunk.Sha256 == chunk.Sha256
+	return c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
 }
 
 // findVersionWithEarlierGeneration returns the visible version that differs from chunk only
@@ -182,13 +149,13 @@ func findVersionWithEarlierGeneration(replaced replacedChunks, chunk *pb.ChunkSp
 }
 
 // refuseCompressedRerun repeats the dry run of chunk with the hash of the compressed object.
-// b376605 published such an object unchanged, so only that hash identifies a rerun of its put.
+// b376605 published such an object unchanged, and its deletion left only that hash.
 func (c *Client) refuseCompressedRerun(ctx context.Context, dataset string, object Object, chunk *pb.ChunkSpec, validation ChangeOptions) (err error) {
 	compressed := proto.CloneOf(chunk)
 	if compressed.Sha256, err = computeSHA256(ctx, io.NewSectionReader(object.Content, 0, object.Size)); err != nil {
 		return object.annotateError(err)
 	}
 	validation.IdempotencyKey = ""
-	_, err = c.Submit(ctx, dataset, []*pb.ChunkSpec{compressed}, validation)
+	_, err = c.submitChange(ctx, dataset, []*pb.ChunkSpec{compressed}, validation)
 	return err
 }

@@ -101,7 +101,7 @@ func TestPutRecognizesTheRerunOfACompressedFile(t *testing.T) {
 	require.NoError(t, errors.Join(err, writer.Close()))
 	client := newTestClient(t, serveSchedulers(t, mockScheduler{
 		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse {
-			return &pb.CreateUploadResponse{Url: "object", AcceptsDetectedFormats: true}
+			return &pb.CreateUploadResponse{Url: "object"}
 		},
 		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
 			assert.True(t, request.Change.DetectedFormats, "the dataset has no format")
@@ -121,7 +121,7 @@ func TestKeyedRepairKeepsALaterFormat(t *testing.T) {
 	client := newTestClient(t, serveSchedulers(t, mockScheduler{
 		chunks: []*pb.ChunkInfo{{Version: 2, Chunk: &pb.ChunkSpec{Start: 0, End: 10, Url: contentURL, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}}},
 		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse {
-			return &pb.CreateUploadResponse{Url: contentURL + "-1", Generation: 1, AcceptsDetectedFormats: true}
+			return &pb.CreateUploadResponse{Url: contentURL + "-1", Generation: 1}
 		},
 		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
 			if !request.DryRun {

@@ -15,10 +15,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
@@ -37,25 +39,31 @@ const (
 )
 
 // ErrUnavailable means that every attempt failed for a transient reason, or that
-// the credentials, or a retry that may be outdated, were refused after such an attempt. A change
-// may have been committed all the same: submit it again with the same idempotency key.
+// the credentials were refused after such an attempt. A change may have been
+// committed all the same: submit it again with the same options.
 var ErrUnavailable = errors.New("cluster unavailable")
 
 // ErrResponseTooLarge means that a scheduler's answer exceeded the client's limit
 // of 64 MiB. The call may have taken effect.
 var ErrResponseTooLarge = errors.New("the call may have taken effect, but its response is too large")
 
+// ErrConflict means that a change would alter keys that were decided after its base, or that have a
+// pending change, or that its ExpectedVersions are wrong. The same request should not be retried.
+var ErrConflict = errors.New("conflict with another change")
+
 // RefusalError is a scheduler's final answer to a request. Nothing was changed.
 type RefusalError struct {
 	Code    connect.Code
 	Message string
+
+	isConflict bool
 }
 
 func (e *RefusalError) Error() string { return e.Message }
 
-// Is matches ErrShrink if that is the scheduler's reason.
+// Is matches ErrConflict or ErrShrink if that is the scheduler's reason.
 func (e *RefusalError) Is(target error) bool {
-	return target == ErrShrink && strings.HasSuffix(e.Message, ErrShrink.Error())
+	return target == ErrConflict && e.isConflict || target == ErrShrink && strings.HasSuffix(e.Message, ErrShrink.Error())
 }
 
 func hasRefusalCode(err error, code connect.Code) bool {
@@ -265,26 +273,12 @@ func callScheduler[Request proto.Message, Response any](ctx context.Context, c *
 // callSchedulerWithTimeoutFactor multiplies each attempt's timeout for the answer, but not those of the probes.
 func callSchedulerWithTimeoutFactor[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int,
 	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
-) (*Response, error) {
-	return callSchedulerWithCheck(ctx, c, timeoutFactor, func() error { return nil }, method, request)
-}
-
-// callSchedulerWithCheck calls checkAttempt before each attempt, outside its timeout. An error of that check ends the call.
-func callSchedulerWithCheck[Request proto.Message, Response any](ctx context.Context, c *Client, timeoutFactor int, checkAttempt func() error,
-	method func(schedulerService, context.Context, Request) (*Response, error), request Request,
 ) (response *Response, err error) {
 	c.identifyRequest(request)
 	requestBytes := proto.Size(request)
 	timeoutFactor += requestBytes / requestBytesPerTimeout
 	probeFactor := 1 + requestBytes/requestBytesPerProbeTimeout
-	var checkError error
-	var wasSent bool
 	err = c.retryScheduler(ctx, func(addresses []string, index int, timeout time.Duration) error {
-		// The check has made its own retries.
-		if checkError = checkAttempt(); checkError != nil {
-			return nil //nolint:nilerr // checkError is returned below.
-		}
-		wasSent = true
 		attemptContext, cancel := context.WithTimeout(ctx, time.Duration(timeoutFactor)*(timeout+c.commitDelay.GetDelay()))
 		defer cancel()
 		return c.runWatched(attemptContext, addresses, index, time.Duration(probeFactor)*timeout, func(ctx context.Context) (err error) {
@@ -292,15 +286,6 @@ func callSchedulerWithCheck[Request proto.Message, Response any](ctx context.Con
 			return err
 		})
 	})
-	if checkError != nil {
-		c.lastAttemptAnswered.Store(false)
-		if wasSent && errors.As(checkError, new(*RefusalError)) {
-			// A RefusalError would claim that nothing was changed.
-			reason, _, _ := strings.Cut(checkError.Error(), ". Nothing was changed")
-			return nil, fmt.Errorf("%w: an earlier attempt may have been committed, and its retry was refused: %s", ErrUnavailable, reason)
-		}
-		return nil, checkError
-	}
 	if err != nil {
 		return response, err
 	}
@@ -329,6 +314,12 @@ func classifyError(err error) error {
 		case !connectError.IsRemote() && code == connect.CodeResourceExhausted:
 			return fmt.Errorf("%w: %s", ErrResponseTooLarge, connectError.Message())
 		}
-		return &RefusalError{Code: code, Message: connectError.Message()}
+		return &RefusalError{Code: code, Message: connectError.Message(), isConflict: slices.ContainsFunc(connectError.Details(), isConflictDetail)}
 	}
+}
+
+func isConflictDetail(detail *connect.ErrorDetail) bool {
+	message, _ := connectproto.UnmarshalErrorDetail(detail) // A detail of an unknown type is no conflict.
+	_, isConflict := message.(*pb.ConflictDetail)
+	return isConflict
 }

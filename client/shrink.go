@@ -9,9 +9,6 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// The scheduler compares a change only with the newest chunks, and only from command version 3 on.
-// This file also compares it with the visible ones, and finds keys that an import omits.
-
 // maxListingCount is the number of separate ranges above which one listing spans them all.
 const maxListingCount = 256
 
@@ -42,11 +39,7 @@ func (c *Client) refuseIncompleteImport(ctx context.Context, dataset string, chu
 	}
 	var changed []*pb.KeyRange
 	for _, preview := range previews {
-		switch {
-		case preview.Id != 0 || preview.RemovedCount == 0:
-		case len(preview.Ranges) == 0: // b376605 reports none.
-			changed = append(changed, &pb.KeyRange{Start: DatasetStart, End: DatasetEnd})
-		default:
+		if preview.Id == 0 && preview.RemovedCount > 0 {
 			changed = append(changed, preview.Ranges...)
 		}
 	}
@@ -59,18 +52,14 @@ func (c *Client) refuseIncompleteImport(ctx context.Context, dataset string, chu
 	return nil
 }
 
-// findShrinkages compares additions with the visible chunks, and with those that the pending changes leave.
+// findShrinkages compares additions with the visible chunks.
 func (c *Client) findShrinkages(ctx context.Context, dataset string, additions []*pb.ChunkSpec, replaced []*pb.KeyRange) ([]replacement.Shrinkage, error) {
 	comparison := replacement.New(additions, replaced)
 	listings := comparison.Affected
 	if len(listings) > maxListingCount {
 		listings = []*pb.KeyRange{{Start: listings[0].Start, End: listings[len(listings)-1].End}}
 	}
-	// In this order, a change that becomes visible meanwhile is in one of the listings.
-	shrinkages, err := c.findPendingShrinkages(ctx, dataset, comparison, listings)
-	if err != nil {
-		return nil, err
-	}
+	var shrinkages []replacement.Shrinkage
 	for _, keys := range listings {
 		var visible []*pb.ChunkSpec
 		for info, err := range c.ListChunks(ctx, dataset, keys) {
@@ -82,52 +71,4 @@ func (c *Client) findShrinkages(ctx context.Context, dataset string, additions [
 		shrinkages = append(shrinkages, comparison.CompareWith(visible)...)
 	}
 	return shrinkages, nil
-}
-
-func (c *Client) findPendingShrinkages(ctx context.Context, dataset string, comparison replacement.Replacement, listings []*pb.KeyRange) (shrinkages []replacement.Shrinkage, err error) {
-	for _, keys := range listings {
-		var latest []*pb.ChunkSpec
-		for keys != nil {
-			page, err := callScheduler(ctx, c, schedulerService.ListChunks, &pb.ListChunksRequest{Dataset: dataset, Range: keys, ApplyPending: true})
-			if err != nil {
-				return nil, err
-			}
-			if !page.AppliedPending {
-				return c.estimatePendingShrinkages(ctx, dataset, comparison)
-			}
-			for _, info := range page.Chunks {
-				latest = append(latest, info.Chunk)
-			}
-			keys = page.NextRange
-		}
-		shrinkages = append(shrinkages, comparison.CompareWith(latest)...)
-	}
-	return shrinkages, nil
-}
-
-// estimatePendingShrinkages serves a rolling upgrade, in which the leader may list no pending chunks.
-func (c *Client) estimatePendingShrinkages(ctx context.Context, dataset string, comparison replacement.Replacement) (shrinkages []replacement.Shrinkage, err error) {
-	for change, err := range c.ListChanges(ctx, dataset, true) {
-		if err != nil {
-			return nil, err
-		}
-		shrinkages = append(shrinkages, comparison.CompareWith(estimateAdditions(change))...)
-	}
-	return shrinkages, nil
-}
-
-// estimateAdditions spreads the bytes of a change evenly over its keys.
-func estimateAdditions(change *pb.Change) (chunks []*pb.ChunkSpec) {
-	if change.AddedCount == 0 {
-		return nil
-	}
-	var keyCount float64
-	for _, keys := range change.Ranges {
-		keyCount += float64(uint64(keys.End - keys.Start))
-	}
-	for _, keys := range change.Ranges {
-		size := float64(change.AddedBytes) * float64(uint64(keys.End-keys.Start)) / keyCount
-		chunks = append(chunks, &pb.ChunkSpec{Start: keys.Start, End: keys.End, Size: int64(size)})
-	}
-	return chunks
 }

@@ -66,7 +66,7 @@ func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadReques
 				return "", err
 			}
 		}
-		upload, err = c.createUpload(ctx, request, time.Now())
+		upload, err = c.createUpload(ctx, request)
 		if err != nil {
 			return "", err
 		}
@@ -90,14 +90,10 @@ func hashParts(ctx context.Context, parts []*pb.UploadPart, content io.ReaderAt)
 // createUpload returns the first generation whose object is missing, or readable and correct.
 // An origin may have stored other bytes than it was sent, and a version may name
 // that object, so it is neither reused nor replaced.
-func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest, startedAt time.Time) (*pb.CreateUploadResponse, error) {
+func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	request = proto.CloneOf(request)
-	sendAttempt := func(service schedulerService, ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
-		request.ElapsedMicroseconds = getElapsedMicroseconds(startedAt)
-		return service.CreateUpload(ctx, request)
-	}
 	for {
-		upload, err := callScheduler(ctx, c, sendAttempt, request)
+		upload, err := callScheduler(ctx, c, schedulerService.CreateUpload, request)
 		if err != nil || upload.ExistingUrl == "" {
 			return upload, err
 		}
@@ -107,10 +103,6 @@ func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadReque
 			return err
 		})
 		if _, isArchived := errors.AsType[archivedObjectError](err); err != nil && !isArchived {
-			if request.RecordOnFailure && upload.AcceptsDetectedFormats {
-				request.RecordOnly, request.Beginning = true, upload.Beginning
-				_, _ = callScheduler(ctx, c, sendAttempt, request) // err is the cause of the failure.
-			}
 			return nil, fmt.Errorf("verify the existing object %s: %w", upload.Url, err)
 		}
 		if digest == request.Sha256 {

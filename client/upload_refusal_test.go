@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
@@ -86,25 +85,4 @@ func TestPutRepeatsAnUploadThatArrivedDamaged(t *testing.T) {
 		}
 		return &pb.CreateUploadResponse{Url: putURL, Parts: []*pb.UploadPart{{PutUrl: putURL, Size: request.Size}}}
 	}}))
-}
-
-// The schedulers may have recorded no beginning, or may lose it with their disks.
-func TestRerunOfAPutWhoseUploadFailedHasItsFirstBeginning(t *testing.T) {
-	origin := serveRefusingOrigin(t, http.StatusForbidden, "<Error><Code>AccessDenied</Code></Error>")
-	for _, hasVersion3 := range []bool{false, true} {
-		var elapsedMicroseconds atomic.Int64
-		cluster := newTestClient(t, serveSchedulers(t, mockScheduler{
-			createUpload: func(request *pb.CreateUploadRequest) *pb.CreateUploadResponse {
-				elapsedMicroseconds.Store(request.ElapsedMicroseconds)
-				return &pb.CreateUploadResponse{AcceptsDetectedFormats: hasVersion3, Parts: []*pb.UploadPart{{PutUrl: origin + "/refused", Size: request.Size}}}
-			},
-			submitChange: func(context.Context, *pb.SubmitChangeRequest) (*pb.Change, error) { return &pb.Change{}, nil },
-		}))
-		cluster.config.credentialsDirectory = t.TempDir()
-		for _, startedAt := range []time.Time{time.Now().Add(-time.Hour), {}} {
-			_, err := cluster.Put(t.Context(), "blocks", newObject(0, 10, sortedRows), PutOptions{ChangeOptions: ChangeOptions{StartedAt: startedAt}})
-			require.ErrorContains(t, err, "AccessDenied")
-			assert.GreaterOrEqual(t, elapsedMicroseconds.Load(), time.Hour.Microseconds(), "hasVersion3 %t", hasVersion3)
-		}
-	}
 }

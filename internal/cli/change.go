@@ -98,7 +98,7 @@ func newChangeCancelCommand() *cobra.Command {
 	return bindClientCommand(&cobra.Command{
 		Use:     "cancel ID",
 		Short:   "Cancel a pending change",
-		Long:    "Cancel a pending change. The visible data stays as it is, and a change that depends on this one fails, unless it replaces every key that this one alters and has no --expect.",
+		Long:    "Cancel a pending change. The visible data stays as it is. A later change of its keys needs the printed snapshot as --based-on, so that a retry cannot publish it.",
 		Example: "  chunksched change cancel 42",
 		Args:    requireArguments("ID"),
 	}, func(call invocation) error {
@@ -119,17 +119,17 @@ func newChangeRevertCommand() *cobra.Command {
 		Use:   "revert ID",
 		Short: "Restore what a visible change removed",
 		Long: `Submit one atomic change that restores what change ID removed, and removes what it added.
-It moves no bytes while workers retain the former copies. It is refused if later changes overlap.`,
+It moves no bytes while workers retain the former copies. It is refused if its keys
+were decided again after change ID, unless --based-on permits that.`,
 		Example: "  chunksched change revert 42 --wait",
 		Args:    requireArguments("ID"),
 	}
 	var flags waitFlags
 	var options client.RevertOptions
 	flags.bind(command)
-	command.Flags().BoolVar(&options.SkipChanged, "skip-changed", false, "leave out the chunks that later changes overlap")
-	command.Flags().BoolVar(&options.Force, "force", false, "also revert chunks that later changes left with the same bytes")
-	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "describe the revert without submitting it")
-	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", "a repeated revert with this `KEY` returns the first")
+	bindChangeOptions(command, &options.ChangeOptions, "that of change ID")
+	command.Flags().BoolVar(&options.SkipChanged, "skip-conflicts", false, "leave out the chunks that are in conflict")
+	command.Flags().BoolVar(&options.SkipChanged, "skip-changed", false, "the same as --skip-conflicts")
 	return bindClientCommand(command, func(call invocation) error {
 		id, err := parseID(call.arguments[0])
 		if err != nil {
@@ -162,6 +162,7 @@ func printChange(call invocation, change *pb.Change) error {
 		output.addLine("  it %s", effect)
 		writeSkipped(output, change)
 		writeHistory(output, change)
+		writeNextBase(output, change.Snapshot)
 	})
 }
 
@@ -183,11 +184,14 @@ func writeHistory(output table, change *pb.Change) {
 }
 
 func writeSkipped(output table, change *pb.Change) {
-	if change.SkippedCount > 0 && change.Reverts != 0 {
+	if change.SkippedCount > 0 {
 		output.addLine("  it skips %s: %s", formatCount(int(change.SkippedCount), "chunk"), change.SkipReason)
-	} else if change.SkippedCount > 0 {
-		output.addLine("  it skips %s, to keep later changes; --force reverts those", formatCount(int(change.SkippedCount), "outdated chunk"))
-		output.addLine("  first skipped: %s", change.SkipReason)
+	}
+}
+
+func writeNextBase(output table, snapshot uint64) {
+	if snapshot != 0 {
+		output.addLine("  a change that builds on it needs --based-on %d", snapshot)
 	}
 }
 

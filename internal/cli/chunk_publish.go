@@ -22,16 +22,17 @@ func newChunkImportCommand() *cobra.Command {
 file with the fields start, end, url, size and sha256. Nothing is submitted unless
 the whole manifest is valid. "chunk diff" gives the optional fields of a patch.
 
-Repeating an import changes nothing. A chunk that has been corrected or deleted since
-is skipped. The import is refused if that skips every chunk, or any with --atomic.
---force reverts such chunks.`,
+A record that equals the visible chunk is left alone. Any other is in conflict if its keys
+were decided after --based-on, or have another pending change. The exit status is then 3,
+unless --skip-conflicts is given.`,
 		Example: `  chunksched chunk import blocks backfill.csv --priority bulk
-  chunksched chunk import blocks repartition.jsonl --atomic --replace 0:8000 --wait`,
+  chunksched chunk import blocks repartition.jsonl --atomic --replace 0:8000 --based-on 14 --wait`,
 		Args: requireArguments("DATASET", "MANIFEST"),
 	}
 	var flags submitFlags
 	flags.bindWithAdditions(command)
-	isAtomic := command.Flags().Bool("atomic", false, "make all chunks visible in one snapshot; --replace and --expect imply it")
+	isAtomic := command.Flags().Bool("atomic", false, "make all chunks visible in one snapshot; --replace, --expect and --supersede imply it")
+	skipsConflicts := command.Flags().Bool("skip-conflicts", false, "leave out the records that are in conflict; not valid in an atomic import")
 	return bindClientCommand(command, func(call invocation) error {
 		changes, err := flags.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
 			chunks, err := readUntilCancelled(ctx, call.arguments[1], func(path string) ([]*pb.ChunkSpec, error) { return readManifest(path, call.InOrStdin(), manifest.Read) })
@@ -40,7 +41,8 @@ is skipped. The import is refused if that skips every chunk, or any with --atomi
 			}
 			changes, err := call.client.Import(ctx, call.arguments[0], chunks, client.ImportOptions{
 				ChangeOptions: flags.options,
-				Atomic:        *isAtomic || len(flags.options.Replace) > 0 || len(flags.options.ExpectedVersions) > 0,
+				Atomic:        *isAtomic || flags.options.NeedsAtomic(),
+				SkipConflicts: *skipsConflicts,
 				OnProgress:    func(chunkCount int) { progress.update("submitted %d of %d chunks", chunkCount, len(chunks)) },
 			})
 			if err != nil && len(changes) > 0 {
@@ -110,6 +112,9 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 			output.addLine("  it is change %d", changes[0].Id)
 		}
 		writeSkipped(output, total)
+		if total.SkippedCount == 0 {
+			writeNextBase(output, total.Snapshot)
+		}
 	})
 }
 
@@ -120,9 +125,9 @@ func newChunkDeleteCommand() *cobra.Command {
 		Long: `Remove every chunk inside a key range, atomically. The range may not cut a chunk. The
 objects stay in the origin.
 
-Repeating a deletion changes nothing. If a chunk has been submitted in the range since,
-it is refused unless --force or --expect is given.`,
-		Example: "  chunksched chunk delete blocks --range 0:1000 --wait",
+It needs --based-on, --expect or --force. If it would remove a chunk that was decided after
+that base, the exit status is 3. An empty range is a success.`,
+		Example: "  chunksched chunk delete blocks --range 0:1000 --based-on 14 --wait",
 		Args:    requireArguments("DATASET"),
 	}
 	var flags submitFlags

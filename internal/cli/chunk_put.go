@@ -32,11 +32,12 @@ and may be compressed with gzip or zstd.
 A correction also gets a patch, from which the holders of the old version build the
 new one. The old bytes are read from --base, or else from the origin.
 
-Bytes that the range had before a later correction or deletion are refused, so that
-the rerun of a job cannot undo it. --force reverts to them.`,
+A correction needs --based-on: the snapshot from which its input was read. If its keys
+were decided since, or have another pending change, the exit status is 3. Bytes that are
+already visible are a success.`,
 		Example: `  chunksched chunk put blocks part-7.jsonl --range 7000:8000 --wait
-  chunksched chunk put blocks fixed.jsonl --range 7000:8000 --base part-7.jsonl --wait
-  chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000`,
+  chunksched chunk put blocks fixed.jsonl --range 7000:8000 --based-on 10 --base part-7.jsonl --wait
+  chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000 --based-on 14`,
 		Args: requireArguments("DATASET", "FILE"),
 	}
 	var flags putFlags

@@ -42,7 +42,7 @@ func bindClientCommand(command *cobra.Command, run func(call invocation) error) 
 		if err != nil {
 			return err
 		}
-		config.ClusterID, _ = command.Flags().GetString(clusterIDFlag) // Only the commands that take a change ID have it.
+		config.ClusterID, _ = command.Flags().GetString(clusterIDFlag) // Only the commands that take a change ID or a base have it.
 		connected, err := client.New(config)
 		if err != nil {
 			return err

@@ -18,9 +18,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/redact"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
+
+// conflictExitStatus tells a scheduler of jobs that a retry is useless.
+const conflictExitStatus = 3
 
 // Main runs a command line and returns the exit status.
 func Main(arguments []string) int {
@@ -37,6 +41,9 @@ func Main(arguments []string) int {
 	root.SetArgs(arguments)
 	if err := root.ExecuteContext(ctx); err != nil {
 		printError(os.Stderr, err)
+		if errors.Is(err, client.ErrConflict) {
+			return conflictExitStatus
+		}
 		return 1
 	}
 	return 0
@@ -79,7 +86,7 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 		newVersionCommand(),
 	)
-	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newQueryCommand())
+	addSection(root, "Publish and read", newDatasetCommand(), newChunkCommand(), newChangeCommand(), newSnapshotCommand(), newQueryCommand())
 	addSection(root, "Deploy", newInitCommand(), newTokenCommand(), newSchedulerCommand(), newWorkerCommand(), newGatewayCommand(), newOriginCommand())
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),

@@ -86,11 +86,18 @@ type submitFlags struct {
 
 func (f *submitFlags) bind(command *cobra.Command) {
 	f.waitFlags.bind(command)
+	bindChangeOptions(addClusterIDFlag(command), &f.options, "0, which permits only keys that were never written")
+	command.Flags().StringSliceVar(&f.expectedVersions, "expect", nil, "refuse the change unless it removes exactly this visible `VERSION`, whose snapshot is the default base; repeatable; 0 for none")
+}
+
+// bindChangeOptions binds the flags that a revert has too.
+func bindChangeOptions(command *cobra.Command, options *client.ChangeOptions, defaultBase string) {
 	flags := command.Flags()
-	flags.StringVar(&f.options.IdempotencyKey, "idempotency-key", "", "a repeated submission with this `KEY` returns the first change")
-	flags.StringSliceVar(&f.expectedVersions, "expect", nil, "refuse the change unless it removes exactly this `VERSION`; repeatable; 0 for none")
-	flags.BoolVar(&f.options.Force, "force", false, "apply a repeated submission even if it undoes a later change, as a deliberate revert does")
-	flags.BoolVar(&f.options.DryRun, "dry-run", false, "validate and describe the change without submitting it")
+	flags.Uint64Var(&options.BasedOn, "based-on", 0, "exit with status 3 if the change would alter keys that were decided after this `SNAPSHOT` (default: "+defaultBase+")")
+	flags.BoolVar(&options.Force, "force", false, "use the current snapshot as the default base, which overwrites changes that the job has not seen")
+	flags.Uint64Var(&options.Supersede, "supersede", 0, "cancel the pending change `ID` in the same commit")
+	flags.StringVar(&options.IdempotencyKey, "idempotency-key", "", "a repeated submission with this `KEY` returns the first change")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "validate and describe the change without submitting it")
 }
 
 // bindWithAdditions also binds the flags that only a change with additions has.
@@ -112,7 +119,7 @@ func parsePriority(text string) (pb.ChangePriority, error) {
 	return 0, errors.New("expected normal or bulk")
 }
 
-// submitChanges completes f.options for the dataset in the first argument, and then acts like produceChanges.
+// submitChanges completes f.options, and then acts like produceChanges.
 func (f *submitFlags) submitChanges(call invocation, submit changeProducer) (changes []*pb.Change, err error) {
 	if f.options.ExpectedVersions, err = parseEach(f.expectedVersions, parseID); err != nil {
 		return nil, fmt.Errorf("--expect: %w", err)
@@ -120,7 +127,7 @@ func (f *submitFlags) submitChanges(call invocation, submit changeProducer) (cha
 	if f.options.Replace, err = parseEach(f.replacedRanges, parseRange); err != nil {
 		return nil, fmt.Errorf("--replace: %w", err)
 	}
-	f.wait, f.options = f.wait && !f.options.DryRun, call.client.BeginChange(call.Context(), call.arguments[0], f.options)
+	f.wait = f.wait && !f.options.DryRun
 	return f.produceChanges(call, submit)
 }
 

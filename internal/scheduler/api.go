@@ -53,23 +53,14 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*plac
 	return result, result.Err
 }
 
-// stampCommand adds the time that a change's status shows. It requires the mutex.
-func (d *driver) stampCommand(command *pb.Command) {
-	// The field would stop a scheduler that a rolling upgrade has not reached.
-	if d.machine.State().HasVersion2() {
-		command.UnixMilliseconds = d.readMedianClock().UnixMilli()
-	}
+// stampCommand adds the time that a change's status shows.
+func (s *server) stampCommand(command *pb.Command) {
+	command.UnixMilliseconds = s.readMedianClock().UnixMilli()
 }
 
 // readMedianClock supplies every wall time that is stored in the state, or compared with one.
-func (d *driver) readMedianClock() time.Time {
-	return d.timeline.clock.ConvertToMedianClock(time.Now())
-}
-
-// requireVersion must precede the proposal of a kind of command that an older scheduler would stop at.
-func (s *server) requireVersion(version uint32, action string) error {
-	_, err := readAsLeader(s, func(time.Duration) (any, error) { return nil, s.machine.State().RequireVersion(version, action) })
-	return err
+func (s *server) readMedianClock() time.Time {
+	return s.credentials.ConvertToMedianClock(time.Now())
 }
 
 // readLocal reads this scheduler's state, which may be stale, under the mutex.
@@ -98,7 +89,7 @@ func readLinearizable[Response any](ctx context.Context, s *server, read func(no
 }
 
 func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDatasetRequest) (*pb.CreateDatasetResponse, error) {
-	if _, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: request.GetDataset()}}, s.checkFormatSupport(request.GetDataset())); err != nil {
+	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: request.GetDataset()}}); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
@@ -106,19 +97,11 @@ func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDataset
 }
 
 func (s apiService) UpdateDataset(ctx context.Context, request *pb.UpdateDatasetRequest) (*pb.UpdateDatasetResponse, error) {
-	if _, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: request.GetDataset()}}, s.checkFormatSupport(request.GetDataset())); err != nil {
+	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: request.GetDataset()}}); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
 	return &pb.UpdateDatasetResponse{Dataset: dataset}, err
-}
-
-// checkFormatSupport refuses a format that command version 1 would drop.
-func (s *server) checkFormatSupport(dataset *pb.Dataset) error {
-	if dataset.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
-		return nil
-	}
-	return s.requireVersion(2, "a dataset's format")
 }
 
 // getDataset also finds a dataset that has been deleted since the call's first attempt.
@@ -142,12 +125,8 @@ func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest)
 }
 
 func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
-	// A deletion cannot be undone, and below version 3 a late attempt would repeat it.
-	err := s.requireVersion(3, "deleting a dataset")
-	if err == nil {
-		_, err = readAsLeader(s.server, func(time.Duration) (any, error) { return nil, s.core.CheckDatasetDeletion() })
-	}
-	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousDeletion: new(request.GetPreviousDeletion()), PreviousChange: request.PreviousChange}
+	_, err := readAsLeader(s.server, func(time.Duration) (any, error) { return nil, s.core.CheckDatasetDeletion() })
+	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousChange: request.PreviousChange}
 	result, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: deletion}}, err)
 	if err != nil {
 		return nil, err

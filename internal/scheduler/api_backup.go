@@ -13,8 +13,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -60,9 +58,6 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	if err := s.node.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.awaitRestoreVersion(ctx); err != nil {
-		return nil, err
-	}
 	upload := &backupReader{stream: stream}
 	first := upload.receiveMessage()
 	if upload.err != nil {
@@ -101,19 +96,6 @@ func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.Sche
 	return readLocal(s.server, func(time.Duration) (*pb.RestoreResponse, error) {
 		return &pb.RestoreResponse{Snapshot: s.machine.State().Number()}, nil
 	})
-}
-
-// awaitRestoreVersion gives new schedulers the time to commit their command version. A
-// scheduler of an earlier release could not apply the restore.
-func (s apiService) awaitRestoreVersion(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, s.getSettings().SilenceTimeout())
-	defer cancel()
-	for {
-		err := s.requireVersion(placement.CommandVersion, "a restore")
-		if err == nil || errors.Is(err, consensus.ErrNotLeader) || !ctxtime.Sleep(ctx, leaderPollInterval) {
-			return err
-		}
-	}
 }
 
 // backupReader reads the messages of a restore, and keeps their data.

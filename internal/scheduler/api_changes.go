@@ -24,6 +24,13 @@ const (
 	maxBatchChanges = 250_000
 )
 
+func (s apiService) GetSnapshot(ctx context.Context, request *pb.GetSnapshotRequest) (*pb.GetSnapshotResponse, error) {
+	return readLinearizable(ctx, s.server, func(time.Duration) (*pb.GetSnapshotResponse, error) {
+		current := s.machine.State()
+		return &pb.GetSnapshotResponse{Snapshot: current.Number(), ClusterId: current.ClusterID()}, current.CheckClusterID(request.GetClusterId())
+	})
+}
+
 func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRequest) (*pb.SubmitChangeResponse, error) {
 	if request.GetChange() == nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "the request has no change")
@@ -36,12 +43,6 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
-	if err := placement.CheckIdempotencyKeyLength(len(request.GetImportKey())); err != nil {
-		return nil, err
-	}
-	for _, change := range request.GetChanges() {
-		change.ImportKey = cmp.Or(change.GetImportKey(), request.GetImportKey())
-	}
 	submissions, err := s.submitChanges(ctx, request, request.GetChanges())
 	if err != nil {
 		return nil, err
@@ -71,9 +72,8 @@ func (s apiService) submitChanges(ctx context.Context, submission submissionRequ
 		return nil, err
 	}
 	_, clusterErr := readLocal(s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNotAwaitingRestore(now) })
-	refusals, importHash := make([]*catalog.Error, len(requests)), getImportHash(submission, requests)
+	refusals := make([]*catalog.Error, len(requests))
 	for index, request := range requests {
-		request.ImportHash = cmp.Or(request.GetImportHash(), importHash)
 		// An earlier client sends no call ID, and force is its only way to state that a shrink is intended.
 		if submission.GetAllowShrink() || request.GetForce() && submission.GetCallId() == "" {
 			request.AllowShrink = true
@@ -129,7 +129,7 @@ func (s apiService) admitChange(ctx context.Context, clusterID string, request *
 	}
 	if id := request.GetRevertChange(); id != 0 {
 		_, err := readAsLeader(s.server, func(time.Duration) (any, error) {
-			return nil, cmp.Or(s.machine.State().RequireVersion(2, "a revert"), s.machine.State().CheckChangeID(clusterID, id))
+			return nil, s.machine.State().CheckChangeID(clusterID, id)
 		})
 		return err
 	}
@@ -163,7 +163,7 @@ func (s apiService) validateChanges(ctx context.Context, submission submissionRe
 			return nil, err
 		}
 		s.mutex.Lock()
-		answers := s.machine.State().ValidateChangesAt(requests[:count], submission.GetBeginning())
+		answers := s.machine.State().ValidateChanges(requests[:count])
 		s.mutex.Unlock()
 		endBatch()
 		submissions, requests = append(submissions, answers...), requests[len(answers):]
@@ -214,26 +214,11 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 			return nil, err
 		}
 	}
-	start, err := computeStartTime(request.GetElapsedMicroseconds())
-	if err != nil {
-		return nil, err
-	}
 	return readLinearizable(ctx, s.server, func(now time.Duration) (*pb.ListChangesResponse, error) {
 		if request.GetOldestPending() {
 			return s.listOldestChanges(request, getCaller(ctx).CanPublish, now)
 		}
-		response, err := s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
-		if err == nil && (request.GetDataset() != "" || len(response.GetChanges()) > 0 || response.GetNextBeforeId() != 0) {
-			response.RecordsBeginnings = s.machine.State().HasVersion3()
-		}
-		if err == nil && request.GetElapsedMicroseconds() != 0 {
-			beginning, err := s.timeline.findBeginning(s.machine.State(), start)
-			if err != nil {
-				return nil, err
-			}
-			response.Beginning = beginning.ToProto()
-		}
-		return response, err
+		return s.core.ListChanges(request, getCaller(ctx).CanPublish, now)
 	})
 }
 

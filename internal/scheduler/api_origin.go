@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"math"
 	"slices"
 	"strings"
@@ -18,37 +17,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	// defaultCollectionAge keeps the objects that reverts and backups of the last 30 days need.
-	defaultCollectionAge = 30 * 24 * time.Hour
-	// maxUploadRanges bounds the log entry of an upload.
-	maxUploadRanges = 10_000
-	// maxImportedChunks and maxImportedURLBytes bound the log entry of CreateUploadRequest.imported_chunks.
-	maxImportedChunks   = 2000
-	maxImportedURLBytes = 128 << 10
-)
+// defaultCollectionAge keeps the objects that reverts and backups of the last 30 days need.
+const defaultCollectionAge = 30 * 24 * time.Hour
 
 func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
-	start, err := computeStartTime(request.GetElapsedMicroseconds())
-	if err != nil {
-		return nil, err
-	}
 	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
 		return nil, err
-	}
-	if count := len(request.GetReplace()); count > maxUploadRanges {
-		return nil, catalog.Errorf(catalog.Invalid, "replace has %d ranges, expected at most %d", count, maxUploadRanges)
-	}
-	beginning, err := s.findHistoryPosition(start, request.GetBeginning())
-	if err != nil {
-		return nil, err
-	}
-	request.Beginning = beginning.ToProto()
-	if request.GetRecordOnly() && len(request.GetImportedChunks()) > 0 {
-		return &pb.CreateUploadResponse{}, s.recordImportedChunks(ctx, request)
-	}
-	if request.GetRecordOnly() {
-		return &pb.CreateUploadResponse{}, s.recordUploadTarget(ctx, request)
 	}
 	// A part has at least 5 MiB, and a presigned URL of about 2 kB.
 	const objectBytesPerResponseByte = 2500
@@ -58,70 +32,15 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	response, err := s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
 		return s.registerUpload(ctx, contentURL, request)
 	})
-	if err != nil && request.GetRecordOnFailure() && s.hasVersion3() {
-		// ctx has ended if the origin did not answer within the caller's timeout.
-		recordContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.getTimeout())
-		defer cancel()
-		if err := s.recordUploadTarget(recordContext, request); err != nil {
-			return nil, err
-		}
-	}
 	if err != nil {
 		return nil, s.handleUploadFailure(err)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	response.AcceptsDetectedFormats, response.Beginning = s.machine.State().HasVersion3(), request.GetBeginning()
 	return response, nil
-}
-
-func buildUploadTarget(request *pb.CreateUploadRequest) *pb.UploadTarget {
-	if request.GetKeys() == nil {
-		return nil
-	}
-	return &pb.UploadTarget{Dataset: request.GetDataset(), Sha256: request.GetSha256(), Keys: request.GetKeys(), Replace: request.GetReplace(), Beginning: request.GetBeginning()}
-}
-
-func (s apiService) recordUploadTarget(ctx context.Context, request *pb.CreateUploadRequest) error {
-	if request.GetKeys() == nil || len(request.GetSha256()) != 2*sha256.Size {
-		return catalog.Errorf(catalog.Invalid, "record_only needs keys, and a sha256 of 64 hexadecimal digits")
-	}
-	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: buildUploadTarget(request)}}})
-	return err
-}
-
-func (s apiService) recordImportedChunks(ctx context.Context, request *pb.CreateUploadRequest) error {
-	if count := len(request.GetImportedChunks()); count > maxImportedChunks {
-		return catalog.Errorf(catalog.Invalid, "imported_chunks has %d chunks, expected at most %d", count, maxImportedChunks)
-	}
-	target := &pb.UploadTarget{Dataset: request.GetDataset(), Beginning: request.GetBeginning()}
-	urlBytes := 0
-	for _, chunk := range request.GetImportedChunks() {
-		urlBytes += len(chunk.GetUrl())
-		// The submission refuses any other length, with a better message.
-		if len(chunk.GetSha256()) == 2*sha256.Size {
-			target.ImportedChunks = append(target.ImportedChunks, &pb.ChunkSpec{
-				Start: chunk.GetStart(), End: chunk.GetEnd(), Sha256: chunk.GetSha256(), Url: chunk.GetUrl(), Format: chunk.GetFormat(),
-			})
-		}
-	}
-	if urlBytes > maxImportedURLBytes {
-		return catalog.Errorf(catalog.Invalid, "the URLs of imported_chunks have %d bytes, expected at most %d", urlBytes, maxImportedURLBytes)
-	}
-	_, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: &pb.RegisterUpload{Target: target}}})
-	return err
 }
 
 // registerUpload implements origin.RegisterFunc.
 func (s apiService) registerUpload(ctx context.Context, contentURL string, request *pb.CreateUploadRequest) (objectURL string, isNew bool, err error) {
-	hasVersion2, err := readAsLeader(s.server, func(time.Duration) (bool, error) { return s.machine.State().HasVersion2(), nil })
-	if err != nil || !hasVersion2 {
-		return contentURL, true, err
-	}
 	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
-	if !request.GetRecordOnFailure() {
-		registration.Target = buildUploadTarget(request)
-	}
 	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}})
 	if err != nil {
 		return "", false, err
@@ -203,7 +122,7 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 			page.InheritedCount = uint32(len(objects) - len(page.Objects))
 		}
 		unsubmitted = slices.DeleteFunc(slices.Clone(page.Objects), s.machine.State().WasUploadSubmitted)
-		return page, s.machine.State().RequireVersion(2, "origin gc")
+		return page, nil
 	})
 	if err != nil {
 		return nil, err

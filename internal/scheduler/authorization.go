@@ -39,6 +39,7 @@ var apiRules = map[string]apiRule{
 	api.SchedulerServiceCompleteUploadProcedure: {allowsPublisher: true},
 	api.SchedulerServiceSubmitChangeProcedure:   {allowsPublisher: true},
 	api.SchedulerServiceSubmitChangesProcedure:  {allowsPublisher: true},
+	api.SchedulerServiceGetSnapshotProcedure:    {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetChangeProcedure:      {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceListChangesProcedure:    {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceCancelChangeProcedure:   {allowsPublisher: true},

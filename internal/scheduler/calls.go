@@ -38,19 +38,16 @@ func needsCallID(request callRequest) bool {
 	return true
 }
 
-// identifyCall returns nil below command version 3, where the field would stop an older scheduler.
 func (s *server) identifyCall(ctx context.Context, request callRequest) (*pb.Call, error) {
 	id := request.GetCallId()
 	switch {
 	case len(id) > maxCallIDLength:
 		return nil, catalog.Errorf(catalog.Invalid, "the call_id has %d bytes, expected at most %d", len(id), maxCallIDLength)
-	case !s.hasVersion3():
-		return nil, nil
 	case id == "" && needsCallID(request):
 		return nil, catalog.Errorf(catalog.Invalid,
 			"the request has no call_id, so a late attempt could undo later calls: set callId to a unique value that only its retries repeat, or upgrade the client")
 	}
-	call, caller := &pb.Call{ChangeIdOffset: s.changeIDBase.getOffset()}, getCaller(ctx).Name
+	call, caller := &pb.Call{}, getCaller(ctx).Name
 	if id != "" {
 		call.ReceiptKey = hashMessage(fmt.Appendf(nil, "%q %q", caller, id), nil)
 	}
@@ -67,12 +64,6 @@ func (s *server) identifyCall(ctx context.Context, request callRequest) (*pb.Cal
 type changeCallRequest interface {
 	callRequest
 	GetClusterId() string
-}
-
-func (s *server) hasVersion3() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.machine.State().HasVersion3()
 }
 
 // hashMessage returns a receipt's key. It appends to prefix.

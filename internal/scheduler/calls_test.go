@@ -146,11 +146,14 @@ func TestRefusedChangeStaysRefused(t *testing.T) {
 func TestAbandonedDeletionSparesTheNextDataset(t *testing.T) {
 	f := newCallFixture(t)
 	for index := range 2 {
-		_, err := f.openClient().DeleteDataset(t.Context(), "blocks")
+		before, err := f.follower.admin.GetSettings(t.Context(), &pb.GetSettingsRequest{})
+		require.NoError(t, err)
+		_, err = f.openClient().DeleteDataset(t.Context(), "blocks")
 		require.NoError(t, err)
 		_, err = f.openClient().CreateDataset(t.Context(), &pb.Dataset{Name: "blocks"})
 		require.NoError(t, err)
-		assert.Contains(t, f.callJSON("DeleteDataset", fmt.Sprintf(`{"callId": "%d", "name": "blocks", "previousDeletion": %[1]d}`, index)), "failed_precondition")
+		abandoned := fmt.Sprintf(`{"callId": "%d", "name": "blocks", "previousCall": "%d"}`, index, before.LastCall)
+		assert.Contains(t, f.callJSON("DeleteDataset", abandoned), "already_exists")
 	}
 }
 

@@ -41,7 +41,6 @@ type driver struct {
 	appliedAt time.Time
 	// lastCommandAt is the same for any command.
 	lastCommandAt time.Time
-	timeline      historyTimeline
 
 	// progress, if not nil, is closed at the next event that can advance a change.
 	progress chan struct{}

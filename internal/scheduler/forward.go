@@ -80,7 +80,7 @@ func (s *server) routeToLeader(next connect.ServerFunc) connect.ServerFunc {
 		} else if err != nil {
 			return err
 		}
-		if isLargeSubmission(replay.first) && s.hasVersion3() {
+		if isLargeSubmission(replay.first) {
 			// See submission.go.
 			if err := next(ctx, spec, replay); !errors.Is(err, consensus.ErrNotLeader) {
 				return err

@@ -72,7 +72,6 @@ type server struct {
 	memberNames  []string
 	logger       *slog.Logger
 	credentials  *pki.Credentials
-	changeIDBase changeIDBase
 	origins      *origin.Set
 	originClient *origin.Client
 	// isProbingOrigin admits one run of observeOriginFailure at a time.
@@ -179,7 +178,6 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		logger:               cmp.Or(config.Logger, slog.Default()),
 		credentials:          credentials,
 		origins:              origins,
-		changeIDBase:         changeIDBase{credentialsDirectory: config.CredentialsDirectory, caCreatedAt: credentials.GetCACreationTime()},
 		originClient:         origin.NewClient(credentials, "chunksched-scheduler"),
 		backgroundReads:      rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
 		events:               make(chan event, maxQueuedEvents),
@@ -199,8 +197,6 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.startTime, s.timer = time.Now(), time.NewTimer(0)
 	s.streams = map[schedulercore.StreamID]*outbox{}
 	s.machine = schedulercore.NewMachine(placement.New())
-	s.timeline.clock = s.credentials
-	s.timeline.resetSamples(s.machine.State(), s.startTime)
 	s.core = schedulercore.New(schedulercore.Config{
 		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
 		HasDifferingPeer:        func() bool { return s.node.HasDifferingPeer() },
@@ -233,7 +229,7 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			return identity.Name, err
 		},
 		FetchDigest:       s.fetchLeaderDigest,
-		OnStoredCommand:   s.addStoredCommand,
+		OnStoredCommand:   s.storedLog.AddCommand,
 		OnLeadership:      s.handleLeadership,
 		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },
 		HeartbeatInterval: s.getSettings().HeartbeatInterval,

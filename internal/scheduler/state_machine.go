@@ -51,7 +51,6 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 		}
 		commit = m.machine.Apply(term, command)
 		m.lastCommandAt = committedAt
-		m.timeline.recordCommand(current, getCommandUnixMilliseconds(command), m.getLatestCommandTime(data, committedAt))
 		if commit.Delta != nil {
 			m.appliedAt = committedAt
 		}
@@ -88,7 +87,6 @@ func (m stateMachine) publishSettings() {
 		m.settings.Store(new(current.Settings()))
 		m.node.SetHeartbeatInterval(current.Settings().HeartbeatInterval)
 		m.credentials.SetRevokedNames(current.RevokedNodes())
-		m.changeIDBase.observeCluster(current.ClusterID())
 		m.isInitialized.Store(true)
 	}
 }
@@ -112,7 +110,6 @@ func (m stateMachine) Restore(source io.Reader) error {
 	machine := schedulercore.NewMachine(restored)
 	m.runEvent(func(now time.Duration) {
 		m.machine = machine
-		m.timeline.resetSamples(restored, time.Now())
 		m.core.ReplaceMachine(machine, now)
 		m.notifyProgress()
 	})

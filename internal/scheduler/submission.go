@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,21 +44,6 @@ type submissionRequest interface {
 	changeCallRequest
 	GetDryRun() bool
 	GetAllowShrink() bool
-	GetImportHash() uint64
-	GetElapsedMicroseconds() int64
-	GetBeginning() *pb.HistoryPosition
-}
-
-// getImportHash defaults to a hash of the requests' chunks and ranges if submission has a beginning, which is recorded under it.
-func getImportHash(submission submissionRequest, requests []*pb.ChangeRequest) uint64 {
-	if submission.GetImportHash() != 0 || submission.GetBeginning() == nil {
-		return submission.GetImportHash()
-	}
-	digest := make([]byte, placement.CallKeyBytes)
-	for _, request := range requests {
-		digest = hashMessage(digest, &pb.ChangeRequest{Add: request.GetAdd(), Replace: request.GetReplace()})
-	}
-	return max(binary.BigEndian.Uint64(digest), 1)
 }
 
 // listReceiptKeys has an empty key for a request with neither a call ID nor an idempotency key.
@@ -90,27 +74,6 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if elapsed := submission.GetElapsedMicroseconds(); elapsed != 0 || submission.GetBeginning() != nil {
-		start, err := computeStartTime(elapsed)
-		if err != nil {
-			return nil, err
-		}
-		if isLargeSubmission(submission) {
-			// A follower that lags would find too early a beginning.
-			if _, err := readLinearizable(ctx, s.server, func(time.Duration) (any, error) { return nil, nil }); err != nil {
-				return nil, err
-			}
-		}
-		beginning, err := s.findHistoryPosition(start, submission.GetBeginning())
-		if err != nil {
-			return nil, err
-		}
-		if call != nil {
-			call.Beginning = beginning.ToProto()
-		} else {
-			s.refuseOutdatedRequests(requests, refusals, beginning)
-		}
-	}
 	caller := getCaller(ctx)
 	keys := listReceiptKeys(caller.Name, submission.GetCallId(), requests)
 	commitRequests := func(requests []*pb.ChangeRequest) ([]placement.Submission, error) {
@@ -134,21 +97,6 @@ func (s apiService) commitChanges(ctx context.Context, submission submissionRequ
 		}
 		return commitRequests(redacted)
 	})
-}
-
-// refuseOutdatedRequests sets elements of refusals. It releases the mutex between requests.
-func (s *server) refuseOutdatedRequests(requests []*pb.ChangeRequest, refusals []*catalog.Error, beginning placement.HistoryPosition) {
-	for index, request := range requests {
-		if refusals[index] != nil {
-			continue
-		}
-		s.mutex.Lock()
-		err := s.machine.State().CheckUnrecordedBeginning(request, beginning)
-		s.mutex.Unlock()
-		if err != nil {
-			refusals[index] = convertRefusal(err)
-		}
-	}
 }
 
 // encodeRefusals returns the field SubmitChanges.refusals. Beyond maxRefusalTextBytes, it omits the texts.
@@ -237,7 +185,7 @@ func sliceCommand(command *pb.Command, start, end int) *pb.Command {
 
 // commitSubmissionEntry may answer only the first requests of command. The others then had no effect.
 func (s *server) commitSubmissionEntry(ctx context.Context, command *pb.Command) ([]placement.Submission, error) {
-	if stage := command.GetStageChunks(); stage != nil && s.hasVersion3() {
+	if stage := command.GetStageChunks(); stage != nil {
 		s.mutex.Lock()
 		stage.ExpiresAtNanoseconds = int64(s.machine.State().Elapsed() + stagingTimeout)
 		s.mutex.Unlock()

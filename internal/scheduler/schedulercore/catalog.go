@@ -17,7 +17,7 @@ func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
 	response := &pb.ListDatasetsResponse{}
 	for dataset := range c.state.Datasets() {
 		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
-			Dataset: dataset.ToProto(), VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes, PreviousDeletion: dataset.PreviousDeletion(),
+			Dataset: dataset.ToProto(), VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes,
 		})
 	}
 	return response
@@ -44,9 +44,6 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 	if err := placement.ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
 		return nil, err
 	}
-	if request.GetApplyPending() {
-		return c.listLatestChunks(dataset, keys, limit), nil
-	}
 	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
 	for chunk := range c.machine.routing.Chunks(request.GetDataset(), keys.GetStart(), keys.GetEnd()) {
 		if len(response.Chunks) == limit {
@@ -56,18 +53,6 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 		response.Chunks = append(response.Chunks, c.describeVersion(c.state.Version(chunk.Version), now))
 	}
 	return response, nil
-}
-
-func (c *Core) listLatestChunks(dataset *placement.Dataset, keys *pb.KeyRange, limit int) *pb.ListChunksResponse {
-	response := &pb.ListChunksResponse{Snapshot: c.state.Number(), AppliedPending: true}
-	for version := range dataset.IterateLatestVersions(keys.GetStart(), keys.GetEnd()) {
-		if len(response.Chunks) == limit {
-			response.NextRange = &pb.KeyRange{Start: version.Start, End: keys.GetEnd()}
-			break
-		}
-		response.Chunks = append(response.Chunks, &pb.ChunkInfo{Version: version.ID, Chunk: version.ToSpec(), Phase: version.Phase.String()})
-	}
-	return response
 }
 
 // listChunksBelowFloor covers every dataset if dataset is nil.

@@ -16,8 +16,6 @@ import (
 const (
 	clockPollInterval = 5 * time.Second
 	clockPollTimeout  = 10 * time.Second
-	// maxClockDisagreement is how far the local clock may be outside the bounds of a sample that agrees with it.
-	maxClockDisagreement = 250 * time.Millisecond
 )
 
 // clockHeader has the sender's wall clock in RFC 3339 with fractional seconds. An earlier release sends only Date.
@@ -74,38 +72,6 @@ func (m *medianClock) getTimeAt(now time.Time) time.Time {
 func (c *Credentials) ConvertToMedianClock(localTime time.Time) time.Time {
 	now := time.Now()
 	return c.clock.getTimeAt(now).Add(localTime.Sub(now))
-}
-
-// GetMaxClockLead bounds how far the local wall clock is ahead of that of any sampled scheduler. It is not negative.
-func (c *Credentials) GetMaxClockLead() (lead time.Duration) {
-	c.clock.mutex.RLock()
-	defer c.clock.mutex.RUnlock()
-	now := time.Now()
-	for _, sample := range c.clock.samples {
-		lead = max(lead, now.Sub(sample.earliest.Add(now.Sub(sample.receivedAt))))
-	}
-	return lead
-}
-
-// HasClockSample reports whether the clock of another scheduler has been read since the start.
-func (c *Credentials) HasClockSample() bool {
-	c.clock.mutex.RLock()
-	defer c.clock.mutex.RUnlock()
-	return len(c.clock.samples) > 0
-}
-
-// HasMedianClock reports whether both other schedulers have been sampled, or one that agrees with the local clock.
-func (c *Credentials) HasMedianClock() bool {
-	c.clock.mutex.RLock()
-	defer c.clock.mutex.RUnlock()
-	now := time.Now()
-	for _, sample := range c.clock.samples {
-		age := now.Sub(sample.receivedAt)
-		if now.Sub(clampTime(now, sample.earliest.Add(age), sample.latest.Add(age))).Abs() <= maxClockDisagreement {
-			return true
-		}
-	}
-	return len(c.clock.samples) >= 2
 }
 
 // storeSample also deletes the samples of replaced schedulers. addresses are those of the current ones.

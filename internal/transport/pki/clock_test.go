@@ -141,41 +141,6 @@ func TestCertificatesAreIssuedByTheMedianClock(t *testing.T) {
 	}
 }
 
-func TestMaxClockLeadFollowsTheSlowestClock(t *testing.T) {
-	authority := newTestAuthority(t, time.Hour)
-	assert.Zero(t, newSchedulerWithPeers(t, authority, time.Hour, time.Hour).GetMaxClockLead())
-	for _, offsets := range [][]time.Duration{{-time.Hour, -time.Hour}, {-time.Hour, 0}, {-time.Hour}} {
-		lead := newSchedulerWithPeers(t, authority, offsets...).GetMaxClockLead()
-		assert.InDelta(t, time.Hour.Seconds()+30, lead.Seconds(), 30.001, offsets)
-	}
-}
-
-func TestMedianClockNeedsThreeClocksOrTwoThatAgree(t *testing.T) {
-	authority := newTestAuthority(t, time.Hour)
-	for _, test := range []struct {
-		offsets   []time.Duration
-		hasMedian bool
-	}{{nil, false}, {[]time.Duration{time.Hour}, false}, {[]time.Duration{-time.Hour}, false}, {[]time.Duration{0}, true}, {[]time.Duration{time.Hour, time.Hour}, true}} {
-		server := newSchedulerWithPeers(t, authority, test.offsets...)
-		assert.Equal(t, test.hasMedian, server.HasMedianClock(), test.offsets)
-		assert.Equal(t, len(test.offsets) > 0, server.HasClockSample(), test.offsets)
-	}
-}
-
-func TestMaxClockLeadOfEqualClocksIsAtMostTheCallDuration(t *testing.T) {
-	authority := newTestAuthority(t, time.Hour)
-	server, peer := issueCredentials(t, authority, schedulerIdentity), issueCredentials(t, authority, Identity{Role: RoleScheduler, Name: "peer"})
-	endpoint := httptest.NewUnstartedServer(AnnounceClock(http.NotFoundHandler()))
-	endpoint.Listener = tls.NewListener(endpoint.Listener, peer.PublicServerTLS())
-	endpoint.Start()
-	t.Cleanup(endpoint.Close)
-	startedAt := time.Now()
-	server.sampleClocks(t.Context(), []string{endpoint.Listener.Addr().String()})
-	require.True(t, server.HasClockSample())
-	lead := server.GetMaxClockLead()
-	assert.LessOrEqual(t, lead, time.Since(startedAt))
-}
-
 func TestTokenCreatedWithASlowClockLastsItsLifetime(t *testing.T) {
 	testenv.ExpectFailure(t, "expired at")
 	authority := newTestAuthority(t, 0)

@@ -318,10 +318,8 @@ type DatasetInfo struct {
 	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	VisibleChunks int64                  `protobuf:"varint,2,opt,name=visible_chunks,json=visibleChunks,proto3" json:"visible_chunks,omitempty"`
 	VisibleBytes  int64                  `protobuf:"varint,3,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`
-	// The change that deleted the last dataset of this name, or zero.
-	PreviousDeletion uint64 `protobuf:"varint,4,opt,name=previous_deletion,json=previousDeletion,proto3" json:"previous_deletion,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DatasetInfo) Reset() {
@@ -375,21 +373,11 @@ func (x *DatasetInfo) GetVisibleBytes() int64 {
 	return 0
 }
 
-func (x *DatasetInfo) GetPreviousDeletion() uint64 {
-	if x != nil {
-		return x.PreviousDeletion
-	}
-	return 0
-}
-
 type DeleteDatasetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Required; see SchedulerService.
 	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	// It must equal DatasetInfo.previous_deletion, so that a late call cannot delete
-	// a later dataset of this name.
-	PreviousDeletion uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3" json:"previous_deletion,omitempty"`
 	// Optional; see GetSettingsResponse.last_call.
 	PreviousCall uint64 `protobuf:"fixed64,4,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	// Optional: GetSettingsResponse.last_change. The call gets already_exists if the dataset has a later change.
@@ -440,13 +428,6 @@ func (x *DeleteDatasetRequest) GetCallId() string {
 		return x.CallId
 	}
 	return ""
-}
-
-func (x *DeleteDatasetRequest) GetPreviousDeletion() uint64 {
-	if x != nil {
-		return x.PreviousDeletion
-	}
-	return 0
 }
 
 func (x *DeleteDatasetRequest) GetPreviousCall() uint64 {
@@ -811,29 +792,9 @@ type CreateUploadRequest struct {
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The MD5 of each part of an earlier response, for a bucket that refuses parts without
 	// a checksum, as with Object Lock.
-	PartMd5 [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
-	// Optional: the range for which the object will be submitted. Its submission is then
-	// refused as outdated if a change that began later has altered the range.
-	Keys *KeyRange `protobuf:"bytes,6,opt,name=keys,proto3" json:"keys,omitempty"`
-	// With keys: the submission's ChangeRequest.replace, of at most 10,000 ranges. It is
-	// then refused if it would remove a chunk that was submitted later.
-	Replace []*KeyRange `protobuf:"bytes,7,rep,name=replace,proto3" json:"replace,omitempty"`
-	// Only records keys and replace, and returns an empty response. It lets a caller
-	// validate the submission first. It needs accepts_detected_formats in an earlier response.
-	RecordOnly bool `protobuf:"varint,8,opt,name=record_only,json=recordOnly,proto3" json:"record_only,omitempty"`
-	// Records keys and replace only if the origin fails this call, which no record_only call would follow.
-	RecordOnFailure bool `protobuf:"varint,9,opt,name=record_on_failure,json=recordOnFailure,proto3" json:"record_on_failure,omitempty"`
-	// With keys: how long ago the job began, by the caller's monotonic clock. A change in
-	// that time counts as a later one.
-	ElapsedMicroseconds int64 `protobuf:"varint,10,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	// With keys: that of an earlier response in this job. The earlier of the two beginnings counts.
-	Beginning *HistoryPosition `protobuf:"bytes,11,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	// With record_only, instead of keys: at most 2,000 chunks of an import that began elapsed_microseconds ago, of
-	// which only the range, sha256, url and format count. The url is empty if it or the format has changed since, and
-	// all urls have at most 128 KiB. It needs records_beginnings in a response of ListChanges.
-	ImportedChunks []*ChunkSpec `protobuf:"bytes,12,rep,name=imported_chunks,json=importedChunks,proto3" json:"imported_chunks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PartMd5       [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateUploadRequest) Reset() {
@@ -901,55 +862,6 @@ func (x *CreateUploadRequest) GetPartMd5() [][]byte {
 	return nil
 }
 
-func (x *CreateUploadRequest) GetKeys() *KeyRange {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *CreateUploadRequest) GetReplace() []*KeyRange {
-	if x != nil {
-		return x.Replace
-	}
-	return nil
-}
-
-func (x *CreateUploadRequest) GetRecordOnly() bool {
-	if x != nil {
-		return x.RecordOnly
-	}
-	return false
-}
-
-func (x *CreateUploadRequest) GetRecordOnFailure() bool {
-	if x != nil {
-		return x.RecordOnFailure
-	}
-	return false
-}
-
-func (x *CreateUploadRequest) GetElapsedMicroseconds() int64 {
-	if x != nil {
-		return x.ElapsedMicroseconds
-	}
-	return 0
-}
-
-func (x *CreateUploadRequest) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
-}
-
-func (x *CreateUploadRequest) GetImportedChunks() []*ChunkSpec {
-	if x != nil {
-		return x.ImportedChunks
-	}
-	return nil
-}
-
 type CreateUploadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The value for ChunkSpec.url. A repeated request gets the same one, until the object is collected.
@@ -962,11 +874,7 @@ type CreateUploadResponse struct {
 	// repeat the call with generation + 1.
 	ExistingUrl string `protobuf:"bytes,4,opt,name=existing_url,json=existingUrl,proto3" json:"existing_url,omitempty"`
 	// The request's generation, or a higher one if an object has the wrong size.
-	Generation uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Every scheduler accepts ChangeRequest.detected_formats.
-	AcceptsDetectedFormats bool `protobuf:"varint,6,opt,name=accepts_detected_formats,json=acceptsDetectedFormats,proto3" json:"accepts_detected_formats,omitempty"`
-	// The position at the start of the request's elapsed_microseconds.
-	Beginning     *HistoryPosition `protobuf:"bytes,7,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,20 +942,6 @@ func (x *CreateUploadResponse) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *CreateUploadResponse) GetAcceptsDetectedFormats() bool {
-	if x != nil {
-		return x.AcceptsDetectedFormats
-	}
-	return false
-}
-
-func (x *CreateUploadResponse) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
 }
 
 type UploadPart struct {
@@ -1233,6 +1127,104 @@ func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
+type GetSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, another cluster refuses the call.
+	ClusterId     string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSnapshotRequest) Reset() {
+	*x = GetSnapshotRequest{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSnapshotRequest) ProtoMessage() {}
+
+func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetSnapshotRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+type GetSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A value for ChangeRequest.based_on, and for the min_snapshot of a query.
+	Snapshot      uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSnapshotResponse) Reset() {
+	*x = GetSnapshotResponse{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSnapshotResponse) ProtoMessage() {}
+
+func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetSnapshotResponse) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *GetSnapshotResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type SubmitChangeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *ChangeRequest         `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -1242,21 +1234,15 @@ type SubmitChangeRequest struct {
 	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Sets ChangeRequest.allow_shrink, which 673dc45 refuses, whereas it ignores this field.
-	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
-	// Sets ChangeRequest.import_hash in the same way.
-	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
-	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
-	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	// That of a ListChangesResponse. With elapsed_microseconds, the earlier of the two beginnings counts.
-	Beginning     *HistoryPosition `protobuf:"bytes,20,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	// Sets ChangeRequest.allow_shrink.
+	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1254,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1267,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitChangeRequest) GetChange() *ChangeRequest {
@@ -1319,27 +1305,6 @@ func (x *SubmitChangeRequest) GetAllowShrink() bool {
 	return false
 }
 
-func (x *SubmitChangeRequest) GetImportHash() uint64 {
-	if x != nil {
-		return x.ImportHash
-	}
-	return 0
-}
-
-func (x *SubmitChangeRequest) GetElapsedMicroseconds() int64 {
-	if x != nil {
-		return x.ElapsedMicroseconds
-	}
-	return 0
-}
-
-func (x *SubmitChangeRequest) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
-}
-
 type SubmitChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
@@ -1349,7 +1314,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1326,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1339,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitChangeResponse) GetChange() *Change {
@@ -1392,23 +1357,15 @@ type SubmitChangesRequest struct {
 	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Sets ChangeRequest.allow_shrink, which 673dc45 refuses, whereas it ignores this field.
-	AllowShrink bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
-	// Sets ChangeRequest.import_hash in the same way.
-	ImportHash uint64 `protobuf:"fixed64,6,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
-	// With import_hash: as in CreateUploadRequest. A refusal records it only if it is the cause.
-	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	// That of a ListChangesResponse. With elapsed_microseconds, the earlier of the two beginnings counts.
-	Beginning *HistoryPosition `protobuf:"bytes,20,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	// Sets ChangeRequest.import_key, as allow_shrink does.
-	ImportKey     string `protobuf:"bytes,8,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`
+	// Sets ChangeRequest.allow_shrink of each change.
+	AllowShrink   bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitChangesRequest) Reset() {
 	*x = SubmitChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1377,7 @@ func (x *SubmitChangesRequest) String() string {
 func (*SubmitChangesRequest) ProtoMessage() {}
 
 func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1390,7 @@ func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitChangesRequest) GetChanges() []*ChangeRequest {
@@ -1471,34 +1428,6 @@ func (x *SubmitChangesRequest) GetAllowShrink() bool {
 	return false
 }
 
-func (x *SubmitChangesRequest) GetImportHash() uint64 {
-	if x != nil {
-		return x.ImportHash
-	}
-	return 0
-}
-
-func (x *SubmitChangesRequest) GetElapsedMicroseconds() int64 {
-	if x != nil {
-		return x.ElapsedMicroseconds
-	}
-	return 0
-}
-
-func (x *SubmitChangesRequest) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
-}
-
-func (x *SubmitChangesRequest) GetImportKey() string {
-	if x != nil {
-		return x.ImportKey
-	}
-	return ""
-}
-
 type SubmitChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each request, in order.
@@ -1509,7 +1438,7 @@ type SubmitChangesResponse struct {
 
 func (x *SubmitChangesResponse) Reset() {
 	*x = SubmitChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1450,7 @@ func (x *SubmitChangesResponse) String() string {
 func (*SubmitChangesResponse) ProtoMessage() {}
 
 func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1463,7 @@ func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubmitChangesResponse) GetResults() []*SubmitResult {
@@ -1548,14 +1477,16 @@ type SubmitResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Why the request was refused; change is then not set.
-	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Set if the refusal is a conflict.
+	Conflict      *ConflictDetail `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1498,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1511,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubmitResult) GetChange() *Change {
@@ -1597,6 +1528,52 @@ func (x *SubmitResult) GetError() string {
 	return ""
 }
 
+func (x *SubmitResult) GetConflict() *ConflictDetail {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
+// ConflictDetail marks the refusal of a change that would alter keys which were decided after its base,
+// or which have a pending change, or whose expected_versions are wrong. The refusal's text names the
+// keys. SubmitChange attaches it to a failed_precondition error.
+type ConflictDetail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConflictDetail) Reset() {
+	*x = ConflictDetail{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConflictDetail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConflictDetail) ProtoMessage() {}
+
+func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConflictDetail.ProtoReflect.Descriptor instead.
+func (*ConflictDetail) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
+}
+
 type GetChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1610,7 +1587,7 @@ type GetChangeRequest struct {
 
 func (x *GetChangeRequest) Reset() {
 	*x = GetChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1599,7 @@ func (x *GetChangeRequest) String() string {
 func (*GetChangeRequest) ProtoMessage() {}
 
 func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1612,7 @@ func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetChangeRequest) GetId() uint64 {
@@ -1668,7 +1645,7 @@ type GetChangeResponse struct {
 
 func (x *GetChangeResponse) Reset() {
 	*x = GetChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1657,7 @@ func (x *GetChangeResponse) String() string {
 func (*GetChangeResponse) ProtoMessage() {}
 
 func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1670,7 @@ func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetChangeResponse) GetChange() *Change {
@@ -1715,15 +1692,13 @@ type ListChangesRequest struct {
 	OldestPending bool `protobuf:"varint,5,opt,name=oldest_pending,json=oldestPending,proto3" json:"oldest_pending,omitempty"`
 	// Selects the changes that are pending, or that ended at most this long ago.
 	SinceMilliseconds int64 `protobuf:"varint,6,opt,name=since_milliseconds,json=sinceMilliseconds,proto3" json:"since_milliseconds,omitempty"`
-	// As in CreateUploadRequest. Ignored with oldest_pending.
-	ElapsedMicroseconds int64 `protobuf:"varint,7,opt,name=elapsed_microseconds,json=elapsedMicroseconds,proto3" json:"elapsed_microseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1710,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1723,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListChangesRequest) GetDataset() string {
@@ -1793,29 +1768,18 @@ func (x *ListChangesRequest) GetSinceMilliseconds() int64 {
 	return 0
 }
 
-func (x *ListChangesRequest) GetElapsedMicroseconds() int64 {
-	if x != nil {
-		return x.ElapsedMicroseconds
-	}
-	return 0
-}
-
 type ListChangesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Zero on the last page.
-	NextBeforeId uint64 `protobuf:"varint,2,opt,name=next_before_id,json=nextBeforeId,proto3" json:"next_before_id,omitempty"`
-	// Every scheduler orders a change by its elapsed_microseconds. Not set with oldest_pending, or with neither a dataset nor changes.
-	RecordsBeginnings bool `protobuf:"varint,20,opt,name=records_beginnings,json=recordsBeginnings,proto3" json:"records_beginnings,omitempty"`
-	// The position at the start of the request's elapsed_microseconds.
-	Beginning     *HistoryPosition `protobuf:"bytes,21,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	NextBeforeId  uint64 `protobuf:"varint,2,opt,name=next_before_id,json=nextBeforeId,proto3" json:"next_before_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1791,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1804,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Change {
@@ -1857,20 +1821,6 @@ func (x *ListChangesResponse) GetNextBeforeId() uint64 {
 	return 0
 }
 
-func (x *ListChangesResponse) GetRecordsBeginnings() bool {
-	if x != nil {
-		return x.RecordsBeginnings
-	}
-	return false
-}
-
-func (x *ListChangesResponse) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
-}
-
 type CancelChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1884,7 +1834,7 @@ type CancelChangeRequest struct {
 
 func (x *CancelChangeRequest) Reset() {
 	*x = CancelChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1846,7 @@ func (x *CancelChangeRequest) String() string {
 func (*CancelChangeRequest) ProtoMessage() {}
 
 func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1859,7 @@ func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeRequest.ProtoReflect.Descriptor instead.
 func (*CancelChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelChangeRequest) GetId() uint64 {
@@ -1942,7 +1892,7 @@ type CancelChangeResponse struct {
 
 func (x *CancelChangeResponse) Reset() {
 	*x = CancelChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +1904,7 @@ func (x *CancelChangeResponse) String() string {
 func (*CancelChangeResponse) ProtoMessage() {}
 
 func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +1917,7 @@ func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeResponse.ProtoReflect.Descriptor instead.
 func (*CancelChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelChangeResponse) GetChange() *Change {
@@ -1985,17 +1935,14 @@ type ListChunksRequest struct {
 	Limit uint32    `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Selects the chunks that are below their floor, unavailable ones first. dataset
 	// may then be empty, range is ignored, and there is one page.
-	BelowFloor bool `protobuf:"varint,4,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
-	// Lists the catalog with all pending changes applied. Of a ChunkInfo, only version,
-	// chunk and phase are then set. It has no effect with below_floor.
-	ApplyPending  bool `protobuf:"varint,5,opt,name=apply_pending,json=applyPending,proto3" json:"apply_pending,omitempty"`
+	BelowFloor    bool `protobuf:"varint,4,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChunksRequest) Reset() {
 	*x = ListChunksRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +1954,7 @@ func (x *ListChunksRequest) String() string {
 func (*ListChunksRequest) ProtoMessage() {}
 
 func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +1967,7 @@ func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksRequest.ProtoReflect.Descriptor instead.
 func (*ListChunksRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListChunksRequest) GetDataset() string {
@@ -2051,29 +1998,20 @@ func (x *ListChunksRequest) GetBelowFloor() bool {
 	return false
 }
 
-func (x *ListChunksRequest) GetApplyPending() bool {
-	if x != nil {
-		return x.ApplyPending
-	}
-	return false
-}
-
 type ListChunksResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Visible chunks in key order.
 	Chunks []*ChunkInfo `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The range that remains to be listed; not set on the last page.
-	NextRange *KeyRange `protobuf:"bytes,3,opt,name=next_range,json=nextRange,proto3" json:"next_range,omitempty"`
-	// Confirms apply_pending, which 673dc45 ignores.
-	AppliedPending bool `protobuf:"varint,4,opt,name=applied_pending,json=appliedPending,proto3" json:"applied_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	NextRange     *KeyRange `protobuf:"bytes,3,opt,name=next_range,json=nextRange,proto3" json:"next_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChunksResponse) Reset() {
 	*x = ListChunksResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2023,7 @@ func (x *ListChunksResponse) String() string {
 func (*ListChunksResponse) ProtoMessage() {}
 
 func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2036,7 @@ func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksResponse.ProtoReflect.Descriptor instead.
 func (*ListChunksResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListChunksResponse) GetSnapshot() uint64 {
@@ -2120,13 +2058,6 @@ func (x *ListChunksResponse) GetNextRange() *KeyRange {
 		return x.NextRange
 	}
 	return nil
-}
-
-func (x *ListChunksResponse) GetAppliedPending() bool {
-	if x != nil {
-		return x.AppliedPending
-	}
-	return false
 }
 
 type ChunkInfo struct {
@@ -2154,7 +2085,7 @@ type ChunkInfo struct {
 
 func (x *ChunkInfo) Reset() {
 	*x = ChunkInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2097,7 @@ func (x *ChunkInfo) String() string {
 func (*ChunkInfo) ProtoMessage() {}
 
 func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2110,7 @@ func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInfo.ProtoReflect.Descriptor instead.
 func (*ChunkInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChunkInfo) GetVersion() uint64 {
@@ -2283,7 +2214,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2226,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2239,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaInfo) GetWorker() string {
@@ -2377,7 +2308,7 @@ type ExplainChunkRequest struct {
 
 func (x *ExplainChunkRequest) Reset() {
 	*x = ExplainChunkRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2320,7 @@ func (x *ExplainChunkRequest) String() string {
 func (*ExplainChunkRequest) ProtoMessage() {}
 
 func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2333,7 @@ func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkRequest.ProtoReflect.Descriptor instead.
 func (*ExplainChunkRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExplainChunkRequest) GetDataset() string {
@@ -2429,7 +2360,7 @@ type ExplainChunkResponse struct {
 
 func (x *ExplainChunkResponse) Reset() {
 	*x = ExplainChunkResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2372,7 @@ func (x *ExplainChunkResponse) String() string {
 func (*ExplainChunkResponse) ProtoMessage() {}
 
 func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2385,7 @@ func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkResponse.ProtoReflect.Descriptor instead.
 func (*ExplainChunkResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExplainChunkResponse) GetSnapshot() uint64 {
@@ -2479,7 +2410,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2422,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2435,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 type GetStatusResponse struct {
@@ -2580,7 +2511,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2523,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2536,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2919,7 +2850,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +2862,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +2875,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WorkerProblem) GetName() string {
@@ -2975,7 +2906,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +2918,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +2931,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -3065,7 +2996,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3008,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3021,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -3154,7 +3085,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3097,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3110,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -3232,7 +3163,7 @@ type ListSchedulersRequest struct {
 
 func (x *ListSchedulersRequest) Reset() {
 	*x = ListSchedulersRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3175,7 @@ func (x *ListSchedulersRequest) String() string {
 func (*ListSchedulersRequest) ProtoMessage() {}
 
 func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3188,7 @@ func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulersRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type ListSchedulersResponse struct {
@@ -3272,7 +3203,7 @@ type ListSchedulersResponse struct {
 
 func (x *ListSchedulersResponse) Reset() {
 	*x = ListSchedulersResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3215,7 @@ func (x *ListSchedulersResponse) String() string {
 func (*ListSchedulersResponse) ProtoMessage() {}
 
 func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3228,7 @@ func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulersResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSchedulersResponse) GetSchedulers() []*SchedulerInfo {
@@ -3329,7 +3260,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3272,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3285,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 type ListNodesResponse struct {
@@ -3368,7 +3299,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3311,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3324,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -3442,7 +3373,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3385,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3398,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -3575,7 +3506,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3518,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3531,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -3653,7 +3584,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3596,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3609,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -3717,7 +3648,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3660,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3673,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 type MarkNodesDeadRequest struct {
@@ -3759,7 +3690,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3702,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3715,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -3816,7 +3747,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3759,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3772,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 type RevokeNodeRequest struct {
@@ -3857,7 +3788,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +3800,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +3813,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -3914,7 +3845,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +3857,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +3870,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 type TransferLeaderRequest struct {
@@ -3956,7 +3887,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3968,7 +3899,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +3912,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -4014,7 +3945,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +3957,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +3970,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -4057,7 +3988,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4000,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4013,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type GetSettingsResponse struct {
@@ -4099,7 +4030,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4042,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4055,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4161,7 +4092,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4104,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4117,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -4219,7 +4150,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4162,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4175,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4265,7 +4196,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4208,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4221,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -4309,7 +4240,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4252,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4265,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -4362,7 +4293,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4305,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4318,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -4434,7 +4365,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4377,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +4390,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -4488,19 +4419,17 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\"\x15\n" +
 	"\x13ListDatasetsRequest\"N\n" +
 	"\x14ListDatasetsResponse\x126\n" +
-	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\xb8\x01\n" +
+	"\bdatasets\x18\x01 \x03(\v2\x1a.chunksched.v1.DatasetInfoR\bdatasets\"\x91\x01\n" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytes\x12+\n" +
-	"\x11previous_deletion\x18\x04 \x01(\x04R\x10previousDeletion\"\xd7\x01\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\xb0\x01\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\acall_id\x18\x02 \x01(\tR\x06callId\x12+\n" +
-	"\x11previous_deletion\x18\x03 \x01(\x04R\x10previousDeletion\x12#\n" +
+	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
 	"\rprevious_call\x18\x04 \x01(\x06R\fpreviousCall\x12,\n" +
 	"\x0fprevious_change\x18\x05 \x01(\x04H\x00R\x0epreviousChange\x88\x01\x01B\x12\n" +
-	"\x10_previous_change\"F\n" +
+	"\x10_previous_changeJ\x04\b\x03\x10\x04\"F\n" +
 	"\x15DeleteDatasetResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\".\n" +
 	"\x12GetChunkURLRequest\x12\x18\n" +
@@ -4522,7 +4451,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\xf7\x03\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x9c\x01\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4530,16 +4459,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x19\n" +
-	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\x12+\n" +
-	"\x04keys\x18\x06 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
-	"\areplace\x18\a \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12\x1f\n" +
-	"\vrecord_only\x18\b \x01(\bR\n" +
-	"recordOnly\x12*\n" +
-	"\x11record_on_failure\x18\t \x01(\bR\x0frecordOnFailure\x121\n" +
-	"\x14elapsed_microseconds\x18\n" +
-	" \x01(\x03R\x13elapsedMicroseconds\x12<\n" +
-	"\tbeginning\x18\v \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\x12A\n" +
-	"\x0fimported_chunks\x18\f \x03(\v2\x18.chunksched.v1.ChunkSpecR\x0eimportedChunks\"\xb1\x02\n" +
+	"\bpart_md5\x18\x05 \x03(\fR\apartMd5J\x04\b\x06\x10\r\"\xc5\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4547,9 +4467,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fexisting_url\x18\x04 \x01(\tR\vexistingUrl\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generation\x128\n" +
-	"\x18accepts_detected_formats\x18\x06 \x01(\bR\x16acceptsDetectedFormats\x12<\n" +
-	"\tbeginning\x18\a \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"\xcf\x01\n" +
+	"generationJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xcf\x01\n" +
 	"\n" +
 	"UploadPart\x12\x17\n" +
 	"\aput_url\x18\x01 \x01(\tR\x06putUrl\x12\x16\n" +
@@ -4567,78 +4485,72 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\"\x18\n" +
-	"\x16CompleteUploadResponse\"\xd1\x02\n" +
+	"\x16CompleteUploadResponse\"3\n" +
+	"\x12GetSnapshotRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"P\n" +
+	"\x13GetSnapshotResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xd1\x01\n" +
 	"\x13SubmitChangeRequest\x124\n" +
 	"\x06change\x18\x01 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x06change\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
-	"\vimport_hash\x18\x06 \x01(\x06R\n" +
-	"importHash\x121\n" +
-	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\x12<\n" +
-	"\tbeginning\x18\x14 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"E\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrinkJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15\"E\n" +
 	"\x14SubmitChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xf3\x02\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xce\x01\n" +
 	"\x14SubmitChangesRequest\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\achanges\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x17\n" +
 	"\acall_id\x18\x03 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12\x1f\n" +
-	"\vimport_hash\x18\x06 \x01(\x06R\n" +
-	"importHash\x121\n" +
-	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\x12<\n" +
-	"\tbeginning\x18\x14 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\x12\x1d\n" +
-	"\n" +
-	"import_key\x18\b \x01(\tR\timportKey\"N\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrinkJ\x04\b\x06\x10\tJ\x04\b\x14\x10\x15\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"S\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"\x8e\x01\n" +
 	"\fSubmitResult\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"n\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
+	"\bconflict\x18\x03 \x01(\v2\x1d.chunksched.v1.ConflictDetailR\bconflict\"\x10\n" +
+	"\x0eConflictDetail\"n\n" +
 	"\x10GetChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x8d\x02\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xe0\x01\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x1b\n" +
 	"\tbefore_id\x18\x03 \x01(\x04R\bbeforeId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\x12-\n" +
-	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\x121\n" +
-	"\x14elapsed_microseconds\x18\a \x01(\x03R\x13elapsedMicroseconds\"\xd9\x01\n" +
+	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMillisecondsJ\x04\b\a\x10\b\"x\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
-	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeId\x12-\n" +
-	"\x12records_beginnings\x18\x14 \x01(\bR\x11recordsBeginnings\x12<\n" +
-	"\tbeginning\x18\x15 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"]\n" +
+	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeIdJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"]\n" +
 	"\x13CancelChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"E\n" +
 	"\x14CancelChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xb8\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x99\x01\n" +
 	"\x11ListChunksRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12-\n" +
 	"\x05range\x18\x02 \x01(\v2\x17.chunksched.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vbelow_floor\x18\x04 \x01(\bR\n" +
-	"belowFloor\x12#\n" +
-	"\rapply_pending\x18\x05 \x01(\bR\fapplyPending\"\xc3\x01\n" +
+	"belowFloorJ\x04\b\x05\x10\x06\"\xa0\x01\n" +
 	"\x12ListChunksResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x120\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\x06chunks\x126\n" +
 	"\n" +
-	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRange\x12'\n" +
-	"\x0fapplied_pending\x18\x04 \x01(\bR\x0eappliedPending\"\xcc\x03\n" +
+	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRangeJ\x04\b\x04\x10\x05\"\xcc\x03\n" +
 	"\tChunkInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12\x14\n" +
@@ -4828,7 +4740,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x11observed_snapshot\x18\n" +
 	" \x01(\x04R\x10observedSnapshot\"-\n" +
 	"\x0fRestoreResponse\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot2\xf0\x11\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot2\xc6\x12\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
@@ -4837,7 +4749,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fCreateUpload\x12\".chunksched.v1.CreateUploadRequest\x1a#.chunksched.v1.CreateUploadResponse\x12]\n" +
 	"\x0eCompleteUpload\x12$.chunksched.v1.CompleteUploadRequest\x1a%.chunksched.v1.CompleteUploadResponse\x12T\n" +
 	"\vGetChunkURL\x12!.chunksched.v1.GetChunkURLRequest\x1a\".chunksched.v1.GetChunkURLResponse\x12Z\n" +
-	"\rCollectOrigin\x12#.chunksched.v1.CollectOriginRequest\x1a$.chunksched.v1.CollectOriginResponse\x12W\n" +
+	"\rCollectOrigin\x12#.chunksched.v1.CollectOriginRequest\x1a$.chunksched.v1.CollectOriginResponse\x12T\n" +
+	"\vGetSnapshot\x12!.chunksched.v1.GetSnapshotRequest\x1a\".chunksched.v1.GetSnapshotResponse\x12W\n" +
 	"\fSubmitChange\x12\".chunksched.v1.SubmitChangeRequest\x1a#.chunksched.v1.SubmitChangeResponse\x12Z\n" +
 	"\rSubmitChanges\x12#.chunksched.v1.SubmitChangesRequest\x1a$.chunksched.v1.SubmitChangesResponse\x12N\n" +
 	"\tGetChange\x12\x1f.chunksched.v1.GetChangeRequest\x1a .chunksched.v1.GetChangeResponse\x12T\n" +
@@ -4871,7 +4784,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -4892,171 +4805,168 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*UploadPart)(nil),             // 16: chunksched.v1.UploadPart
 	(*CompleteUploadRequest)(nil),  // 17: chunksched.v1.CompleteUploadRequest
 	(*CompleteUploadResponse)(nil), // 18: chunksched.v1.CompleteUploadResponse
-	(*SubmitChangeRequest)(nil),    // 19: chunksched.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),   // 20: chunksched.v1.SubmitChangeResponse
-	(*SubmitChangesRequest)(nil),   // 21: chunksched.v1.SubmitChangesRequest
-	(*SubmitChangesResponse)(nil),  // 22: chunksched.v1.SubmitChangesResponse
-	(*SubmitResult)(nil),           // 23: chunksched.v1.SubmitResult
-	(*GetChangeRequest)(nil),       // 24: chunksched.v1.GetChangeRequest
-	(*GetChangeResponse)(nil),      // 25: chunksched.v1.GetChangeResponse
-	(*ListChangesRequest)(nil),     // 26: chunksched.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 27: chunksched.v1.ListChangesResponse
-	(*CancelChangeRequest)(nil),    // 28: chunksched.v1.CancelChangeRequest
-	(*CancelChangeResponse)(nil),   // 29: chunksched.v1.CancelChangeResponse
-	(*ListChunksRequest)(nil),      // 30: chunksched.v1.ListChunksRequest
-	(*ListChunksResponse)(nil),     // 31: chunksched.v1.ListChunksResponse
-	(*ChunkInfo)(nil),              // 32: chunksched.v1.ChunkInfo
-	(*ReplicaInfo)(nil),            // 33: chunksched.v1.ReplicaInfo
-	(*ExplainChunkRequest)(nil),    // 34: chunksched.v1.ExplainChunkRequest
-	(*ExplainChunkResponse)(nil),   // 35: chunksched.v1.ExplainChunkResponse
-	(*GetStatusRequest)(nil),       // 36: chunksched.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 37: chunksched.v1.GetStatusResponse
-	(*WorkerProblem)(nil),          // 38: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),               // 39: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),        // 40: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),          // 41: chunksched.v1.SchedulerInfo
-	(*ListSchedulersRequest)(nil),  // 42: chunksched.v1.ListSchedulersRequest
-	(*ListSchedulersResponse)(nil), // 43: chunksched.v1.ListSchedulersResponse
-	(*ListNodesRequest)(nil),       // 44: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 45: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 46: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 47: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 48: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 49: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 50: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 51: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 52: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 53: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 54: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 55: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 56: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 57: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 58: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 59: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 60: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 61: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 62: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 63: chunksched.v1.RestoreResponse
-	nil,                            // 64: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 65: chunksched.v1.Dataset
-	(*Change)(nil),                 // 66: chunksched.v1.Change
-	(*KeyRange)(nil),               // 67: chunksched.v1.KeyRange
-	(*HistoryPosition)(nil),        // 68: chunksched.v1.HistoryPosition
-	(*ChunkSpec)(nil),              // 69: chunksched.v1.ChunkSpec
+	(*GetSnapshotRequest)(nil),     // 19: chunksched.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),    // 20: chunksched.v1.GetSnapshotResponse
+	(*SubmitChangeRequest)(nil),    // 21: chunksched.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),   // 22: chunksched.v1.SubmitChangeResponse
+	(*SubmitChangesRequest)(nil),   // 23: chunksched.v1.SubmitChangesRequest
+	(*SubmitChangesResponse)(nil),  // 24: chunksched.v1.SubmitChangesResponse
+	(*SubmitResult)(nil),           // 25: chunksched.v1.SubmitResult
+	(*ConflictDetail)(nil),         // 26: chunksched.v1.ConflictDetail
+	(*GetChangeRequest)(nil),       // 27: chunksched.v1.GetChangeRequest
+	(*GetChangeResponse)(nil),      // 28: chunksched.v1.GetChangeResponse
+	(*ListChangesRequest)(nil),     // 29: chunksched.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),    // 30: chunksched.v1.ListChangesResponse
+	(*CancelChangeRequest)(nil),    // 31: chunksched.v1.CancelChangeRequest
+	(*CancelChangeResponse)(nil),   // 32: chunksched.v1.CancelChangeResponse
+	(*ListChunksRequest)(nil),      // 33: chunksched.v1.ListChunksRequest
+	(*ListChunksResponse)(nil),     // 34: chunksched.v1.ListChunksResponse
+	(*ChunkInfo)(nil),              // 35: chunksched.v1.ChunkInfo
+	(*ReplicaInfo)(nil),            // 36: chunksched.v1.ReplicaInfo
+	(*ExplainChunkRequest)(nil),    // 37: chunksched.v1.ExplainChunkRequest
+	(*ExplainChunkResponse)(nil),   // 38: chunksched.v1.ExplainChunkResponse
+	(*GetStatusRequest)(nil),       // 39: chunksched.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 40: chunksched.v1.GetStatusResponse
+	(*WorkerProblem)(nil),          // 41: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),               // 42: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),        // 43: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),          // 44: chunksched.v1.SchedulerInfo
+	(*ListSchedulersRequest)(nil),  // 45: chunksched.v1.ListSchedulersRequest
+	(*ListSchedulersResponse)(nil), // 46: chunksched.v1.ListSchedulersResponse
+	(*ListNodesRequest)(nil),       // 47: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 48: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),             // 49: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),            // 50: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),       // 51: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 52: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),   // 53: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),  // 54: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),      // 55: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),     // 56: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),  // 57: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 58: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),     // 59: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),    // 60: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),  // 61: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 62: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),          // 63: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),         // 64: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),         // 65: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),        // 66: chunksched.v1.RestoreResponse
+	nil,                            // 67: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 68: chunksched.v1.Dataset
+	(*Change)(nil),                 // 69: chunksched.v1.Change
 	(*ChangeRequest)(nil),          // 70: chunksched.v1.ChangeRequest
-	(Liveness)(0),                  // 71: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 72: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 73: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 74: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 75: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 76: chunksched.v1.Settings
+	(*KeyRange)(nil),               // 71: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),              // 72: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 73: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 74: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 75: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 76: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 77: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 78: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	65, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	65, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	65, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	65, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	68, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	68, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	68, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	68, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	65, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	66, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	68, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	69, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
 	13, // 7: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
-	67, // 8: chunksched.v1.CreateUploadRequest.keys:type_name -> chunksched.v1.KeyRange
-	67, // 9: chunksched.v1.CreateUploadRequest.replace:type_name -> chunksched.v1.KeyRange
-	68, // 10: chunksched.v1.CreateUploadRequest.beginning:type_name -> chunksched.v1.HistoryPosition
-	69, // 11: chunksched.v1.CreateUploadRequest.imported_chunks:type_name -> chunksched.v1.ChunkSpec
-	16, // 12: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	68, // 13: chunksched.v1.CreateUploadResponse.beginning:type_name -> chunksched.v1.HistoryPosition
-	64, // 14: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	70, // 15: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	68, // 16: chunksched.v1.SubmitChangeRequest.beginning:type_name -> chunksched.v1.HistoryPosition
-	66, // 17: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	70, // 18: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	68, // 19: chunksched.v1.SubmitChangesRequest.beginning:type_name -> chunksched.v1.HistoryPosition
-	23, // 20: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	66, // 21: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	66, // 22: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	66, // 23: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	68, // 24: chunksched.v1.ListChangesResponse.beginning:type_name -> chunksched.v1.HistoryPosition
-	66, // 25: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	67, // 26: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	32, // 27: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	67, // 28: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	69, // 29: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	33, // 30: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	71, // 31: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	72, // 32: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	73, // 33: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	32, // 34: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	41, // 35: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	40, // 36: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	38, // 37: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	39, // 38: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	41, // 39: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	41, // 40: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 41: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	47, // 42: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	74, // 43: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	75, // 44: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	76, // 45: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	76, // 46: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	76, // 47: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 48: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 49: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 50: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 51: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 52: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 53: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 54: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 55: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 56: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	21, // 57: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	24, // 58: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	26, // 59: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	28, // 60: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	30, // 61: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	34, // 62: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	36, // 63: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	42, // 64: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	44, // 65: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	48, // 66: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	50, // 67: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	52, // 68: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	54, // 69: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	56, // 70: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	58, // 71: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	60, // 72: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	62, // 73: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 74: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 75: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 76: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 77: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 78: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 79: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 80: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 81: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 82: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	22, // 83: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	25, // 84: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	27, // 85: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	29, // 86: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	31, // 87: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	35, // 88: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	37, // 89: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	43, // 90: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	45, // 91: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	49, // 92: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	51, // 93: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	53, // 94: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	55, // 95: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	57, // 96: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	59, // 97: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	61, // 98: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	63, // 99: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	74, // [74:100] is the sub-list for method output_type
-	48, // [48:74] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	16, // 8: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	67, // 9: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	70, // 10: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	69, // 11: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	70, // 12: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	25, // 13: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	69, // 14: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	26, // 15: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.ConflictDetail
+	69, // 16: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	69, // 17: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	69, // 18: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	71, // 19: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	35, // 20: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	71, // 21: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	72, // 22: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	36, // 23: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	73, // 24: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	74, // 25: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	75, // 26: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	35, // 27: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	44, // 28: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	43, // 29: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	41, // 30: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	42, // 31: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	44, // 32: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	44, // 33: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	49, // 34: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	50, // 35: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	76, // 36: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	77, // 37: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	78, // 38: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	78, // 39: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	78, // 40: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 41: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 42: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 43: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 44: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 45: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 46: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 47: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 48: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 49: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	21, // 50: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	23, // 51: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	27, // 52: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	29, // 53: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	31, // 54: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	33, // 55: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	37, // 56: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	39, // 57: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	45, // 58: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	47, // 59: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	51, // 60: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	53, // 61: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	55, // 62: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	57, // 63: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	59, // 64: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	61, // 65: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	63, // 66: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	65, // 67: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 68: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 69: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 70: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 71: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 72: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 73: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 74: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 75: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 76: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	22, // 77: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	24, // 78: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	28, // 79: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	30, // 80: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	32, // 81: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	34, // 82: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	38, // 83: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	40, // 84: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	46, // 85: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	48, // 86: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	52, // 87: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	54, // 88: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	56, // 89: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	58, // 90: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	60, // 91: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	62, // 92: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	64, // 93: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	66, // 94: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	68, // [68:95] is the sub-list for method output_type
+	41, // [41:68] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -5067,14 +4977,14 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_chunksched_v1_api_proto_msgTypes[46].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   65,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -48,6 +48,9 @@ const (
 	// SchedulerServiceCollectOriginProcedure is the procedure name of the SchedulerService's
 	// CollectOrigin RPC.
 	SchedulerServiceCollectOriginProcedure = "/chunksched.v1.SchedulerService/CollectOrigin"
+	// SchedulerServiceGetSnapshotProcedure is the procedure name of the SchedulerService's GetSnapshot
+	// RPC.
+	SchedulerServiceGetSnapshotProcedure = "/chunksched.v1.SchedulerService/GetSnapshot"
 	// SchedulerServiceSubmitChangeProcedure is the procedure name of the SchedulerService's
 	// SubmitChange RPC.
 	SchedulerServiceSubmitChangeProcedure = "/chunksched.v1.SchedulerService/SubmitChange"
@@ -153,6 +156,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CollectOrigin"),
 			Procedure:  SchedulerServiceCollectOriginProcedure,
+		}
+	})
+	schedulerServiceGetSnapshotSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("GetSnapshot"),
+			Procedure:  SchedulerServiceGetSnapshotProcedure,
 		}
 	})
 	schedulerServiceSubmitChangeSpec = sync.OnceValue(func() connect.Spec {
@@ -297,7 +307,9 @@ type SchedulerServiceClient interface {
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
 	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
 	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
-	// SubmitChange returns once the change is committed to the log.
+	// GetSnapshot is linearizable: its number includes every change that was visible or cancelled before the call.
+	GetSnapshot(context.Context, *v1.GetSnapshotRequest) (*v1.GetSnapshotResponse, error)
+	// SubmitChange returns once the change is committed and archived.
 	SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error)
 	// SubmitChanges accepts or refuses each of many changes separately.
 	SubmitChanges(context.Context, *v1.SubmitChangesRequest) (*v1.SubmitChangesResponse, error)
@@ -390,7 +402,9 @@ type SchedulerServiceHandler interface {
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
 	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
 	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
-	// SubmitChange returns once the change is committed to the log.
+	// GetSnapshot is linearizable: its number includes every change that was visible or cancelled before the call.
+	GetSnapshot(context.Context, *v1.GetSnapshotRequest) (*v1.GetSnapshotResponse, error)
+	// SubmitChange returns once the change is committed and archived.
 	SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error)
 	// SubmitChanges accepts or refuses each of many changes separately.
 	SubmitChanges(context.Context, *v1.SubmitChangesRequest) (*v1.SubmitChangesResponse, error)
@@ -427,6 +441,7 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceCompleteUploadSpec(), Handler: adapter.completeUpload},
 		connect.Method{Spec: schedulerServiceGetChunkURLSpec(), Handler: adapter.getChunkURL},
 		connect.Method{Spec: schedulerServiceCollectOriginSpec(), Handler: adapter.collectOrigin},
+		connect.Method{Spec: schedulerServiceGetSnapshotSpec(), Handler: adapter.getSnapshot},
 		connect.Method{Spec: schedulerServiceSubmitChangeSpec(), Handler: adapter.submitChange},
 		connect.Method{Spec: schedulerServiceSubmitChangesSpec(), Handler: adapter.submitChanges},
 		connect.Method{Spec: schedulerServiceGetChangeSpec(), Handler: adapter.getChange},
@@ -510,6 +525,10 @@ func (UnimplementedSchedulerServiceHandler) GetChunkURL(context.Context, *v1.Get
 
 func (UnimplementedSchedulerServiceHandler) CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CollectOrigin is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) GetSnapshot(context.Context, *v1.GetSnapshotRequest) (*v1.GetSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.GetSnapshot is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error) {
@@ -647,6 +666,14 @@ func (c *schedulerServiceClient) GetChunkURL(ctx context.Context, req *v1.GetChu
 func (c *schedulerServiceClient) CollectOrigin(ctx context.Context, req *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error) {
 	var res v1.CollectOriginResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceCollectOriginSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) GetSnapshot(ctx context.Context, req *v1.GetSnapshotRequest) (*v1.GetSnapshotResponse, error) {
+	var res v1.GetSnapshotResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceGetSnapshotSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -888,6 +915,18 @@ func (h schedulerServiceHandler) collectOrigin(ctx context.Context, _ connect.Sp
 		return err
 	}
 	res, err := h.svc.CollectOrigin(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) getSnapshot(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetSnapshotRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetSnapshot(ctx, &req)
 	if err != nil {
 		return err
 	}
