@@ -136,10 +136,10 @@ func (e *ChangeError) Error() string {
 	switch {
 	case e.Change.State == pb.ChangeState_CHANGE_STATE_FAILED:
 		return fmt.Sprintf("change %d failed: %s", e.Change.Id, e.Change.Error)
+	case e.Change.SupersededBy != 0:
+		return fmt.Sprintf("change %d never became visible: change %d superseded it", e.Change.Id, e.Change.SupersededBy)
 	case e.Change.State == pb.ChangeState_CHANGE_STATE_CANCELLED:
 		return fmt.Sprintf("change %d was cancelled", e.Change.Id)
-	case e.Change.State == pb.ChangeState_CHANGE_STATE_SUPERSEDED:
-		return fmt.Sprintf("change %d never became visible: change %d superseded it", e.Change.Id, e.Change.SupersededBy)
 	case errors.Is(e.Cause, context.DeadlineExceeded):
 		return fmt.Sprintf("timed out waiting for change %d, which stays submitted: %s", e.Change.Id, DescribeProgress(e.Change))
 	}

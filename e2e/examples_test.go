@@ -44,7 +44,7 @@ func (w workspace) startExample(name string, arguments ...string) string {
 func (w workspace) putChunk(start, end, revision int) {
 	w.t.Helper()
 	w.writeFile("rows.jsonl", buildRows(start, end, revision))
-	w.runCommand("chunk put events rows.jsonl --range %d:%d --wait", start, end)
+	w.runCommand("chunk put events rows.jsonl --range %d:%d --force --wait", start, end)
 }
 
 func requireResponse(t *testing.T, method, url, body string, expectedStatus int) string {

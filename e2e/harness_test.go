@@ -100,8 +100,19 @@ func (w workspace) runCommand(format string, values ...any) string {
 // runFailingCommand requires exit status 1 and no data, and returns standard error.
 func (w workspace) runFailingCommand(format string, values ...any) string {
 	w.t.Helper()
+	return w.requireExitStatus(1, format, values...)
+}
+
+// runConflictingCommand is runFailingCommand for exit status 3.
+func (w workspace) runConflictingCommand(format string, values ...any) string {
+	w.t.Helper()
+	return w.requireExitStatus(3, format, values...)
+}
+
+func (w workspace) requireExitStatus(status int, format string, values ...any) string {
+	w.t.Helper()
 	stdout, stderr, err := w.tryCommand(format, values...)
-	require.EqualError(w.t, err, "exit status 1", "%s\n%s", fmt.Sprintf(format, values...), stdout)
+	require.EqualError(w.t, err, fmt.Sprint("exit status ", status), "%s\n%s", fmt.Sprintf(format, values...), stdout)
 	require.Empty(w.t, stdout)
 	return stderr
 }
@@ -234,7 +245,7 @@ func buildRows(start, end, revision int) string {
 func (w workspace) putRows(end, revision int) uint64 {
 	w.t.Helper()
 	w.writeFile("rows.jsonl", buildRows(0, end, revision))
-	return runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events rows.jsonl --range 0:%d --wait", end).Snapshot
+	return runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events rows.jsonl --range 0:%d --force --wait", end).Snapshot
 }
 
 var httpClient = &http.Client{Transport: &http.Transport{}, Timeout: testTimeout}

@@ -212,26 +212,3 @@ func TestRowsOfAnotherFormatAreRefusedBeforeAnyData(t *testing.T) {
 		requireResponse(t, method, dev.getNode("gateway-1").URL+"/v1/datasets/events/rows", "", 422)
 	}
 }
-
-func TestDatasetFormatIsRefusedWhileASchedulerWouldDropIt(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.withRelease("b376605").startDev("--workers", "1", "--gateways", "1")
-	w.runCommand("dataset create events")
-	requireRefusals := func() {
-		for _, command := range []string{"create trades", "set events"} {
-			require.Contains(t, w.runFailingCommand("dataset %s --format parquet", command), "upgrade")
-		}
-	}
-	requireRefusals()
-
-	upgraded := dev.getNode("scheduler-1")
-	w.waitUntilSchedulersAreRestartable()
-	killNode(t, upgraded)
-	upgraded.Command = append([]string{binaryPath}, upgraded.Command[1:]...)
-	w.startNode(&upgraded)
-	waitUntil(t, "the upgraded scheduler leads", func() bool {
-		_, _, err := w.tryCommand("leader transfer %s", upgraded.Name)
-		return err == nil
-	})
-	requireRefusals()
-}

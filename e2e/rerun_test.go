@@ -1,55 +1,190 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
-	"os"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
-func TestRerunWithDefaultFlagsKeepsLaterChanges(t *testing.T) {
+// record is a chunk of 100 keys.
+type record struct{ start, revision int }
+
+// buildManifest stores the objects of records.
+func (w workspace) buildManifest(dev *devCluster, records ...record) string {
+	manifest := manifestHeader
+	for _, r := range records {
+		manifest += w.storeObject(dev, fmt.Sprint(r.start, "-", r.revision), r.start, r.start+100, buildRows(r.start, r.start+100, r.revision))
+	}
+	return manifest
+}
+
+func (w workspace) requireRecords(records ...record) {
+	w.t.Helper()
+	var expected strings.Builder
+	for _, r := range records {
+		expected.WriteString(buildRows(r.start, r.start+100, r.revision))
+	}
+	require.Equal(w.t, expected.String(), w.runCommand("query events --allow-gaps"))
+}
+
+func (w workspace) getBase() string { return strings.TrimSpace(w.runCommand("snapshot")) }
+
+func TestSecondEditOfOneSnapshotIsAConflict(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, "cycle=100ms")
+	first := strings.TrimSpace(w.runCommand("token create --role publisher --name first-editor --dataset events"))
+	base := strings.TrimSpace(w.runCommand("snapshot --config %s", first))
+	w.writeFile("first.jsonl", buildRows(0, 1, 1)+buildRows(1, 100, 0))
+	w.writeFile("second.jsonl", buildRows(0, 99, 0)+buildRows(99, 100, 2))
+	const put = "chunk put events %s.jsonl --range 0:100 --base rows.jsonl --wait %s"
+	edited := runJSONCommand[struct{ Snapshot uint64 }](w, put, "first", "--based-on "+base+" --config "+first).Snapshot
+	for _, flags := range []string{"", "--based-on " + base, "--dry-run"} {
+		assert.Regexp(t, fmt.Sprintf("keys 0:100 .*snapshot %d.* by first-editor.*--based-on %[1]d", edited), w.runConflictingCommand(put, "second", flags))
+	}
+
+	merged := buildRows(0, 1, 1) + buildRows(1, 99, 0) + buildRows(99, 100, 2)
+	w.writeFile("second.jsonl", merged)
+	output := w.runCommand(put, "second", fmt.Sprint("--based-on ", edited))
+	assert.Equal(t, merged, w.runCommand("query events"))
+	w.runCommand("chunk delete events --range 0:100 --wait %s", regexp.MustCompile(`--based-on \d+`).FindString(output))
+	assert.Empty(t, w.listChunks())
+}
+
+// The revision stands for a run ID in the job's output.
+func TestRerunOfAnAppendWithOtherBytesKeepsACorrectionAndADeletion(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, "cycle=100ms")
+	const put = "chunk put events job.jsonl --range 100:200 --wait"
+	w.writeFile("job.jsonl", buildRows(100, 200, 1))
+	w.runCommand(put + " --expect 0")
+	w.writeFile("job.jsonl", buildRows(100, 200, 2))
+
+	w.putChunk(100, 200, 7)
+	w.runConflictingCommand(put)
+	w.requireRecords(record{0, 0}, record{100, 7})
+
+	w.runCommand("chunk delete events --range 100:200 --based-on %s --wait", w.getBase())
+	w.runConflictingCommand(put)
+	w.runConflictingCommand(put + " --expect 0")
+	w.requireRecords(record{0, 0})
+}
+
+func TestRerunOfAFinishedCommandKeepsLaterChanges(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1")
 	w.runCommand("dataset create events")
-	manifest := manifestHeader
-	for start := 0; start < 40; start += 10 {
-		manifest += w.storeObject(dev, fmt.Sprint("part-", start), start, start+10, buildRows(start, start+10, 0))
-	}
-	w.writeFile("manifest.csv", manifest)
-	w.writeFile("first.jsonl", buildRows(0, 10, 1))
-	w.writeFile("second.jsonl", buildRows(0, 10, 2))
-	w.writeFile("refill.jsonl", buildRows(30, 40, 3))
-	const (
-		importManifest = "chunk import events manifest.csv --wait"
-		putFirst       = "chunk put events first.jsonl --range 0:10 --wait"
-		deleteLast     = "chunk delete events --range 30:40 --wait"
-	)
-	queryAll := func() string { return w.runCommand("query events --from 0 --to 40 --allow-gaps") }
-	for _, command := range []string{importManifest, putFirst, strings.Replace(putFirst, "first", "second", 1), deleteLast} {
+	initial := []record{{0, 0}, {100, 0}, {200, 0}}
+	w.writeFile("manifest.csv", w.buildManifest(dev, initial...))
+	w.writeFile("first.jsonl", buildRows(0, 100, 1))
+	w.writeFile("second.jsonl", buildRows(0, 100, 2))
+	const importManifest = "chunk import events manifest.csv --wait"
+	var commands []string
+	for index, command := range []string{importManifest, "chunk put events first.jsonl --range 0:100", "chunk delete events --range 200:300", "chunk put events second.jsonl --range 0:100"} {
+		if index > 0 {
+			command += " --wait --based-on " + w.getBase()
+		}
 		w.runCommand("%s", command)
 		assert.Contains(t, w.runCommand("%s", command), "changes nothing")
+		commands = append(commands, command)
+	}
+	w.runConflictingCommand(importManifest + " --atomic")
+	assert.Regexp(t, "^nothing was imported\n.*\n.*skips 2 chunks: keys 0:100", w.runCommand(importManifest+" --skip-conflicts"))
+	assert.Contains(t, w.runCommand(importManifest+" --skip-conflicts --json"), `"skipped_count": 2`)
+	w.putChunk(200, 300, 3)
+	for _, command := range commands[:3] {
+		w.runConflictingCommand("%s", command)
 	}
 
-	assert.Regexp(t, "^nothing was imported\n.*\n.*skips 2 outdated chunks.*\n.*chunk 0:10 is outdated", w.runCommand(importManifest))
-	assert.Contains(t, w.runCommand(importManifest+" --json"), `"skipped_count": 2`)
-	assert.Regexp(t, "chunk 0:10 is outdated.*--force", w.runFailingCommand(importManifest+" --atomic"))
-	assert.Regexp(t, "chunk 0:10 is outdated.*--force", w.runFailingCommand(putFirst))
-	w.writeFile("undo.csv", manifestHeader+w.storeObject(dev, "part-0", 0, 10, buildRows(0, 10, 0)))
-	assert.Regexp(t, "nothing was imported.*chunk 0:10 is outdated.*change revert", w.runFailingCommand("chunk import events undo.csv --wait"))
-	assert.Equal(t, buildRows(0, 10, 2)+buildRows(10, 30, 0), queryAll())
-
-	w.runCommand("chunk put events refill.jsonl --range 30:40 --wait")
-	assert.Regexp(t, "would remove chunk 30:40.*--force", w.runFailingCommand(deleteLast))
-	w.runCommand(putFirst + " --force")
-	assert.Equal(t, buildRows(0, 10, 1)+buildRows(10, 30, 0)+buildRows(30, 40, 3), queryAll())
-	w.runCommand(deleteLast + " --force")
+	w.writeFile("manifest.csv", w.buildManifest(dev, append(initial, record{300, 0})...))
+	assert.Contains(t, w.runConflictingCommand(importManifest), "--skip-conflicts")
+	w.requireRecords(record{0, 2}, record{100, 0}, record{200, 3})
+	assert.Contains(t, w.runCommand(importManifest+" --skip-conflicts"), "only part of the import was applied")
+	w.requireRecords(record{0, 2}, record{100, 0}, record{200, 3}, record{300, 0})
 	assert.Contains(t, w.runCommand(importManifest+" --force"), "adds 2 chunks")
-	assert.Equal(t, buildRows(0, 40, 0), queryAll())
+	w.requireRecords(append(initial, record{300, 0})...)
+}
+
+// No scheduler learns of the first runs, and each rerun has a new directory and new credentials, as in a new container.
+func TestRerunOfAnUnrecordedCommandOnAnotherMachineKeepsLaterChanges(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
+	current := record{100, 0}
+	w.writeFile("current.csv", w.buildManifest(dev, current))
+	w.runCommand("chunk import events current.csv --wait")
+	storeCopy := func(name string) string {
+		return manifestHeader + w.storeObject(dev, name, 100, 200, buildRows(100, 200, 0))
+	}
+	const replace = "import events job --allow-shrink --replace "
+	jobs := map[string]struct{ command, input, rerunCommand, rerunInput string }{
+		"correction":          {command: "put events job --range 0:100", input: buildRows(0, 100, 1)},
+		"append":              {command: "put events job --range 200:300", input: buildRows(200, 300, 1)},
+		"emptied range":       {command: "put events job --range 300:400", input: buildRows(300, 400, 1)},
+		"deletion":            {command: "delete events --range 0:100"},
+		"import":              {command: "import events job", input: w.buildManifest(dev, record{0, 1}, record{500, 1})},
+		"gained record":       {command: "import events job", input: w.buildManifest(dev, record{0, 1}), rerunInput: w.buildManifest(dev, record{0, 1}, record{500, 1})},
+		"lost record":         {command: "import events job", input: w.buildManifest(dev, record{0, 1}, record{500, 1}), rerunInput: w.buildManifest(dev, record{0, 1})},
+		"changed record":      {command: "import events job --atomic", input: w.buildManifest(dev, record{0, 1}), rerunInput: w.buildManifest(dev, record{0, 3})},
+		"expectation":         {command: "import events job --expect 0", input: w.buildManifest(dev, record{300, 1}), rerunInput: w.buildManifest(dev, record{300, 1}, record{500, 1})},
+		"move":                {command: "import events job", input: storeCopy("failed-move")},
+		"changed replacement": {command: replace + "100:600", input: w.buildManifest(dev, current, record{500, 1}), rerunInput: w.buildManifest(dev, current, record{500, 3})},
+		"other ranges":        {replace + "100:600", w.buildManifest(dev, current), replace + "100:700", w.buildManifest(dev, current, record{600, 1})},
+	}
+	base := w.getBase()
+	w.restartSchedulers(dev, func() {
+		for _, job := range jobs {
+			w.writeFile("job", job.input)
+			require.Contains(t, w.runFailingCommand("chunk %s --based-on %s --timeout 100ms", job.command, base), "timed out")
+		}
+	})
+	w.putChunk(0, 100, 2)
+	w.writeFile("later.csv", w.buildManifest(dev, current, record{200, 2}))
+	w.runCommand("chunk import events later.csv --replace 100:300 --force --wait")
+	assert.Contains(t, w.runCommand("chunk delete events --range 300:400 --wait"), "changes nothing")
+	w.writeFile("later.csv", storeCopy("later-move"))
+	w.runCommand("chunk import events later.csv --force --wait")
+
+	config := strings.TrimSpace(w.runCommand("token create --role admin --name other-machine --output %s", w.getPath("other-machine")))
+	for name, job := range jobs {
+		machine := workspace{t: t, directory: t.TempDir()}
+		machine.writeFile("job", cmp.Or(job.rerunInput, job.input))
+		for _, flags := range []string{"", "--based-on " + base} {
+			command := fmt.Sprintf("chunk %s %s --wait --config %s", cmp.Or(job.rerunCommand, job.command), flags, config)
+			if name == "move" {
+				assert.Contains(t, machine.runCommand("%s", command), "changes nothing")
+			} else {
+				machine.runConflictingCommand("%s", command)
+			}
+		}
+	}
+	w.requireRecords(record{0, 2}, current, record{200, 2})
+	assert.Contains(t, w.listChunks()[1].URL, "/later-move")
+}
+
+func TestPendingChangeIsSharedOrSupersededAndStaysCancelled(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, "cycle=100ms")
+	w.runCommand("pause downloads")
+	w.writeFile("first.jsonl", buildRows(0, 100, 1))
+	w.writeFile("second.jsonl", buildRows(0, 100, 2))
+	put := "chunk put events %s.jsonl --range 0:100 --based-on " + w.getBase()
+	first := runJSONCommand[changeStatus](w, put, "first").ID
+	assert.Equal(t, first, runJSONCommand[changeStatus](w, put, "first").ID)
+	assert.Contains(t, w.runConflictingCommand(put, "second"), fmt.Sprint("--supersede ", first))
+	second := runJSONCommand[changeStatus](w, put+" --supersede %d", "second", first).ID
+	assert.Contains(t, w.runFailingCommand("change status %d --wait", first), fmt.Sprintf("change %d superseded it", second))
+
+	nextBase := regexp.MustCompile(`--based-on \d+`).FindString(w.runCommand("change cancel %d", second))
+	w.runCommand("resume downloads")
+	w.runConflictingCommand(put, "first")
+	w.runConflictingCommand(put, "second")
+	w.requireRecords(record{0, 0})
+	w.runCommand(put+" %s --wait", "second", nextBase)
+	w.requireRecords(record{0, 2})
 }
 
 func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
@@ -57,125 +192,42 @@ func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
 	dev := w.startDev("--workers", "3", "--gateways", "1")
 	w.runCommand("dataset create events")
 	w.runCommand("pause downloads")
-	first, second := w.storeObject(dev, "first", 0, 10, buildRows(0, 10, 0)), w.storeObject(dev, "second", 10, 20, buildRows(10, 20, 0))
-	w.writeFile("one.csv", manifestHeader+first)
-	w.writeFile("two.csv", manifestHeader+first+second)
-	const importBoth = "chunk import events two.csv --idempotency-key job"
+	w.writeFile("job.csv", w.buildManifest(dev, record{0, 0}, record{100, 0}))
+	w.writeFile("other.csv", w.buildManifest(dev, record{0, 1}, record{100, 0}))
+	w.writeFile("one.csv", w.buildManifest(dev, record{0, 0}))
+	const importBoth = "chunk import events job.csv --idempotency-key job"
 	assert.Equal(t, w.runCommand(importBoth), w.runCommand(importBoth))
-	assert.Contains(t, w.runFailingCommand("chunk import events one.csv --idempotency-key job"), "other contents")
+	assert.Contains(t, w.runFailingCommand("chunk import events other.csv --idempotency-key job"), "other contents")
+	assert.Contains(t, w.runCommand("chunk import events one.csv --idempotency-key job"), "submitted as change 1")
 
 	w.runCommand("change cancel 2")
 	assert.Regexp(t, "change 2 was cancelled.*new --idempotency-key", w.runFailingCommand(importBoth))
 	assert.Contains(t, w.runCommand("change status 2"), "cancelled")
 }
 
-func TestChangedManifestWithAnExpectationKeepsALaterDeletion(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
-	manifest := manifestHeader + w.storeObject(dev, "first", 0, 100, buildRows(0, 100, 1)) + w.storeObject(dev, "second", 100, 200, buildRows(100, 200, 1))
-	w.writeFile("job.csv", manifest)
-	const command = "chunk import events job.csv --expect 1 --wait"
-	w.restartSchedulers(dev, func() { require.Contains(t, w.runFailingCommand("%s --timeout 1s", command), "timed out") })
-	w.putChunk(100, 200, 2)
-	w.runCommand("chunk delete events --range 100:200 --wait")
-	w.writeFile("job.csv", manifest+w.storeObject(dev, "third", 200, 300, buildRows(200, 300, 1)))
-	assert.Contains(t, w.runFailingCommand("%s", command), "is outdated")
-}
-
-func TestRefusedRerunOfAnImportCommitsNothing(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
-	w.writeFile("job.csv", manifestHeader+w.storeObject(dev, "first", 100, 200, buildRows(100, 200, 1))+w.storeObject(dev, "second", 200, 300, buildRows(200, 300, 1)))
-	const command = "chunk import events job.csv"
-	w.restartSchedulers(dev, func() { require.Contains(t, w.runFailingCommand("%s --timeout 1s", command), "timed out") })
-	w.writeFile("forced.jsonl", buildRows(200, 300, 2))
-	w.runCommand("chunk put events forced.jsonl --range 200:300 --force --wait")
-	for _, flags := range []string{"--dry-run", "--dry-run --atomic", "--wait"} {
-		assert.Contains(t, w.runFailingCommand("%s %s", command, flags), "is outdated", flags)
-	}
-	markerPaths := w.listMarkers("change-*")
-	require.Len(t, markerPaths, 1)
-	require.NoError(t, os.Remove(markerPaths[0]))
-	assert.Contains(t, w.runFailingCommand("%s", command), "is outdated", "the refusal did not record the beginning")
-	w.writeFile("first.jsonl", buildRows(100, 200, 3))
-	w.runCommand("chunk put events first.jsonl --range 100:200 --expect 0")
-}
-
-func (w workspace) restoreOnEmptyDisks(dev *devCluster) {
-	w.loseSchedulerDisks(dev)
-	w.runCommand("restore cluster.backup")
-	waitUntil(w.t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
-}
-
-func TestRetryOfAWhollySkippedImportKeepsARestoredCorrection(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
-	manifest := manifestHeader + w.storeObject(dev, "first", 0, 100, buildRows(0, 100, 1))
-	w.writeFile("job.csv", manifest)
-	finishImport := w.startStalledCommand("import", "job.pipe", "--atomic=false", manifest)
-	w.putChunk(0, 100, 2)
-	w.runCommand("backup cluster.backup")
-	require.Contains(t, finishImport(), "every chunk was skipped")
-	w.restoreOnEmptyDisks(dev)
-	assert.Contains(t, w.runFailingCommand("chunk import events job.csv"), "is outdated")
-}
-
-func TestWhollySkippedImportCanBeRepeatedAfterARestore(t *testing.T) {
-	testenv.ExpectFailure(t, `chunk 100:200 is outdated: version \d+ was submitted after its first import began`)
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
-	w.runCommand("backup cluster.backup")
-	w.writeFile("job.csv", manifestHeader+w.storeObject(dev, "first", 100, 200, buildRows(100, 200, 1)))
-	w.putChunk(100, 200, 0)
-	w.runCommand("chunk import events job.csv --wait")
-	w.putChunk(100, 200, 2)
-	require.Contains(t, w.runFailingCommand("chunk import events job.csv"), "every chunk was skipped")
-	w.restoreOnEmptyDisks(dev)
-	w.putChunk(100, 200, 0)
-	w.runCommand("chunk import events job.csv")
-}
-
-func TestChangedReplacementThatSharesOnlyCurrentChunksKeepsALaterPut(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
-	manifest := manifestHeader + w.storeObject(dev, "current", 100, 200, buildRows(100, 200, 1))
-	w.writeFile("job.csv", manifest)
-	w.runCommand("chunk import events job.csv --wait")
-	w.putChunk(400, 500, 1)
-	const command = "chunk import events job.csv --allow-shrink --wait --replace"
-	w.restartSchedulers(dev, func() { require.Contains(t, w.runFailingCommand("%s 100:400 --timeout 1s", command), "timed out") })
-	w.putChunk(200, 300, 2)
-	manifest += w.storeObject(dev, "new", 300, 400, buildRows(300, 400, 1))
-	w.writeFile("job.csv", manifest)
-	for range 2 {
-		assert.Contains(t, w.runFailingCommand("%s 100:400", command), "would remove chunk 200:300")
-	}
-	// Chunk 400:500 precedes the first run.
-	w.runCommand("%s 300:500", command)
-}
-
-func TestRefusedRerunOfAChangedReplacementIsRecorded(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=2s")
-	manifest := manifestHeader + w.storeObject(dev, "first", 100, 200, buildRows(100, 200, 1))
-	w.writeFile("first.csv", manifest)
-	manifest += w.storeObject(dev, "second", 200, 300, buildRows(200, 300, 1))
-	w.writeFile("current.csv", manifest)
-	w.writeFile("new.csv", manifest+w.storeObject(dev, "third", 300, 400, buildRows(300, 400, 1)))
-	w.runCommand("chunk import events current.csv --wait")
-	const command = "chunk import events --replace 100:500 --allow-shrink"
-	w.restartSchedulers(dev, func() {
-		for _, name := range []string{"first.csv", "current.csv", "new.csv"} {
-			require.Contains(t, w.runFailingCommand("%s %s --timeout 1s", command, name), "timed out")
-		}
-	})
-	w.putChunk(400, 500, 2)
-	for range 2 {
-		for _, name := range []string{"current.csv", "new.csv"} {
-			assert.Contains(t, w.runFailingCommand("%s %s", command, name), "would remove chunk 400:500")
-		}
-		for _, path := range w.listMarkers("change-*") {
-			require.NoError(t, os.Remove(path))
-		}
+func TestReleasedClientAppendsForcesAndExpects(t *testing.T) {
+	for commit := range releaseBuilders {
+		t.Run(commit, func(t *testing.T) {
+			w := newWorkspace(t)
+			release := w.withRelease(commit)
+			dev := w.startDev("--workers", "1", "--gateways", "1", "--set", "cycle=100ms")
+			w.runCommand("dataset create events --replicas 1")
+			const put = "chunk put events rows.jsonl --range 0:100 --wait"
+			w.writeFile("rows.jsonl", buildRows(0, 100, 0))
+			w.writeFile("job.csv", w.buildManifest(dev, record{100, 0}, record{200, 0}))
+			for range 2 {
+				release.runCommand(put)
+				release.runCommand("chunk import events job.csv --wait")
+			}
+			w.writeFile("rows.jsonl", buildRows(0, 100, 1))
+			w.writeFile("job.csv", w.buildManifest(dev, record{100, 1}, record{300, 0}))
+			for _, command := range []string{put, "chunk import events job.csv", "chunk delete events --range 200:300"} {
+				assert.Regexp(t, "--based-on.*upgrade", release.runFailingCommand("%s", command))
+			}
+			release.runCommand(put+" --expect %d", w.listChunks()[0].Version)
+			release.runCommand("chunk import events job.csv --force --wait")
+			release.runCommand("chunk delete events --range 200:300 --force --wait")
+			w.requireRecords(record{0, 1}, record{100, 1}, record{300, 0})
+		})
 	}
 }

@@ -128,7 +128,15 @@ func (f *submitFlags) submitChanges(call invocation, submit changeProducer) (cha
 		return nil, fmt.Errorf("--replace: %w", err)
 	}
 	f.wait = f.wait && !f.options.DryRun
-	return f.produceChanges(call, submit)
+	return f.produceChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
+		// The base precedes the input, which a pipe may supply much later.
+		if f.options.Force && f.options.BasedOn == 0 {
+			if f.options.BasedOn, err = call.client.GetSnapshot(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return submit(ctx, progress)
+	})
 }
 
 // submitOneChange is submitChanges for a single change, which it prints.

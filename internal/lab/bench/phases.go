@@ -195,7 +195,7 @@ func (r *run) loadInitialChunks() error {
 			return cmp.Or(r.ctx.Err(), fmt.Errorf("the initial load made no progress for %s with %d chunks left: %s", timeout, remaining, r.explainStall()))
 		}
 	}
-	return nil
+	return r.publisher.FinishInitialLoad(r.ctx)
 }
 
 func (r *run) explainStall() string {

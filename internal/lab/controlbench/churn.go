@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -67,12 +68,29 @@ func (r *run) submitChanges(ctx context.Context, event scenario.Event) error {
 	}
 	for _, change := range changes {
 		request := change.BuildRequest(r.describeChunk)
-		if _, err := r.client.Submit(ctx, request.Dataset, request.Add, client.ChangeOptions{IdempotencyKey: request.IdempotencyKey, AllowShrink: request.AllowShrink}); err != nil {
+		if err := r.submitRequest(ctx, request); err != nil {
 			return fmt.Errorf("submit change %s: %w", request.IdempotencyKey, err)
 		}
 		r.changeCount.Add(1)
 	}
 	return nil
+}
+
+// submitRequest overwrites any earlier change. After a conflict, which is rare in a large catalog, it reads a new base.
+func (r *run) submitRequest(ctx context.Context, request *pb.ChangeRequest) error {
+	options := client.ChangeOptions{BasedOn: r.initialSnapshot, IdempotencyKey: request.IdempotencyKey, Replace: request.Replace, AllowShrink: request.AllowShrink}
+	for {
+		if _, err := r.client.Submit(ctx, request.Dataset, request.Add, options); !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+		if options.Force {
+			// The keys have a pending change.
+			if err := sleep(ctx, statusPollInterval); err != nil {
+				return err
+			}
+		}
+		options.BasedOn, options.Force = 0, true
+	}
 }
 
 // workerStep is an event or, if restartIndex is not negative, the end of that worker's downtime.

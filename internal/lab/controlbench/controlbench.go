@@ -64,6 +64,8 @@ type run struct {
 	realGateway *localcluster.Node
 	monitor     monitor
 
+	// initialSnapshot precedes the first change.
+	initialSnapshot               uint64
 	changeCount, workerEventCount atomic.Int64
 	report                        Report
 	// commitTimes has an element for each of report.Phases.

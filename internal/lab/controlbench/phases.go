@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
@@ -22,7 +21,10 @@ const sampleCount = 30
 var errPhasesEnded = errors.New("all phases have ended")
 
 // runUnderChurn runs the phases that follow the initial placement.
-func (r *run) runUnderChurn(ctx context.Context) error {
+func (r *run) runUnderChurn(ctx context.Context) (err error) {
+	if r.initialSnapshot, err = r.client.GetSnapshot(ctx); err != nil {
+		return err
+	}
 	group, churnCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.runChurn(churnCtx) })
 	group.Go(func() error {
@@ -127,7 +129,7 @@ func (r *run) measureFailover(ctx context.Context, chunkIndex int) error {
 	}
 	err = r.measurePhase(ctx, "failover", func(ctx context.Context) error {
 		leader.Kill()
-		if _, err := r.client.Delete(ctx, dataset, keys, client.ChangeOptions{}); err != nil {
+		if err := r.submitRequest(ctx, &pb.ChangeRequest{Dataset: dataset, Replace: []*pb.KeyRange{keys}}); err != nil {
 			return err
 		}
 		return r.waitForGateways(ctx, func(serving *snapshot.Snapshot) bool {

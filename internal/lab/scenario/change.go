@@ -9,8 +9,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// Change is one atomic change that the publisher submits. Changes that overlap
-// must be submitted in the order in which ApplyEvent returned them.
+// Change is one atomic change that the publisher submits. A key has at most one pending
+// change, so it must wait until the chunks in Remove are visible.
 type Change struct {
 	// IdempotencyKey is unique within a run.
 	IdempotencyKey string
@@ -32,7 +32,7 @@ func (c *Change) IsEdit() bool { return c.Action == CorrectChunks && c.ChangedFr
 // BuildRevertRequest returns a revert as an API request. revertedID is the
 // cluster's ID of c.Reverted, which must be visible.
 func (c *Change) BuildRevertRequest(revertedID uint64) *pb.ChangeRequest {
-	return &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey, RevertChange: revertedID, SkipOutdated: true}
+	return &pb.ChangeRequest{Dataset: c.Dataset, IdempotencyKey: c.IdempotencyKey, RevertChange: revertedID, SkipConflicts: true}
 }
 
 // BuildRequest returns a change other than a revert as an API request. describe

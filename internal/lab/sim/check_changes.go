@@ -19,6 +19,8 @@ type trackedChange struct {
 	// id is zero until a submission commits.
 	id             uint64
 	isAcknowledged bool
+	// base is the newest snapshot at the first attempt.
+	base uint64
 	// resolvedCount is the number of additions that became visible, or were replaced
 	// by a visible successor. All must be resolved by one commit, number.
 	resolvedCount int
@@ -102,15 +104,6 @@ func (c *checker) checkSubmissions(command *pb.SubmitChanges, submissions []plac
 			c.addViolation("P8", "request %q was accepted as change %d and again as change %d", change.IdempotencyKey, change.id, submission.Change.Id)
 		}
 	}
-}
-
-func (c *checker) hasSuperseded(id uint64) bool {
-	for _, change := range c.changesByKey {
-		if status, err := c.newestState.GetChange(change.id); err == nil && status.GetSupersededBy() == id {
-			return true
-		}
-	}
-	return false
 }
 
 // checkVisibility checks the versions that a delta shows and hides.

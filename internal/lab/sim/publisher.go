@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -13,14 +15,16 @@ import (
 // again much later, as a rerun job would.
 const repeatOneIn = 10
 
-// publisher is the API client. It has one call in flight, which keeps overlapping
-// changes in order, and repeats that call until it is acknowledged.
+// publisher is the API client. It has one call in flight, and repeats that call
+// until it is acknowledged.
 type publisher struct {
 	s      *simulation
 	queued []*trackedChange
 	// call is the unacknowledged call, or nil.
 	call          *apiCall
 	lastStagingID uint64
+	// isPolling means that a timer will look for submittable changes.
+	isPolling bool
 	// latestAtomic is the change that a revert_change event reverts.
 	latestAtomic *scenario.Change
 }
@@ -61,17 +65,17 @@ func (p *publisher) submitChanges(changes []*scenario.Change, batch *changeBatch
 	p.submitQueued()
 }
 
-func (p *publisher) buildRequest(change *scenario.Change) *pb.ChangeRequest {
+func (p *publisher) buildRequest(change *trackedChange) *pb.ChangeRequest {
 	if change.Reverted != nil {
-		if id := p.s.checker.changesByKey[change.Reverted.IdempotencyKey].id; !p.s.checker.hasSuperseded(id) {
-			return change.BuildRevertRequest(id)
-		}
+		return change.BuildRevertRequest(p.s.checker.changesByKey[change.Reverted.IdempotencyKey].id)
 	}
 	request := change.BuildRequest(describeObject)
-	// A revert restores what was visible. The scenario restores the superseded chunks, which needs force.
-	request.Force = request.Force || change.Reverted != nil
+	if len(change.Remove) > 0 {
+		change.base = cmp.Or(change.base, p.s.checker.newest.Number())
+		request.BasedOn = new(change.base)
+	}
 	if change.IsEdit() {
-		addPatches(change, request)
+		addPatches(change.Change, request)
 	}
 	if p.s.options.OmitsRoots {
 		for _, spec := range request.Add {
@@ -81,31 +85,51 @@ func (p *publisher) buildRequest(change *scenario.Change) *pb.ChangeRequest {
 	return request
 }
 
-// countSubmittable returns the number of queued changes before the first revert of
-// a change that is not visible, which only a restore causes.
-func (p *publisher) countSubmittable() int {
-	for index, change := range p.queued {
-		if change.Reverted != nil && !p.s.checker.isResolved(change.Reverted) {
-			return index
+// takeSubmittable leaves the changes in the queue that remove a chunk which is not visible yet. A revert also
+// follows every earlier change of the reverted chunks, so that the cluster skips the same ones as the scenario.
+func (p *publisher) takeSubmittable() (submittable []*trackedChange) {
+	awaitsRemoval := map[uint64]bool{}
+	isUnresolved := func(chunk scenario.Chunk) bool { return p.s.checker.unresolved[chunk.Object] != nil }
+	isHeld := func(chunk scenario.Chunk) bool { return awaitsRemoval[chunk.Object] }
+	p.queued = slices.DeleteFunc(p.queued, func(change *trackedChange) bool {
+		if slices.ContainsFunc(change.Remove, isUnresolved) || change.Reverted != nil && slices.ContainsFunc(change.Reverted.Add, isHeld) {
+			for _, chunk := range change.Remove {
+				awaitsRemoval[chunk.Object] = true
+			}
+			return false
 		}
+		submittable = append(submittable, change)
+		return true
+	})
+	return submittable
+}
+
+// pollPredecessors models the wait for the changes on which the queued ones build.
+func (p *publisher) pollPredecessors() {
+	const pollsPerCycle = 4
+	if p.isPolling || len(p.queued) == 0 {
+		return
 	}
-	return len(p.queued)
+	p.isPolling = true
+	p.s.runAfter(p.s.settings.Cycle/pollsPerCycle, func() {
+		p.isPolling = false
+		p.submitQueued()
+	})
 }
 
 func (p *publisher) submitQueued() {
 	if p.call != nil || len(p.queued) == 0 {
 		return
 	}
-	changes := p.queued[:p.countSubmittable()]
+	changes := p.takeSubmittable()
 	if len(changes) == 0 {
-		p.s.runAfter(p.s.settings.HeartbeatInterval, p.submitQueued)
+		p.pollPredecessors()
 		return
 	}
 	requests := make([]*pb.ChangeRequest, len(changes))
 	for index, change := range changes {
-		requests[index] = p.buildRequest(change.Change)
+		requests[index] = p.buildRequest(change)
 	}
-	p.queued = p.queued[len(changes):]
 	p.lastStagingID++
 	p.startCall(placement.BuildSubmitCommands(requests, p.lastStagingID), func(commits []*schedulercore.Commit) {
 		for _, commit := range commits {

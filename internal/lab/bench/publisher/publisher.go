@@ -3,16 +3,18 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -30,7 +32,7 @@ const (
 	// Every repeatPeriod-th change is submitted again one grace window after its
 	// acknowledgement, as by a job that is rerun.
 	repeatPeriod = 4
-	// visibilityPollInterval bounds how late a revert follows the change that it waits for.
+	// visibilityPollInterval bounds how late a change follows one that it waits for.
 	visibilityPollInterval = 100 * time.Millisecond
 )
 
@@ -52,14 +54,16 @@ type Config struct {
 	OnAck func(change *scenario.Change, firstVersion uint64)
 }
 
-// Publisher submits changes concurrently, except that a change waits for the
-// acknowledgement of those whose chunks it replaces.
+// Publisher submits changes concurrently, except that a change waits until the
+// chunks that it replaces are visible. That wait counts toward its latency.
 type Publisher struct {
 	config               Config
 	callSlots, hashSlots chan struct{}
-	// acknowledged has, by object, a channel that is closed after the acknowledgement.
-	acknowledged map[uint64]chan struct{}
-	changeCount  int
+	// adders and removers have the job that adds or removes each object. adders lacks those of the initial load.
+	adders, removers map[uint64]*job
+	// initialSnapshot shows the initial load.
+	initialSnapshot uint64
+	changeCount     int
 	// changeIDs maps an idempotency key to the ID of its change.
 	changeIDs sync.Map
 }
@@ -67,9 +71,16 @@ type Publisher struct {
 // New returns a publisher.
 func New(config Config) *Publisher {
 	return &Publisher{
-		config: config, acknowledged: map[uint64]chan struct{}{},
+		config: config, adders: map[uint64]*job{}, removers: map[uint64]*job{},
 		callSlots: make(chan struct{}, maxConcurrentCalls), hashSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
+}
+
+// FinishInitialLoad must be called once, when every change so far is visible.
+func (p *Publisher) FinishInitialLoad(ctx context.Context) (err error) {
+	clear(p.adders)
+	p.initialSnapshot, err = p.config.Client.GetSnapshot(ctx)
+	return err
 }
 
 // Publish stores a change's objects in the origin and submits it in the
@@ -78,21 +89,20 @@ func (p *Publisher) Publish(change *scenario.Change) error {
 	if err := p.addObjects(change); err != nil {
 		return err
 	}
-	var predecessors []chan struct{}
+	p.changeCount++
+	job := &job{Publisher: p, change: change, done: make(chan struct{}), isRepeated: p.changeCount%repeatPeriod == 0}
 	if change.Reverted != nil {
-		// The cluster must know every earlier change, to skip the same chunks as the catalog.
-		predecessors = slices.Collect(maps.Values(p.acknowledged))
+		for _, chunk := range change.Reverted.Add {
+			job.conflicting = appendNewJob(job.conflicting, p.removers[chunk.Object])
+		}
 	}
 	for _, chunk := range change.Remove {
-		predecessors = append(predecessors, p.acknowledged[chunk.Object])
-		delete(p.acknowledged, chunk.Object)
+		job.predecessors = appendNewJob(job.predecessors, p.adders[chunk.Object])
+		p.removers[chunk.Object] = job
 	}
-	done := make(chan struct{})
 	for _, chunk := range change.Add {
-		p.acknowledged[chunk.Object] = done
+		p.adders[chunk.Object] = job
 	}
-	p.changeCount++
-	job := &job{Publisher: p, change: change, predecessors: predecessors, done: done, isRepeated: p.changeCount%repeatPeriod == 0}
 	switch {
 	case change.Reverted != nil:
 		p.config.Spawn(job.submitRevert)
@@ -107,22 +117,62 @@ func (p *Publisher) Publish(change *scenario.Change) error {
 // job publishes one change.
 type job struct {
 	*Publisher
-	change       *scenario.Change
-	predecessors []chan struct{}
+	change *scenario.Change
+	// predecessors add the chunks that it removes.
+	predecessors []*job
+	// conflicting are the jobs whose chunks a revert skips.
+	conflicting []*job
+	// snapshot is zero until the change is known to be visible.
+	snapshot atomic.Uint64
 	// done is closed after the acknowledgement.
 	done       chan struct{}
 	isRepeated bool
 }
 
-func (j *job) waitForPredecessors(ctx context.Context) error {
-	for _, predecessor := range j.predecessors {
-		select {
-		case <-predecessor:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+func appendNewJob(jobs []*job, other *job) []*job {
+	if other == nil || slices.Contains(jobs, other) {
+		return jobs
 	}
-	return nil
+	return append(jobs, other)
+}
+
+// waitForAck returns the change's ID.
+func (j *job) waitForAck(ctx context.Context) (uint64, error) {
+	select {
+	case <-j.done:
+		id, _ := j.changeIDs.Load(j.change.IdempotencyKey)
+		return id.(uint64), nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func (j *job) waitUntilVisible(ctx context.Context) error {
+	id, err := j.waitForAck(ctx)
+	ctxtime.Poll(ctx, visibilityPollInterval, func() bool {
+		if err == nil && j.snapshot.Load() == 0 {
+			status, _ := j.config.Client.GetChange(ctx, id) // The poll outlasts an outage.
+			if err = client.CheckOutcome(status); err == nil {
+				j.snapshot.CompareAndSwap(0, status.GetSnapshot())
+			}
+		}
+		return err != nil || j.snapshot.Load() != 0
+	})
+	return cmp.Or(err, ctx.Err())
+}
+
+// waitForPredecessors returns the first snapshot that shows all of them.
+func (j *job) waitForPredecessors(ctx context.Context) (base uint64, err error) {
+	var waits errgroup.Group
+	waits.SetLimit(maxConcurrentCalls)
+	for _, predecessor := range j.predecessors {
+		waits.Go(func() error { return predecessor.waitUntilVisible(ctx) })
+	}
+	base, err = j.initialSnapshot, waits.Wait()
+	for _, predecessor := range j.predecessors {
+		base = max(base, predecessor.snapshot.Load())
+	}
+	return base, err
 }
 
 func (j *job) submitObjects(ctx context.Context) error {
@@ -131,41 +181,44 @@ func (j *job) submitObjects(ctx context.Context) error {
 		return err
 	}
 	j.config.OnSubmit(j.change, time.Now(), 0)
-	if err := j.waitForPredecessors(ctx); err != nil {
+	base, err := j.waitForPredecessors(ctx)
+	if err != nil {
 		return err
 	}
-	options := client.ChangeOptions{IdempotencyKey: request.IdempotencyKey, Replace: request.Replace, AllowShrink: request.AllowShrink}
+	options := client.ChangeOptions{BasedOn: base, IdempotencyKey: request.IdempotencyKey, Replace: request.Replace, AllowShrink: request.AllowShrink}
 	return j.submit(ctx, func() (*pb.Change, error) { return j.config.Client.Submit(ctx, request.Dataset, request.Add, options) })
 }
 
 // submitRevert starts the revert's clock once the reverted change is visible.
 func (j *job) submitRevert(ctx context.Context) error {
-	if err := j.waitForPredecessors(ctx); err != nil {
+	// The cluster must know these changes, to skip the same chunks as the scenario.
+	for _, other := range j.conflicting {
+		if _, err := other.waitForAck(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := j.waitForPredecessors(ctx); err != nil {
 		return err
 	}
 	stored, _ := j.changeIDs.Load(j.change.Reverted.IdempotencyKey)
 	revertedID := stored.(uint64)
-	hasEnded := ctxtime.Poll(ctx, visibilityPollInterval, func() bool {
-		reverted, err := j.config.Client.GetChange(ctx, revertedID)
-		return err == nil && reverted.State != pb.ChangeState_CHANGE_STATE_PENDING
-	})
-	if !hasEnded {
-		return ctx.Err()
-	}
 	j.config.OnSubmit(j.change, time.Now(), 0)
 	options := client.RevertOptions{ChangeOptions: client.ChangeOptions{IdempotencyKey: j.change.IdempotencyKey}, SkipChanged: true}
 	return j.submit(ctx, func() (*pb.Change, error) { return j.config.Client.Revert(ctx, revertedID, options) })
 }
 
 func (j *job) runPutCommand(ctx context.Context) error {
-	if err := j.waitForPredecessors(ctx); err != nil {
-		return err
-	}
-	accepted, started, uploaded, err := j.config.PutCommand.run(ctx, j.change, j.config.Store.Get(j.change.Add[0].Object))
+	waitStartedAt := time.Now()
+	base, err := j.waitForPredecessors(ctx)
 	if err != nil {
 		return err
 	}
-	j.config.OnSubmit(j.change, uploaded, uploaded.Sub(started))
+	waitDuration := time.Since(waitStartedAt)
+	accepted, started, uploaded, err := j.config.PutCommand.run(ctx, j.change, j.config.Store.Get(j.change.Add[0].Object), base)
+	if err != nil {
+		return err
+	}
+	j.config.OnSubmit(j.change, uploaded.Add(-waitDuration), uploaded.Sub(started))
 	j.recordAck(accepted)
 	j.finish(accepted)
 	return nil

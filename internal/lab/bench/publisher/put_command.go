@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
 
@@ -34,7 +35,7 @@ type PutCommand struct {
 
 // run returns the acknowledged change, the start of the command, and the end of its
 // last upload, which precedes its submission.
-func (c *PutCommand) run(ctx context.Context, change *scenario.Change, object *chunkdata.Object) (accepted *pb.Change, started, uploaded time.Time, err error) {
+func (c *PutCommand) run(ctx context.Context, change *scenario.Change, object *chunkdata.Object, base uint64) (accepted *pb.Change, started, uploaded time.Time, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	oldPath, newPath := filepath.Join(c.Directory, "old.jsonl"), filepath.Join(c.Directory, "new.jsonl")
@@ -44,7 +45,7 @@ func (c *PutCommand) run(ctx context.Context, change *scenario.Change, object *c
 	if err := writers.Wait(); err != nil {
 		return nil, started, uploaded, err
 	}
-	command := exec.CommandContext(ctx, c.Binary, "chunk", "put", change.Dataset, newPath, "--base", oldPath,
+	command := exec.CommandContext(ctx, c.Binary, "chunk", "put", change.Dataset, newPath, "--base", oldPath, "--based-on", strconv.FormatUint(base, 10),
 		"--range", fmt.Sprintf("%d:%d", object.Start, object.End), "--idempotency-key", change.IdempotencyKey, "--config", c.ClientConfigPath, "--json")
 	var diagnostics bytes.Buffer
 	command.Stderr = &diagnostics
