@@ -61,7 +61,6 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 		AllowShrink:      o.AllowShrink,
 		NewObjects:       o.newObjects,
 		DetectedFormats:  o.detectedFormats,
-		// Zero is sent too, so that a leader without preconditions refuses the request.
 		BasedOn: new(o.BasedOn),
 	}
 }
@@ -69,7 +68,7 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 // Submit commits one atomic change that adds objects already in the origin. An
 // addition replaces the chunk that has exactly its range.
 func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {
-	if err := c.resolveForce(ctx, &options); err != nil {
+	if err := c.prepareBase(ctx, &options); err != nil {
 		return nil, err
 	}
 	return c.submitChange(ctx, dataset, additions, options)
@@ -84,15 +83,29 @@ func (c *Client) submitChange(ctx context.Context, dataset string, additions []*
 // GetSnapshot returns the current snapshot number, for ChangeOptions.BasedOn. Call it before reading
 // the job's input. Later queries of this client read that snapshot or a newer one.
 func (c *Client) GetSnapshot(ctx context.Context) (uint64, error) {
-	response, err := callScheduler(ctx, c, schedulerService.GetSnapshot, &pb.GetSnapshotRequest{})
-	c.observeSnapshot(response.GetSnapshot())
-	return response.GetSnapshot(), err
+	number, err := c.fetchSnapshot(ctx)
+	c.observeSnapshot(number)
+	return number, err
 }
 
-// resolveForce fixes the base before the first attempt, so that a delayed one cannot undo a later change.
-func (c *Client) resolveForce(ctx context.Context, options *ChangeOptions) (err error) {
+func (c *Client) fetchSnapshot(ctx context.Context) (uint64, error) {
+	response, err := callScheduler(ctx, c, schedulerService.GetSnapshot, &pb.GetSnapshotRequest{})
+	if hasRefusalCode(err, connect.CodeUnimplemented) || hasRefusalCode(err, connect.CodePermissionDenied) && !isCredentialsRefusal(err) {
+		return 0, fmt.Errorf("a leader of an earlier release cannot check the base of a change: upgrade the schedulers first (%w)", err)
+	} else if err != nil {
+		return 0, err
+	}
+	c.hasPreconditions.Store(true)
+	return response.Snapshot, nil
+}
+
+// prepareBase fixes the base of a forced change before the first attempt, so that a delayed one cannot
+// undo a later change. Its first call also refuses schedulers that would ignore a base.
+func (c *Client) prepareBase(ctx context.Context, options *ChangeOptions) (err error) {
 	if options.Force && options.BasedOn == 0 {
-		options.BasedOn, err = c.GetSnapshot(ctx)
+		options.BasedOn, err = c.fetchSnapshot(ctx)
+	} else if !c.hasPreconditions.Load() {
+		_, err = c.fetchSnapshot(ctx)
 	}
 	return err
 }

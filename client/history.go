@@ -40,7 +40,7 @@ type RevertOptions struct {
 // Revert commits one atomic change that restores what the visible change id removed,
 // and removes what it added. Workers that still hold the former copies download nothing.
 func (c *Client) Revert(ctx context.Context, id uint64, options RevertOptions) (*pb.Change, error) {
-	if err := c.resolveForce(ctx, &options.ChangeOptions); err != nil {
+	if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
 		return nil, err
 	}
 	original, err := c.GetChange(ctx, id)

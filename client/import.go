@@ -52,7 +52,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 		return nil, errors.New("an atomic import cannot skip conflicts")
 	}
 	options.skipConflicts = options.SkipConflicts
-	if err := c.resolveForce(ctx, &options.ChangeOptions); err != nil {
+	if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
 		return nil, err
 	}
 	if !options.AllowShrink {

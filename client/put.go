@@ -45,7 +45,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
-	if err := c.resolveForce(ctx, &options.ChangeOptions); err != nil {
+	if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
 		return nil, err
 	}
 	definition, err := c.GetDataset(ctx, dataset)
