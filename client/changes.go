@@ -7,6 +7,8 @@ import (
 	"iter"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -47,7 +49,7 @@ type ChangeOptions struct {
 }
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
-	return &pb.ChangeRequest{
+	request := &pb.ChangeRequest{
 		Dataset:          dataset,
 		Add:              additions,
 		Replace:          o.Replace,
@@ -61,8 +63,11 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 		AllowShrink:      o.AllowShrink,
 		NewObjects:       o.newObjects,
 		DetectedFormats:  o.detectedFormats,
-		BasedOn: new(o.BasedOn),
 	}
+	if o.BasedOn != 0 {
+		request.BasedOn = new(o.BasedOn)
+	}
+	return request
 }
 
 // Submit commits one atomic change that adds objects already in the origin. An

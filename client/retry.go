@@ -320,6 +320,6 @@ func classifyError(err error) error {
 
 func isConflictDetail(detail *connect.ErrorDetail) bool {
 	message, _ := connectproto.UnmarshalErrorDetail(detail) // A detail of an unknown type is no conflict.
-	_, isConflict := message.(*pb.ConflictDetail)
+	_, isConflict := message.(*pb.Conflict)
 	return isConflict
 }

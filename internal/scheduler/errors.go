@@ -1,14 +1,17 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // maxErrorLength bounds a refusal that quotes its request.
@@ -21,6 +24,7 @@ var connectCodes = map[catalog.ErrorCode]connect.Code{
 	catalog.NotFound:         connect.CodeNotFound,
 	catalog.AlreadyExists:    connect.CodeAlreadyExists,
 	catalog.Conflict:         connect.CodeFailedPrecondition,
+	catalog.KeyConflict:      connect.CodeFailedPrecondition,
 	catalog.PermissionDenied: connect.CodePermissionDenied,
 	catalog.Unavailable:      connect.CodeUnavailable,
 }
@@ -40,7 +44,12 @@ func convertError(err error) *connect.Error {
 		return converted
 	}
 	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
-		return connect.Errorf(connectCodes[refusal.Code], "%.*s", maxErrorLength, refusal.Message)
+		converted := connect.Errorf(connectCodes[refusal.Code], "%.*s", maxErrorLength, refusal.Message)
+		if refusal.Code != catalog.KeyConflict {
+			return converted
+		}
+		detail, _ := connectproto.NewErrorDetail(cmp.Or(refusal.Conflict, &pb.Conflict{})) // Its strings are valid UTF-8.
+		return converted.WithDetail(detail)
 	}
 	switch {
 	case errors.Is(err, consensus.ErrLeadershipLost):
@@ -56,7 +65,7 @@ func convertError(err error) *connect.Error {
 func convertRefusal(err error) *catalog.Error {
 	converted := convertError(err)
 	for code, connectCode := range connectCodes {
-		if connectCode == converted.Code() && code != catalog.Unavailable {
+		if connectCode == converted.Code() && code != catalog.Unavailable && code != catalog.KeyConflict {
 			return &catalog.Error{Code: code, Message: fmt.Sprintf("%.*s", maxErrorLength, converted.Message())}
 		}
 	}

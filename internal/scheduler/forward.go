@@ -191,7 +191,11 @@ func convertRelayError(err error) error {
 		if answer.Code() == codeNotLeader {
 			return consensus.ErrNotLeader
 		}
-		return connect.NewError(answer.Code(), answer.Message())
+		relayed := connect.NewError(answer.Code(), answer.Message())
+		for _, detail := range answer.Details() {
+			relayed = relayed.WithDetail(detail)
+		}
+		return relayed
 	}
 	if isDialFailure(err) {
 		return consensus.ErrNotLeader

@@ -1478,8 +1478,8 @@ type SubmitResult struct {
 	Change *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Why the request was refused; change is then not set.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// Set if the refusal is a conflict.
-	Conflict      *ConflictDetail `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// Set if the refusal is a conflict. SubmitChange returns it as a detail of a failed_precondition error.
+	Conflict      *Conflict `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1528,50 +1528,11 @@ func (x *SubmitResult) GetError() string {
 	return ""
 }
 
-func (x *SubmitResult) GetConflict() *ConflictDetail {
+func (x *SubmitResult) GetConflict() *Conflict {
 	if x != nil {
 		return x.Conflict
 	}
 	return nil
-}
-
-// ConflictDetail marks the refusal of a change that would alter keys which were decided after its base,
-// or which have a pending change, or whose expected_versions are wrong. The refusal's text names the
-// keys. SubmitChange attaches it to a failed_precondition error.
-type ConflictDetail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConflictDetail) Reset() {
-	*x = ConflictDetail{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConflictDetail) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConflictDetail) ProtoMessage() {}
-
-func (x *ConflictDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConflictDetail.ProtoReflect.Descriptor instead.
-func (*ConflictDetail) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 type GetChangeRequest struct {
@@ -1587,7 +1548,7 @@ type GetChangeRequest struct {
 
 func (x *GetChangeRequest) Reset() {
 	*x = GetChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1560,7 @@ func (x *GetChangeRequest) String() string {
 func (*GetChangeRequest) ProtoMessage() {}
 
 func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1573,7 @@ func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetChangeRequest) GetId() uint64 {
@@ -1645,7 +1606,7 @@ type GetChangeResponse struct {
 
 func (x *GetChangeResponse) Reset() {
 	*x = GetChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1618,7 @@ func (x *GetChangeResponse) String() string {
 func (*GetChangeResponse) ProtoMessage() {}
 
 func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1631,7 @@ func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetChangeResponse) GetChange() *Change {
@@ -1698,7 +1659,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1671,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1684,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListChangesRequest) GetDataset() string {
@@ -1779,7 +1740,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1752,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1765,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Change {
@@ -1834,7 +1795,7 @@ type CancelChangeRequest struct {
 
 func (x *CancelChangeRequest) Reset() {
 	*x = CancelChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1807,7 @@ func (x *CancelChangeRequest) String() string {
 func (*CancelChangeRequest) ProtoMessage() {}
 
 func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1820,7 @@ func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeRequest.ProtoReflect.Descriptor instead.
 func (*CancelChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelChangeRequest) GetId() uint64 {
@@ -1892,7 +1853,7 @@ type CancelChangeResponse struct {
 
 func (x *CancelChangeResponse) Reset() {
 	*x = CancelChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1865,7 @@ func (x *CancelChangeResponse) String() string {
 func (*CancelChangeResponse) ProtoMessage() {}
 
 func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1878,7 @@ func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeResponse.ProtoReflect.Descriptor instead.
 func (*CancelChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelChangeResponse) GetChange() *Change {
@@ -1942,7 +1903,7 @@ type ListChunksRequest struct {
 
 func (x *ListChunksRequest) Reset() {
 	*x = ListChunksRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +1915,7 @@ func (x *ListChunksRequest) String() string {
 func (*ListChunksRequest) ProtoMessage() {}
 
 func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +1928,7 @@ func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksRequest.ProtoReflect.Descriptor instead.
 func (*ListChunksRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListChunksRequest) GetDataset() string {
@@ -2011,7 +1972,7 @@ type ListChunksResponse struct {
 
 func (x *ListChunksResponse) Reset() {
 	*x = ListChunksResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +1984,7 @@ func (x *ListChunksResponse) String() string {
 func (*ListChunksResponse) ProtoMessage() {}
 
 func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +1997,7 @@ func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksResponse.ProtoReflect.Descriptor instead.
 func (*ListChunksResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListChunksResponse) GetSnapshot() uint64 {
@@ -2085,7 +2046,7 @@ type ChunkInfo struct {
 
 func (x *ChunkInfo) Reset() {
 	*x = ChunkInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2058,7 @@ func (x *ChunkInfo) String() string {
 func (*ChunkInfo) ProtoMessage() {}
 
 func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2071,7 @@ func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInfo.ProtoReflect.Descriptor instead.
 func (*ChunkInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChunkInfo) GetVersion() uint64 {
@@ -2214,7 +2175,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2187,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2200,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaInfo) GetWorker() string {
@@ -2308,7 +2269,7 @@ type ExplainChunkRequest struct {
 
 func (x *ExplainChunkRequest) Reset() {
 	*x = ExplainChunkRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2281,7 @@ func (x *ExplainChunkRequest) String() string {
 func (*ExplainChunkRequest) ProtoMessage() {}
 
 func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2294,7 @@ func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkRequest.ProtoReflect.Descriptor instead.
 func (*ExplainChunkRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExplainChunkRequest) GetDataset() string {
@@ -2360,7 +2321,7 @@ type ExplainChunkResponse struct {
 
 func (x *ExplainChunkResponse) Reset() {
 	*x = ExplainChunkResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2333,7 @@ func (x *ExplainChunkResponse) String() string {
 func (*ExplainChunkResponse) ProtoMessage() {}
 
 func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2346,7 @@ func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkResponse.ProtoReflect.Descriptor instead.
 func (*ExplainChunkResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExplainChunkResponse) GetSnapshot() uint64 {
@@ -2410,7 +2371,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2383,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2396,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 type GetStatusResponse struct {
@@ -2511,7 +2472,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2484,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2497,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2850,7 +2811,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2823,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2836,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WorkerProblem) GetName() string {
@@ -2906,7 +2867,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2879,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +2892,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -2996,7 +2957,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +2969,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +2982,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -3085,7 +3046,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3058,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3071,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -3163,7 +3124,7 @@ type ListSchedulersRequest struct {
 
 func (x *ListSchedulersRequest) Reset() {
 	*x = ListSchedulersRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3136,7 @@ func (x *ListSchedulersRequest) String() string {
 func (*ListSchedulersRequest) ProtoMessage() {}
 
 func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3149,7 @@ func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulersRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 type ListSchedulersResponse struct {
@@ -3203,7 +3164,7 @@ type ListSchedulersResponse struct {
 
 func (x *ListSchedulersResponse) Reset() {
 	*x = ListSchedulersResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3176,7 @@ func (x *ListSchedulersResponse) String() string {
 func (*ListSchedulersResponse) ProtoMessage() {}
 
 func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3189,7 @@ func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulersResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListSchedulersResponse) GetSchedulers() []*SchedulerInfo {
@@ -3260,7 +3221,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3233,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3246,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 type ListNodesResponse struct {
@@ -3299,7 +3260,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3272,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3285,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -3373,7 +3334,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3346,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3359,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -3506,7 +3467,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3479,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3492,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -3584,7 +3545,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3557,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3570,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -3648,7 +3609,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3621,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3634,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type MarkNodesDeadRequest struct {
@@ -3690,7 +3651,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3663,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3676,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -3747,7 +3708,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3720,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3733,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 type RevokeNodeRequest struct {
@@ -3788,7 +3749,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3761,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3774,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -3845,7 +3806,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3818,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3831,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type TransferLeaderRequest struct {
@@ -3887,7 +3848,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +3860,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +3873,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -3945,7 +3906,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +3918,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +3931,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -3988,7 +3949,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +3961,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +3974,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 type GetSettingsResponse struct {
@@ -4030,7 +3991,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4003,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4016,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4092,7 +4053,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4065,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4078,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -4150,7 +4111,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4123,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4136,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4196,7 +4157,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4169,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4182,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -4240,7 +4201,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4213,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4226,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -4293,7 +4254,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4266,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4279,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -4365,7 +4326,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4338,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4351,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -4510,12 +4471,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
 	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrinkJ\x04\b\x06\x10\tJ\x04\b\x14\x10\x15\"N\n" +
 	"\x15SubmitChangesResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"\x8e\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.chunksched.v1.SubmitResultR\aresults\"\x88\x01\n" +
 	"\fSubmitResult\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
-	"\bconflict\x18\x03 \x01(\v2\x1d.chunksched.v1.ConflictDetailR\bconflict\"\x10\n" +
-	"\x0eConflictDetail\"n\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
+	"\bconflict\x18\x03 \x01(\v2\x17.chunksched.v1.ConflictR\bconflict\"n\n" +
 	"\x10GetChangeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\x12\x1d\n" +
@@ -4784,7 +4744,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -4812,51 +4772,51 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*SubmitChangesRequest)(nil),   // 23: chunksched.v1.SubmitChangesRequest
 	(*SubmitChangesResponse)(nil),  // 24: chunksched.v1.SubmitChangesResponse
 	(*SubmitResult)(nil),           // 25: chunksched.v1.SubmitResult
-	(*ConflictDetail)(nil),         // 26: chunksched.v1.ConflictDetail
-	(*GetChangeRequest)(nil),       // 27: chunksched.v1.GetChangeRequest
-	(*GetChangeResponse)(nil),      // 28: chunksched.v1.GetChangeResponse
-	(*ListChangesRequest)(nil),     // 29: chunksched.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 30: chunksched.v1.ListChangesResponse
-	(*CancelChangeRequest)(nil),    // 31: chunksched.v1.CancelChangeRequest
-	(*CancelChangeResponse)(nil),   // 32: chunksched.v1.CancelChangeResponse
-	(*ListChunksRequest)(nil),      // 33: chunksched.v1.ListChunksRequest
-	(*ListChunksResponse)(nil),     // 34: chunksched.v1.ListChunksResponse
-	(*ChunkInfo)(nil),              // 35: chunksched.v1.ChunkInfo
-	(*ReplicaInfo)(nil),            // 36: chunksched.v1.ReplicaInfo
-	(*ExplainChunkRequest)(nil),    // 37: chunksched.v1.ExplainChunkRequest
-	(*ExplainChunkResponse)(nil),   // 38: chunksched.v1.ExplainChunkResponse
-	(*GetStatusRequest)(nil),       // 39: chunksched.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 40: chunksched.v1.GetStatusResponse
-	(*WorkerProblem)(nil),          // 41: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),               // 42: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),        // 43: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),          // 44: chunksched.v1.SchedulerInfo
-	(*ListSchedulersRequest)(nil),  // 45: chunksched.v1.ListSchedulersRequest
-	(*ListSchedulersResponse)(nil), // 46: chunksched.v1.ListSchedulersResponse
-	(*ListNodesRequest)(nil),       // 47: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 48: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 49: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 50: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 51: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 52: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 53: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 54: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 55: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 56: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 57: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 58: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 59: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 60: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 61: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 62: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 63: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 64: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 65: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 66: chunksched.v1.RestoreResponse
-	nil,                            // 67: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 68: chunksched.v1.Dataset
-	(*Change)(nil),                 // 69: chunksched.v1.Change
-	(*ChangeRequest)(nil),          // 70: chunksched.v1.ChangeRequest
+	(*GetChangeRequest)(nil),       // 26: chunksched.v1.GetChangeRequest
+	(*GetChangeResponse)(nil),      // 27: chunksched.v1.GetChangeResponse
+	(*ListChangesRequest)(nil),     // 28: chunksched.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),    // 29: chunksched.v1.ListChangesResponse
+	(*CancelChangeRequest)(nil),    // 30: chunksched.v1.CancelChangeRequest
+	(*CancelChangeResponse)(nil),   // 31: chunksched.v1.CancelChangeResponse
+	(*ListChunksRequest)(nil),      // 32: chunksched.v1.ListChunksRequest
+	(*ListChunksResponse)(nil),     // 33: chunksched.v1.ListChunksResponse
+	(*ChunkInfo)(nil),              // 34: chunksched.v1.ChunkInfo
+	(*ReplicaInfo)(nil),            // 35: chunksched.v1.ReplicaInfo
+	(*ExplainChunkRequest)(nil),    // 36: chunksched.v1.ExplainChunkRequest
+	(*ExplainChunkResponse)(nil),   // 37: chunksched.v1.ExplainChunkResponse
+	(*GetStatusRequest)(nil),       // 38: chunksched.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 39: chunksched.v1.GetStatusResponse
+	(*WorkerProblem)(nil),          // 40: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),               // 41: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),        // 42: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),          // 43: chunksched.v1.SchedulerInfo
+	(*ListSchedulersRequest)(nil),  // 44: chunksched.v1.ListSchedulersRequest
+	(*ListSchedulersResponse)(nil), // 45: chunksched.v1.ListSchedulersResponse
+	(*ListNodesRequest)(nil),       // 46: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 47: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),             // 48: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),            // 49: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),       // 50: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 51: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),   // 52: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),  // 53: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),      // 54: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),     // 55: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),  // 56: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 57: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),     // 58: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),    // 59: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),  // 60: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 61: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),          // 62: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),         // 63: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),         // 64: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),        // 65: chunksched.v1.RestoreResponse
+	nil,                            // 66: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 67: chunksched.v1.Dataset
+	(*Change)(nil),                 // 68: chunksched.v1.Change
+	(*ChangeRequest)(nil),          // 69: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),               // 70: chunksched.v1.Conflict
 	(*KeyRange)(nil),               // 71: chunksched.v1.KeyRange
 	(*ChunkSpec)(nil),              // 72: chunksched.v1.ChunkSpec
 	(Liveness)(0),                  // 73: chunksched.v1.Liveness
@@ -4867,42 +4827,42 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*Settings)(nil),               // 78: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	68, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	68, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	68, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	68, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	67, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	67, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	67, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	67, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	68, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	69, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	67, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	68, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
 	13, // 7: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
 	16, // 8: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	67, // 9: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	70, // 10: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	69, // 11: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	70, // 12: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	66, // 9: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	69, // 10: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	68, // 11: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	69, // 12: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
 	25, // 13: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	69, // 14: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	26, // 15: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.ConflictDetail
-	69, // 16: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	69, // 17: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	69, // 18: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	68, // 14: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	70, // 15: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	68, // 16: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	68, // 17: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	68, // 18: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
 	71, // 19: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	35, // 20: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	34, // 20: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
 	71, // 21: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
 	72, // 22: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	36, // 23: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	35, // 23: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
 	73, // 24: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
 	74, // 25: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
 	75, // 26: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	35, // 27: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	44, // 28: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	43, // 29: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	41, // 30: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	42, // 31: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	44, // 32: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	44, // 33: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	49, // 34: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	50, // 35: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	34, // 27: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	43, // 28: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	42, // 29: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	40, // 30: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	41, // 31: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	43, // 32: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	43, // 33: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	48, // 34: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	49, // 35: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
 	76, // 36: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
 	77, // 37: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
 	78, // 38: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
@@ -4919,22 +4879,22 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	19, // 49: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
 	21, // 50: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
 	23, // 51: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	27, // 52: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	29, // 53: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	31, // 54: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	33, // 55: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	37, // 56: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	39, // 57: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	45, // 58: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	47, // 59: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	51, // 60: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	53, // 61: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	55, // 62: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	57, // 63: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	59, // 64: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	61, // 65: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	63, // 66: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	65, // 67: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	26, // 52: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	28, // 53: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	30, // 54: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	32, // 55: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	36, // 56: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	38, // 57: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	44, // 58: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	46, // 59: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	50, // 60: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	52, // 61: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	54, // 62: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	56, // 63: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	58, // 64: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	60, // 65: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	62, // 66: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	64, // 67: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
 	1,  // 68: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
 	3,  // 69: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
 	5,  // 70: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
@@ -4946,22 +4906,22 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	20, // 76: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
 	22, // 77: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
 	24, // 78: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	28, // 79: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	30, // 80: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	32, // 81: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	34, // 82: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	38, // 83: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	40, // 84: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	46, // 85: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	48, // 86: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	52, // 87: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	54, // 88: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	56, // 89: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	58, // 90: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	60, // 91: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	62, // 92: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	64, // 93: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	66, // 94: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	27, // 79: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	29, // 80: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	31, // 81: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	33, // 82: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	37, // 83: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	39, // 84: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	45, // 85: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	47, // 86: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	51, // 87: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	53, // 88: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	55, // 89: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	57, // 90: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	59, // 91: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	61, // 92: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	63, // 93: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	65, // 94: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
 	68, // [68:95] is the sub-list for method output_type
 	41, // [41:68] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
@@ -4977,14 +4937,14 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_chunksched_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   68,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
