@@ -66,12 +66,13 @@ groups:
           summary: "Only {{ $value }} of the 3 schedulers are ready"
           runbook: docs/operations.md#chunkschedschedulerdown
 
-      - alert: ChunkschedCommitsLost
-        expr: max by (job) (chunksched_lost_commits) > 0
+      - alert: ChunkschedRecoveryWaiting
+        expr: max by (job) (chunksched_restoring) > 0
+        for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The schedulers have lost commits, and have stopped publishing"
-          runbook: docs/operations.md#chunkschedcommitslost
+          summary: "A recovery has not published its first snapshot"
+          runbook: docs/operations.md#chunkschedrecoverywaiting
 
       - alert: ChunkschedWatermarkStalled
         expr: >-

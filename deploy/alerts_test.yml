@@ -49,7 +49,7 @@ tests:
       - {series: 'chunksched_faulty_worker{job="c",worker="w"}', values: _x5 1x395}
       - {series: 'chunksched_origin_failing{job="c"}', values: 0x5 1x395}
       - {series: 'chunksched_wrong_objects{job="c"}', values: 0x5 1x395}
-      - {series: 'chunksched_lost_commits{job="c"}', values: 0x5 1x395}
+      - {series: 'chunksched_restoring{job="c"}', values: 0x5 1x395}
       - {series: 'chunksched_silent_gateway{job="c",gateway="g"}', values: _x5 1x395}
       - {series: 'chunksched_gateways{job="c"}', values: 1x5 0x395}
       - {series: 'chunksched_gateway_requests_total{job="c",code="ok"}', values: 0+1000x400}
@@ -81,7 +81,7 @@ tests:
           - {labels: '{alertname="ChunkschedWorkerFaulty"}', value: 1}
           - {labels: '{alertname="ChunkschedOriginFailing"}', value: 1}
           - {labels: '{alertname="ChunkschedOriginObjectWrong"}', value: 1}
-          - {labels: '{alertname="ChunkschedCommitsLost"}', value: 1}
+          - {labels: '{alertname="ChunkschedRecoveryWaiting"}', value: 1}
           - {labels: '{alertname="ChunkschedGatewaySilent"}', value: 1}
           - {labels: '{alertname="ChunkschedNoGateway"}', value: 1}
           - {labels: '{alertname="ChunkschedGatewayStale"}', value: 1}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 )
 
@@ -47,7 +46,7 @@ func (r *Router) PinAllowingStale(ctx context.Context, minSnapshot uint64) (*Que
 
 func (r *Router) pinSnapshot(ctx context.Context, minSnapshot uint64, allowStale bool) (*Query, error) {
 	view := r.published.Load()
-	if minSnapshot > 0 && (view.Snapshot == nil || !nodeprotocol.HasReached(view.Snapshot.Number(), minSnapshot)) {
+	if minSnapshot > 0 && (view.Snapshot == nil || view.Snapshot.Number() < minSnapshot) {
 		settings := r.selector.Snapshot().Settings()
 		waitCtx, cancel := context.WithTimeout(ctx, settings.Cycle+max(settings.HeartbeatInterval, controlstream.MinPingInterval))
 		defer cancel()
@@ -68,7 +67,7 @@ func (r *Router) pinSnapshot(ctx context.Context, minSnapshot uint64, allowStale
 	if isStale && !allowStale {
 		return nil, newStaleError(view.Snapshot)
 	}
-	if number := view.Snapshot.Number(); !nodeprotocol.HasReached(number, minSnapshot) {
+	if number := view.Snapshot.Number(); number < minSnapshot {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
 	}
 	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: isStale, allowStale: allowStale, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil

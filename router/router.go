@@ -22,7 +22,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -189,7 +188,7 @@ func (r *Router) ClusterID() string { return r.published.Load().ClusterID }
 func (r *Router) WaitForSnapshot(ctx context.Context, minNumber uint64) (*Snapshot, error) {
 	for {
 		view := r.published.Load()
-		if view.Snapshot != nil && nodeprotocol.HasReached(view.Snapshot.Number(), minNumber) {
+		if view.Snapshot != nil && view.Snapshot.Number() >= minNumber {
 			return view.Snapshot, nil
 		}
 		select {

@@ -117,9 +117,6 @@ func (e *exchange) pinSnapshot(minNumber uint64) error {
 	if query != nil {
 		e.setQuery(query)
 	}
-	if err == nil && query.Snapshot().IsSkippedNumber(e.minSnapshot) {
-		return newProblem(codeHistoryExpired, "the schedulers have lost min_snapshot %d, so its changes may be missing; to accept that, continue with this answer's %s", e.minSnapshot, snapshotHeader)
-	}
 	return err
 }
 

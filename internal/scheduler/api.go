@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -32,14 +31,11 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*plac
 	}
 	s.mutex.Lock()
 	s.stampCommand(command)
-	isLeader, awaitsGateways := s.leadership != nil, s.core.AwaitsGateways()
+	isLeader := s.leadership != nil
 	s.mutex.Unlock()
 	if !isLeader {
 		// The node accepts proposals just before the core learns of its term.
 		return nil, consensus.ErrNotLeader
-	}
-	if awaitsGateways && command.GetSubmitChanges() != nil {
-		return nil, catalog.Errorf(catalog.Unavailable, "after an outage, the leader is waiting for the gateways' reports")
 	}
 	data, err := proto.Marshal(command)
 	if err != nil {

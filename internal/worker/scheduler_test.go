@@ -50,8 +50,6 @@ type scriptedScheduler struct {
 	quarantinedName string
 	// isRegistrationBlocked withholds assignments, but not heartbeats.
 	isRegistrationBlocked bool
-
-	areRevocationsUnknown bool
 }
 
 type workerRecord struct {
@@ -152,14 +150,13 @@ func (s *scriptedScheduler) answerMessage(name string, message *pb.WorkerMessage
 		s.number++
 	}
 	record.report, record.hasReportedAbsence = report, record.hasReportedAbsence || len(report.Absent) > 0
-	heartbeat := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{Number: s.number, RevocationsUnknown: s.areRevocationsUnknown}}}
+	heartbeat := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{Number: s.number}}}
 	if *sentNumber == s.number {
 		return []*pb.WorkerUpdate{heartbeat}
 	}
 	*sentNumber, record.assignedAt = s.number, time.Now()
 	full := &pb.Assignment{
-		RevocationsUnknown: s.areRevocationsUnknown,
-		Number:             s.number, Session: record.session, Incarnation: record.incarnation, Full: true,
+		Number: s.number, Session: record.session, Incarnation: record.incarnation, Full: true,
 		Entries: slices.Collect(maps.Values(record.entries)), Settings: s.settings.ToProto(), RevokedNodes: s.revoked,
 		Status: &pb.WorkerStatus{Reconciled: record.isReconciled, Reachable: s.probeError == "", ProbeError: s.probeError, Draining: report.Leaving},
 	}

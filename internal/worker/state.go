@@ -31,9 +31,6 @@ type storedState struct {
 	Leaving        bool     `json:"leaving"`
 	RevokedNodes   []string `json:"revoked_nodes"`
 	SchedulerNames []string `json:"scheduler_names,omitempty"`
-	// HasCompleteRevocations is false after an earlier release, which replaces RevokedNodes by a restored backup's.
-	HasCompleteRevocations bool `json:"has_complete_revocations,omitempty"`
-	AreRevocationsUnknown  bool `json:"revocations_unknown,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
 	Limits     Limits `json:"limits"`
 	Configured Limits `json:"configured"`
@@ -129,11 +126,8 @@ func (w *worker) requestSave() {
 // start, at each request, and when the worker stops.
 func (w *worker) saveStateChanges() {
 	saveState := func() error {
-		// The flag is stored after its list, and so loaded before it.
-		hasCompleteRevocations := w.hasCompleteRevocations.Load()
 		return w.state.updateState(func(state *storedState) {
 			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
-			state.HasCompleteRevocations, state.AreRevocationsUnknown = hasCompleteRevocations, w.areRevocationsUnknown.Load()
 		})
 	}
 	for isRunning := true; w.retryFileOperation("store the worker's state", saveState) && isRunning; {

@@ -23,20 +23,6 @@ func TestReplacedVersionIsServedAfterARestartWithoutSchedulers(t *testing.T) {
 	w.startProcess().requireServes(1, data)
 }
 
-func TestRevocationWarningIsStored(t *testing.T) {
-	w, _ := startWithReplica(t)
-	isStored := func() bool {
-		file, err := openStateFile(nil, w.config.DataDirectory, Limits{})
-		return err == nil && file.getState().AreRevocationsUnknown
-	}
-	w.scheduler.commitChange(func() { w.scheduler.areRevocationsUnknown = true })
-	w.waitUntil(isStored)
-	w.stop()
-	w.scheduler.commitChange(func() { w.scheduler.unavailable = true })
-	w.startProcess().stop()
-	assert.True(t, isStored())
-}
-
 func TestDamagedStateFilesPreventTheStart(t *testing.T) {
 	for name, key := range map[string]string{"worker.json": `"download_budget":`, "store.json": `"cluster_id":"`} {
 		t.Run(name, func(t *testing.T) {

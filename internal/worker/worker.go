@@ -43,11 +43,9 @@ type worker struct {
 	fetcher     *fetcher
 	queryServer *queryserver.Server
 	// settings lets a query read the core's settings without mutex.
-	settings               atomic.Pointer[settings.Settings]
-	metrics                metrics
-	hasCompleteRevocations atomic.Bool
-	areRevocationsUnknown  atomic.Bool
-	revokedNodes           atomic.Pointer[[]string]
+	settings     atomic.Pointer[settings.Settings]
+	metrics      metrics
+	revokedNodes atomic.Pointer[[]string]
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
@@ -109,8 +107,6 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	}
 	state := w.state.getState()
 	w.revokedNodes.Store(&state.RevokedNodes)
-	w.hasCompleteRevocations.Store(state.HasCompleteRevocations)
-	w.areRevocationsUnknown.Store(state.AreRevocationsUnknown)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
 	if err := w.createQueryServer(state.Limits.UploadLimit); err != nil {
@@ -146,7 +142,6 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
-		HasCompleteRevocations: state.HasCompleteRevocations, AreRevocationsUnknown: state.AreRevocationsUnknown,
 	}
 	for _, held := range w.store.ListCopies() {
 		described := w.describeCopy(held)
@@ -238,7 +233,6 @@ func (w *worker) Connected() {
 func (w *worker) Received(update *pb.WorkerUpdate) {
 	var revoked []string
 	var hasRevoked bool
-	isComplete := w.hasCompleteRevocations.Load()
 	w.runEvent(func(now time.Duration) {
 		if w.reconnecting {
 			// The stream ignores a Reconnect during its handshake.
@@ -246,13 +240,9 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			return
 		}
 		w.core.Receive(update, now)
-		if areUnknown := w.core.AreRevocationsUnknown(); w.areRevocationsUnknown.Swap(areUnknown) != areUnknown {
-			w.requestSave()
-		}
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
 			revoked, hasRevoked = w.core.GetRevokedNodes()
-			isComplete = w.core.HasCompleteRevocations()
 		}
 		w.logCondition()
 	})
@@ -263,9 +253,6 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 	if hasRevoked && !slices.Equal(revoked, *w.revokedNodes.Load()) {
 		w.revokedNodes.Store(&revoked)
 		w.credentials.SetRevokedNames(revoked)
-		w.requestSave()
-	}
-	if w.hasCompleteRevocations.Swap(isComplete) != isComplete {
 		w.requestSave()
 	}
 }
@@ -311,8 +298,12 @@ func (w *worker) SendHello(hello *pb.Hello) {
 	w.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: hello}})
 }
 
-// SendReport implements workercore.Output.
+// SendReport implements workercore.Output. A recovery counts a report as the promise never to
+// follow an earlier epoch, so one is dropped until its epoch is on disk.
 func (w *worker) SendReport(report *pb.WorkerReport) {
+	if nodeprotocol.GetEpoch(report.GetApplied()) > w.state.getState().Epoch {
+		return
+	}
 	w.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Report{Report: report}})
 }
 
@@ -343,6 +334,7 @@ func (w *worker) SaveCluster(clusterID string, number uint64) {
 	w.startFileTask(func() {
 		if w.retryFileOperation("store the cluster ID and the epoch", saveValues) {
 			close(saved)
+			w.runEvent(func(time.Duration) { w.core.RequestReport() })
 		}
 	})
 	w.clusterSaved = saved

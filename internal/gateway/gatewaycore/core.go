@@ -91,13 +91,11 @@ type Core struct {
 	// resynchronization from a lagging scheduler.
 	head *snapshot.Snapshot
 	// transfer is the full snapshot being received, or nil.
-	transfer      *snapshot.Snapshot
-	freshness     freshness
-	recentNumbers recentNumbers
+	transfer  *snapshot.Snapshot
+	freshness freshness
 
 	connected      bool
 	welcomed       bool
-	hasHeartbeat   bool
 	contactAt      time.Duration
 	acknowledgedAt time.Duration
 	contactBackoff int
@@ -152,14 +150,14 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), FeatureLevel: nodeprotocol.FeatureLevel,
-		HasNoChunks: c.current.VersionCount() == 0, AppliedChecksum: c.head.Checksum(),
+		HasNoChunks: c.current.VersionCount() == 0,
 	}}})
 	c.sendReport(now)
 }
 
 // StreamClosed records that the stream has ended. The gateway keeps serving.
 func (c *Core) StreamClosed() {
-	c.connected, c.welcomed, c.hasHeartbeat, c.transfer = false, false, false, nil
+	c.connected, c.welcomed, c.transfer = false, false, nil
 }
 
 // IsConnected reports whether the core has a stream that it has not abandoned.
@@ -233,7 +231,6 @@ func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
 	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
-	c.recentNumbers = nil
 	c.selector.SetSnapshot(empty)
 }
 
@@ -243,7 +240,7 @@ func (c *Core) checkSource(number uint64) error {
 		return errors.New("scheduler sent an update before Welcome")
 	}
 	if epoch, expected := nodeprotocol.GetEpoch(number), nodeprotocol.GetEpoch(c.current.Number()); epoch < expected {
-		return fmt.Errorf("scheduler is in restore epoch %d, expected at least %d", epoch, expected)
+		return fmt.Errorf("scheduler is in epoch %d, expected at least %d", epoch, expected)
 	}
 	return nil
 }
@@ -294,12 +291,10 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	if err := c.checkSource(heartbeat.GetNumber()); err != nil {
 		return err
 	}
-	c.hasHeartbeat = true
 	c.contactAt = now
 	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
 	if isAcknowledged {
 		c.acknowledgedAt, c.contactBackoff = now, 0
-		c.recentNumbers.addSample(c.current.Number(), c.freshness.newestAt, c.settings.Retention())
 	}
 	c.selector.startDisputeProbes(heartbeat.GetDisputedWorkers(), c.output.Probe, c.random, now)
 	if heartbeat.GetReportNow() {

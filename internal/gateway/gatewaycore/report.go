@@ -57,22 +57,6 @@ func (c *Core) getReportDeadline() time.Duration {
 	return min(c.reportedAt+c.settings.HeartbeatInterval, c.earlyReportAt)
 }
 
-// findRetentionStart returns a number that precedes the replacement of every retained version. It returns
-// nil if the snapshot is older than the retention, because all of those versions may have expired since.
-func (c *Core) findRetentionStart(now time.Duration) *uint64 {
-	if now > c.freshness.newestAt+c.settings.Retention() {
-		return nil
-	}
-	// A restore moves HistoryStart past the versions that it retains.
-	start := c.current.HistoryStart()
-	for chunk := range c.current.Versions() {
-		if chunk.ReplacedAt != 0 {
-			start = min(start, chunk.ReplacedAt-1)
-		}
-	}
-	return &start
-}
-
 // sendReport also starts the probes that are due, which continue without a stream.
 func (c *Core) sendReport(now time.Duration) {
 	c.reportedAt, c.earlyReportAt = now, timeline.Never
@@ -84,7 +68,6 @@ func (c *Core) sendReport(now time.Duration) {
 	report := &pb.GatewayReport{
 		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:            c.current.Number(),
-		AppliedChecksum:    c.current.Checksum(),
 		BarrierRequested:   c.View().IsStale(now),
 		UnreachableWorkers: unreachable,
 		ProbeRequests:      c.selector.listProbeRequests(unreachable, now),
@@ -94,12 +77,6 @@ func (c *Core) sendReport(now time.Duration) {
 		ServingWorkers:     c.selector.takeServingWorkers(now),
 	}
 	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
-	if !c.hasHeartbeat && c.freshness.started {
-		// The scheduler may be restoring a backup that lacks some.
-		report.FormerRevocations = &pb.RevokedNames{Names: c.current.RevokedNodes(), Incomplete: c.current.AreRevocationsUnknown()}
-		report.FormerHistoryStart = c.findRetentionStart(now)
-		report.FormerRecentNumber = c.recentNumbers.findOldest(now, c.settings.Retention())
-	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
 		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}
 		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount, report.Sequence), durationpb.New(window)

@@ -78,23 +78,14 @@ const maxListedItems = 20
 // ListWarnings returns what an operator has to act on, or to know of.
 func ListWarnings(status *pb.GetStatusResponse) []string {
 	var warnings []string
-	if description := status.GetLostCommits(); description != "" {
-		warnings = append(warnings, description)
-	}
 	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
-		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; if their disks were lost, restore a backup", clusterID))
+		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; check --archive and --origin; if the archive was lost too, restore a backup", clusterID))
 	}
 	if status.GetMassFailure() {
 		warnings = append(warnings, "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
 	}
 	if status.GetRestoring() {
-		warnings = append(warnings, "a restore is waiting for "+cmp.Or(status.GetRestoreWaitingReason(), "the workers' inventories"))
-	}
-	if status.GetRevocationsUnknown() {
-		warnings = append(warnings, "too few nodes have reported the revocations that followed the backup: repeat them")
-	}
-	if status.GetPublishersPaused() {
-		warnings = append(warnings, "publishers are paused: repeat the cancellations and changes that followed the backup as an administrator, and then run 'resume deletions'")
+		warnings = append(warnings, "a recovery is waiting for "+cmp.Or(status.GetRestoreWaitingReason(), "the workers' inventories"))
 	}
 	if status.GetGateways() == 0 {
 		warnings = append(warnings, "no gateway is in contact")

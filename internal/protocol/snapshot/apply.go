@@ -75,10 +75,9 @@ func (s *Snapshot) checkSequence(delta *pb.SnapshotDelta) error {
 }
 
 func (s *Snapshot) isUnchangedBy(delta *pb.SnapshotDelta) bool {
-	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions) + len(delta.SkippedRanges)
+	entryCount := len(delta.Datasets) + len(delta.Workers) + len(delta.RemovedWorkers) + len(delta.Chunks) + len(delta.ExpiredVersions)
 	if entryCount > 0 || delta.Full || delta.Settings != nil {
 		return false
 	}
-	return delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion && delta.ProofsRequired == s.proofsRequired &&
-		delta.RevocationsUnknown == s.areRevocationsUnknown
+	return delta.HistoryStart <= s.historyStart && delta.LastVersion <= s.lastVersion && delta.ProofsRequired == s.proofsRequired
 }

@@ -53,11 +53,6 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 	e.historyStart = max(e.historyStart, delta.HistoryStart)
 	e.lastVersion = max(e.lastVersion, delta.LastVersion)
 	e.proofsRequired = e.proofsRequired || delta.ProofsRequired
-	// Of a full snapshot, only the first page needs to have the flag.
-	e.areRevocationsUnknown = delta.RevocationsUnknown || delta.Full && e.areRevocationsUnknown
-	if len(delta.SkippedRanges) > 0 {
-		e.skippedRanges = delta.SkippedRanges
-	}
 	if delta.Settings != nil {
 		if err := e.setConfig(delta.Settings, delta.RevokedNodes); err != nil {
 			return err

@@ -29,9 +29,9 @@ func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 
 // ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot
 // `number`, with their current replicas. ok is false unless number is in
-// [HistoryStart, Number], not skipped, and in the same epoch, because a restore loses history.
+// [HistoryStart, Number] and in the same epoch, because a recovery loses commits.
 func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (chunks iter.Seq[*Chunk], ok bool) {
-	if number < s.historyStart || number > s.number || s.IsSkippedNumber(number) || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(s.number) {
+	if number < s.historyStart || number > s.number || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(s.number) {
 		return nil, false
 	}
 	index := s.Dataset(dataset)

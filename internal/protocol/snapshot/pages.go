@@ -51,8 +51,7 @@ func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
 	return func(yield func(*pb.SnapshotDelta) bool) {
 		p := pager{yield: yield, page: &pb.SnapshotDelta{
 			Number: s.number, Full: true, Settings: s.config.message, RevokedNodes: s.config.revokedNodes,
-			HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired, SkippedRanges: s.skippedRanges,
-			RevocationsUnknown: s.areRevocationsUnknown,
+			HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired,
 		}}
 		for dataset := range s.Datasets() {
 			if !p.reserveEntry(len(dataset.Name) + len(dataset.KeyField)) {

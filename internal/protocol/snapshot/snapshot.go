@@ -144,20 +144,17 @@ type content struct {
 	// partial is true between the first and the last page of a full snapshot.
 	partial bool
 	// entrySum is the sum of the hashes of all datasets, workers and chunks.
-	entrySum              checksums
-	proofsRequired        bool
-	areRevocationsUnknown bool
-	historyStart          uint64
-	lastVersion           uint64
-	lastChange            uint64
-	config                *clusterConfig
-	datasets              *btree.Map[string, *Dataset]
-	workers               tree[*Worker]
-	versions              tree[versionLocation]
+	entrySum       checksums
+	proofsRequired bool
+	historyStart   uint64
+	lastVersion    uint64
+	lastChange     uint64
+	config         *clusterConfig
+	datasets       *btree.Map[string, *Dataset]
+	workers        tree[*Worker]
+	versions       tree[versionLocation]
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts tree[int]
-	// skippedRanges is as in pb.SnapshotDelta.
-	skippedRanges []uint64
 }
 
 // versionLocation locates a version in its dataset's indexes. It is not a pointer,
@@ -197,9 +194,6 @@ func (s *Snapshot) Settings() settings.Settings { return s.config.settings }
 // RevokedNodes returns the revoked names, sorted.
 func (s *Snapshot) RevokedNodes() []string { return s.config.revokedNodes }
 
-// AreRevocationsUnknown reports whether RevokedNodes may lack names that were revoked before a restore.
-func (s *Snapshot) AreRevocationsUnknown() bool { return s.areRevocationsUnknown }
-
 // IsRevoked reports whether the node name is revoked.
 func (s *Snapshot) IsRevoked(name string) bool {
 	_, found := slices.BinarySearch(s.config.revokedNodes, name)
@@ -224,16 +218,6 @@ func (s *Snapshot) LastChange() uint64 { return s.lastChange }
 func (s *Snapshot) Dataset(name string) *Dataset {
 	dataset, _ := s.datasets.Get(name)
 	return dataset
-}
-
-// IsSkippedNumber reports whether only a commit that the schedulers have lost can have had number.
-func (s *Snapshot) IsSkippedNumber(number uint64) bool {
-	for index := 1; index < len(s.skippedRanges); index += 2 {
-		if s.skippedRanges[index-1] < number && number < s.skippedRanges[index] {
-			return true
-		}
-	}
-	return false
 }
 
 // HasDatasets counts deleted datasets too.

@@ -188,7 +188,7 @@ func (h *harness) planCycle() *planner.Step {
 	if index := len(h.numberAt) - 1 - int(h.Retention().Seconds()); index >= 0 {
 		h.ExpiredNumber = h.numberAt[index]
 	}
-	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasGatewayPartition: h.hasGatewayPartition, HasInventories: true}
+	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasGatewayPartition: h.hasGatewayPartition}
 	step.AreProbeRequestsConfirmed, step.PartitionedSites = h.areProbeRequestsConfirmed, h.partitionedSites
 	for worker := range h.Workers() {
 		if worker.Liveness == placement.Alive && !h.overdue[worker] {

@@ -44,7 +44,6 @@ type Planner struct {
 	hotspots  hotspots
 	balancer  balancer
 	siteMover siteMover
-	reclaimer reclaimer
 
 	// tasks has an entry for each version that is not settled.
 	tasks map[*placement.Version]*task
@@ -254,11 +253,6 @@ func (p *Planner) Plan(step *Step) {
 	p.expireFlapping()
 	if p.state.IsRestoring() {
 		p.reviewVersions()
-		if step.HasInventories && !p.settings.PauseDownloads {
-			p.serveRestoredChunks()
-			p.reclaimSpace()
-			step.NeedsDiscardedSpace = p.reclaimer.isNeeded
-		}
 		return
 	}
 	p.adjustExtraReplicas()
@@ -273,19 +267,6 @@ func (p *Planner) Plan(step *Step) {
 	if p.canRebalance() {
 		p.balanceFill()
 		p.moveBetweenSites()
-	}
-}
-
-// serveRestoredChunks orders only the downloads for which the end of a restore waits.
-func (p *Planner) serveRestoredChunks() {
-	p.serveQueue(unavailable)
-	if len(p.queues[unavailable].demands) > 0 {
-		// The discarded versions keep their space, so further copies may not fit.
-		return
-	}
-	p.serveQueue(lastCopy)
-	if !p.step.MassFailure {
-		p.serveQueue(repair)
 	}
 }
 

@@ -24,11 +24,7 @@ type Step struct {
 	PartitionedSites map[string]bool
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
-	// HasInventories lets a restore download the chunks that the workers lack.
-	HasInventories bool
-	Operations     []*pb.Operation
-	// NeedsDiscardedSpace is set by the planner if a restored replica fits only in the space of discarded versions.
-	NeedsDiscardedSpace bool
+	Operations            []*pb.Operation
 }
 
 // Add appends an operation.

@@ -80,14 +80,6 @@ type Config struct {
 	// GetCommonCommandVersion returns the newest command version that every scheduler
 	// applies. Nil means that all run this release.
 	GetCommonCommandVersion func() uint32
-	// HasDifferingPeer reports whether another scheduler's state differs from this one's. It may be nil.
-	HasDifferingPeer func() bool
-	// MayHaveLostCommits reports whether two schedulers have started without proof of their disks.
-	// It may be nil, and otherwise needs ReadWallClock.
-	MayHaveLostCommits func() bool
-	// CountJointRecoveries returns how often both other schedulers have started together without
-	// proof of their disks. It may be nil, and otherwise needs ReadWallClock.
-	CountJointRecoveries func() uint64
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
@@ -106,17 +98,9 @@ type Core struct {
 	commitTimes, barrierTimes timeline.Timeline
 	// timers are those of the last periodic barrier, or nil.
 	timers *pb.LeaderTimers
-	// A term that starts after lossCheckDueAt follows an outage; see lost_commits.go.
-	lossCheckDueAt time.Duration
-	// recoveryCountAtSkip is the result of CountJointRecoveries at the last barrier that skipped numbers.
-	recoveryCountAtSkip uint64
-	// isLossCheckRunning is awaits_gateways of the last barrier.
-	isLossCheckRunning bool
 
 	runningChecks     runningChecks
 	runningAuditCount int
-	// delayedSettingsCallCount postpones the end of a restore while it is positive.
-	delayedSettingsCallCount int
 
 	workers   streamSet[*workerStream]
 	gateways  streamSet[*gatewayStream]
@@ -159,13 +143,6 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 
 // Committed handles a command that the machine has just applied.
 func (c *Core) Committed(commit *Commit, now time.Duration) {
-	if barrier := commit.Command.GetBarrier(); barrier != nil {
-		c.isLossCheckRunning = barrier.GetAwaitsGateways()
-		if barrier.GetSkipUnixMilliseconds() != 0 {
-			c.recoveryCountAtSkip = c.countJointRecoveries()
-		}
-		c.discardDisputedChecksums()
-	}
 	if commit.Delta != nil {
 		c.commitTimes.Record(c.state.Number(), now)
 		c.commitTimes.Trim(now - c.state.Retention())

@@ -31,12 +31,12 @@ func (l *leader) runDueCycle(now time.Duration) {
 	default:
 		l.burstRefilledAt = max(l.burstRefilledAt, now) + l.settings.Cycle/extraCyclesPerPeriod
 	}
-	if !l.advanceLossCheck(now) {
-		l.extraCycleAt = timeline.Never
-		return
-	}
 	step := l.planStep(now)
 	l.extraCycleAt = timeline.Never
+	if l.state.IsRestoring() && (step.IsHalfFull() || len(step.Operations) > 0 && !l.planner.IsIdle()) {
+		// Gateways get no commit of a recovery, so its rate of cycles needs no limit.
+		l.extraCycleAt, l.burstRefilledAt = now, now
+	}
 	if len(step.Operations) > 0 {
 		l.isCycleInFlight = true
 		cycle := &pb.Cycle{Term: l.term, Base: l.state.Number(), ExpiredNumber: step.ExpiredNumber, Operations: step.Operations}
@@ -49,10 +49,9 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	step.AreProbeRequestsConfirmed, step.PartitionedSites = l.workers.areProbeRequestsConfirmed, l.workers.partitionedSites
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
-	step.MassFailure = l.isMassFailure(now)
+	step.MassFailure = l.isMassFailure(now) || l.awaitsInventories(now)
 	// The first publication would end the wait for a restore, and a change can precede the first refused node.
 	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
-	l.advanceRestore(step)
 	l.addWorkerOperations(step)
 	if l.state.HasVersion2() {
 		l.advanceUpgrade(step)
@@ -64,8 +63,8 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	// A drop relies on the liveness of the other holders.
 	if l.areVerdictsCurrent(now) {
 		l.collector.Plan(step)
-		l.finishRestore(step)
 	}
+	l.advanceRecovery(step)
 	return step
 }
 

@@ -39,8 +39,6 @@ type gatewayTracker struct {
 	startNumber uint64
 	// hasReported is false for a gateway that is known only from an earlier term.
 	hasReported bool
-	// differsSince is the time of the first of its consecutive reports of a lost snapshot, or zero.
-	differsSince time.Duration
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
 	// unreachableWorkers is the last list that was recorded.
@@ -108,9 +106,6 @@ func (l *leader) trackGatewayProcess(report *pb.GatewayReport, now time.Duration
 }
 
 func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duration) {
-	l.observeAbandonedGateway(report.GetApplied())
-	l.observeGatewayHistory(report)
-	l.receiveRevocations(report.GetName(), witness{gateway: report.GetName()}, report.GetFormerRevocations())
 	tracker := l.trackGatewayProcess(report, now)
 	age := tracker.sequence - report.GetSequence()
 	if age > 0 && age <= maxSequenceGap {
@@ -120,11 +115,10 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	tracker.site, tracker.featureLevel = truncateMessage(report.GetSite()), report.GetFeatureLevel()
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported = true
-	l.observeGatewaySnapshot(report, tracker, now)
 	if report.GetBarrierRequested() && !l.isGatewayLagging(tracker, now) {
 		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
 	}
-	// A restore reassigns the IDs of the workers that joined after the backup.
+	// A recovery reassigns the IDs of workers.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
 		l.requestProbes(tracker, report.GetProbeRequests(), now)
 		l.recordGatewayFailures(tracker, report.GetUnreachableWorkers(), now)
@@ -155,7 +149,7 @@ func (l *leader) isGatewayLagging(tracker *gatewayTracker, now time.Duration) bo
 }
 
 // getServedNumber returns the lowest number among the gateways that are not lagging.
-// Gateways get no snapshot during a restore, so their lag counts from its end.
+// Gateways get no snapshot during a recovery, so their lag counts from its end.
 func (l *leader) getServedNumber(now time.Duration) uint64 {
 	if l.state.IsRestoring() {
 		return 0
@@ -163,7 +157,7 @@ func (l *leader) getServedNumber(now time.Duration) uint64 {
 	served := l.state.Number()
 	for _, processes := range l.gateways.byName.Scan {
 		for _, tracker := range processes {
-			if number := max(tracker.applied, tracker.startNumber); number < served && (now < l.restore.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
+			if number := max(tracker.applied, tracker.startNumber); number < served && (now < l.recovery.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
 				served = number
 			}
 		}

@@ -24,8 +24,6 @@ const (
 type gatewayStream struct {
 	streamHeader
 	featureLevel uint32
-	// appliedChecksum is that of the Hello.
-	appliedChecksum uint64
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
 	// unacknowledged holds the reports that no barrier has followed, oldest first.
@@ -56,7 +54,6 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 		return nil
 	}
 	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}
-	stream.appliedChecksum = hello.GetAppliedChecksum()
 	c.gateways.add(stream)
 	c.synchronizeGateway(stream)
 	return nil
@@ -76,7 +73,6 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		return
 	}
 	report.Name, report.FeatureLevel = stream.name, stream.featureLevel
-	report.FormerRevocations = c.trimRevocations(report.GetFormerRevocations())
 	if len(stream.unacknowledged) == maxUnacknowledged {
 		stream.unacknowledged = stream.unacknowledged[1:]
 	}
@@ -87,21 +83,13 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	c.queueGatewayReport(report, confirmsChange, now)
 }
 
-// withholdsSnapshots reports whether gateways keep routing by snapshots of another history.
-func (c *Core) withholdsSnapshots() bool { return c.state.IsRestoring() || c.state.HasLostCommits() }
-
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
 // it or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.withholdsSnapshots() || c.state.Number() < stream.applied {
+	if c.state.IsRestoring() || c.state.Number() < stream.applied {
 		return
 	}
-	// An outdated gateway keeps its stream if its reports can show a loss.
-	if c.state.IsSkippedNumber(stream.applied) || c.isLostSnapshot(stream.applied, stream.appliedChecksum) || c.closeOutdatedGateway(stream) {
-		return
-	}
-	// An earlier release would answer from the empty cluster, which a later one knows not to do.
-	if stream.featureLevel < restoreFeatureLevel && c.isEmpty() {
+	if c.closeOutdatedGateway(stream) {
 		return
 	}
 	stream.isSynchronized = true
@@ -131,7 +119,7 @@ func (c *Core) expireSharedSnapshot() {
 
 func (c *Core) pushDelta(commit *Commit) {
 	c.expireSharedSnapshot()
-	mayOutdateGateways := len(commit.Datasets) > 0 || len(commit.Delta.GetSkippedRanges()) > 0
+	mayOutdateGateways := len(commit.Datasets) > 0
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
 	for _, stream := range slices.Clone(c.gateways.all) {
 		switch {
@@ -156,13 +144,7 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier, now time.Duration) {
 			batch = id.GetSequence()
 		}
 	}
-	if barrier.GetAwaitsGateways() {
-		batch = 0
-	} else if batch != 0 {
-		c.lossCheckDueAt = now + c.state.Settings().SilenceTimeout()
-	}
 	for _, stream := range c.gateways.all {
-		stream.isSynchronized = stream.isSynchronized && !c.state.HasLostCommits()
 		if !stream.isSynchronized {
 			continue
 		}

@@ -25,9 +25,6 @@ type harness struct {
 	core    *schedulercore.Core
 	machine *schedulercore.Machine
 	now     time.Duration
-	// These are the answers of consensus after restartFromCheckpoint.
-	mayHaveLostCommits, hasDifferingPeer bool
-	jointRecoveryCount                   uint64
 	// isPartitioned holds proposals back.
 	isPartitioned bool
 	proposals     []*pb.Command
@@ -145,8 +142,7 @@ func (h *harness) restartFromCheckpoint() {
 	require.NoError(h.t, err)
 	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
 	h.core = schedulercore.New(schedulercore.Config{
-		Session: 1, ReadWallClock: h.readWallClock, CountJointRecoveries: func() uint64 { return h.jointRecoveryCount },
-		MayHaveLostCommits: func() bool { return h.mayHaveLostCommits }, HasDifferingPeer: func() bool { return h.hasDifferingPeer },
+		Session: 1, ReadWallClock: h.readWallClock,
 	}, h.machine, h, h.now)
 	h.core.BecomeLeader(1, h.now)
 	for index := range h.workers {

@@ -10,12 +10,16 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file decides which nodes belong to this cluster. Schedulers that have lost all their
-// disks start a new one, which must not pass for the former, and must bind no node for good.
+// This file decides which nodes belong to this cluster. Schedulers that have lost their disks and
+// their archive start a new one, which must not pass for the former, and must bind no node for good.
 
 // foreignNodeTimeouts is how long a refused node counts as waiting, in silence timeouts. It
 // tries each scheduler about once in each.
 const foreignNodeTimeouts = 5
+
+// maxEpochIncrease bounds the recoveries that nodes can prove to have followed a backup.
+// Without it, one false Hello would use up all epochs.
+const maxEpochIncrease = 100
 
 // foreignNode is a node that was refused for its cluster ID.
 type foreignNode struct {
@@ -52,6 +56,9 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 			"node %q belongs to cluster %.100q, and this is cluster %q: restore that cluster's backup, or empty the node's data directory",
 			name, hello.GetClusterId(), clusterID)
 	}
+	if epoch, own := nodeprotocol.GetEpoch(hello.GetApplied()), nodeprotocol.GetEpoch(c.state.Number()); epoch > own && !c.namesOtherCluster(hello) {
+		return nil, catalog.Errorf(catalog.Unavailable, "node %q has epoch %d, and this scheduler has epoch %d", name, epoch, own)
+	}
 	return &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil
 }
 
@@ -65,14 +72,6 @@ func (c *Core) wasRestored() bool { return nodeprotocol.GetEpoch(c.state.Number(
 
 func (c *Core) hasPublished() bool {
 	return c.machine.routing.VersionCount() > 0 || c.machine.routing.HistoryStart() > 0
-}
-
-// isEmpty reports whether the cluster has neither a dataset nor a worker.
-func (c *Core) isEmpty() bool {
-	for range c.state.Workers() {
-		return false
-	}
-	return !c.machine.routing.HasDatasets()
 }
 
 // recordForeignNode follows the refusal of a node for its cluster ID.

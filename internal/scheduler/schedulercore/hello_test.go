@@ -177,3 +177,45 @@ func TestPendingChangeIsNotPublishedWhileNodesAwaitARestore(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyClusterStopsAGatewayThatConnectedFirst(t *testing.T) {
+	h := newHarness(t, 0)
+	hello := newHello(0)
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	require.Error(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(false), h.now))
+	require.ErrorContains(t, h.closed[gatewayStream], "restore that cluster's backup")
+	hello.ClusterId, h.gatewayUpdates, h.fullSnapshots = "cluster", nil, nil
+	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	h.runFor(10 * time.Second)
+	require.Len(t, h.gatewayUpdates, 1)
+	assert.True(t, h.gatewayUpdates[0].GetWelcome().GetAwaitsRestore())
+	assert.Empty(t, h.fullSnapshots)
+}
+
+func TestNewGatewayNeverServesTheEmptyCluster(t *testing.T) {
+	for featureLevel := range uint32(nodeprotocol.FeatureLevel + 1) {
+		h := newHarness(t, 0)
+		hello := newHello(0)
+		hello.FeatureLevel = featureLevel
+		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+		h.runFor(time.Second)
+		require.Error(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(false), h.now))
+		// From level 2 on, a gateway answers no query from it: TestGatewayAnswersNoQueryUntilTheClusterHasADataset.
+		assert.Equal(t, featureLevel >= 2, len(h.fullSnapshots) > 0, "whether level %d got the empty snapshot", featureLevel)
+		require.ErrorContains(t, h.closed[gatewayStream], "restore that cluster's backup")
+
+		hello.ClusterId, h.gatewayUpdates, h.fullSnapshots = "cluster", nil, nil
+		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+		h.commitNumber()
+		h.runFor(10 * time.Second)
+		assert.Len(t, h.gatewayUpdates, 1, "level %d must get only its Welcome", featureLevel)
+		assert.Empty(t, h.fullSnapshots)
+	}
+}
+
+func (h *harness) reportFromGateway(stream schedulercore.StreamID, name string, applied uint64) {
+	hello := newHello(applied)
+	hello.FeatureLevel = nodeprotocol.FeatureLevel
+	require.NoError(h.t, h.core.OpenGatewayStream(stream, name, hello, h.now))
+	h.core.ReceiveGatewayReport(stream, &pb.GatewayReport{Sequence: 1, Applied: applied}, h.now)
+}

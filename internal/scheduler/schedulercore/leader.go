@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -29,9 +28,8 @@ type leader struct {
 	objects   objectTable
 	faults    faultTable
 	// sources holds the schedulers that forward reports, this one included.
-	sources []*batchSource
-	restore restoreProgress
-	loss    lossCheck
+	sources  []*batchSource
+	recovery recoveryProgress
 
 	formerInterval formerInterval
 
@@ -79,15 +77,9 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
-	l.restore = restoreProgress{
-		duration: time.Duration(core.timers.GetRestoreMilliseconds()) * time.Millisecond, measuredAt: now, firstEpoch: nodeprotocol.GetEpoch(current.Number()),
-		placement: restoredPlacement{
-			missingCount: int(core.timers.GetRestoreMissingReplicas()), progressAt: resumeTimer(core.timers.GetRestoreStallMilliseconds(), now),
-		},
-	}
+	l.recovery = resumeRecovery(core.timers, now)
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
-	l.beginLossCheck(now)
 	l.extendGrace(now)
 	l.grace.startedAt = resumeTimer(core.timers.GetGraceMilliseconds(), now)
 	if core.timers.GetOverloaded() {
@@ -143,7 +135,6 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 
 func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0}
-	l.commitLossCheck(barrier)
 	l.barrierCount++
 	l.extraBarrierAt = timeline.Never
 	if isPeriodic {
@@ -198,9 +189,6 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 	if commit.Err == nil && slices.ContainsFunc(commit.Command.GetCycle().GetOperations(), isSwitch) {
 		l.observeProofsRequired(now)
 	}
-	if commit.Command.GetMarkDead() != nil && commit.Err == nil {
-		l.observeMarkDead()
-	}
 	if l.isUrgentCommit(commit) {
 		l.requestCycle(now)
 	}
@@ -232,11 +220,9 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
-		l.observeNumber(report.GetApplied())
 		l.receiveWorkerReport(report, source, expectedNumber, now)
 	}
 	for _, report := range batch.GetGateways() {
-		l.observeNumber(report.GetApplied())
 		l.receiveGatewayReport(report, now)
 	}
 	for _, report := range batch.GetObjects() {

@@ -29,19 +29,6 @@ type Machine struct {
 	routing       *snapshot.Snapshot
 	history       []*pb.SnapshotDelta
 	historyChunks int
-	// checksums has those of the snapshots since the machine was loaded, by number modulo checksumCount.
-	checksums map[uint64]numberedChecksum
-}
-
-// checksumCount covers at least 100 minutes of commits.
-const checksumCount = 1 << 16
-
-type numberedChecksum struct{ number, checksum uint64 }
-
-// hasOtherChecksum is false if either checksum is unknown.
-func (m *Machine) hasOtherChecksum(number, checksum uint64) bool {
-	own := m.checksums[number%checksumCount]
-	return number != 0 && checksum != 0 && own.number == number && own.checksum != checksum
 }
 
 // Commit is an applied command.
@@ -56,7 +43,7 @@ type Commit struct {
 
 // NewMachine takes ownership of the state.
 func NewMachine(current *placement.State) *Machine {
-	m := &Machine{state: current, routing: snapshot.Empty(), checksums: map[uint64]numberedChecksum{}}
+	m := &Machine{state: current, routing: snapshot.Empty()}
 	if current.ClusterID() != "" {
 		for page := range current.RoutingPages() {
 			m.advance(page)
@@ -106,10 +93,6 @@ func (m *Machine) advance(delta *pb.SnapshotDelta) {
 		panic(fmt.Sprintf("commit %d gives an invalid routing snapshot: %v", delta.GetNumber(), err))
 	}
 	m.routing = next
-	// Before version 3, a gateway can get its snapshot from a scheduler that has diverged unnoticed.
-	if m.state.HasVersion3() {
-		m.checksums[next.Number()%checksumCount] = numberedChecksum{next.Number(), next.Checksum()}
-	}
 }
 
 // findDeltas returns the deltas that follow number, if they are all kept.

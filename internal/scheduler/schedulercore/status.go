@@ -31,7 +31,6 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
-	status.LostCommits = c.state.DescribeLostCommits()
 	l.countNodes(status, now)
 	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.explainUnreadableObject())
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {
@@ -48,8 +47,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		status.NextRepairSeconds = l.getTimeUntilDead(tracker, now).Seconds()
 		break
 	}
-	status.AwaitedClusterId, status.RestoreWaitingReason = c.getAwaitedClusterID(now), l.explainRestore()
-	status.PublishersPaused, status.RevocationsUnknown = c.state.ArePublishersPaused(), c.state.AreRevocationsUnknown()
+	status.AwaitedClusterId, status.RestoreWaitingReason = c.getAwaitedClusterID(now), l.recovery.waitingReason
 	status.Paused = l.settings.ListPaused()
 	if l.settings.Migrating {
 		status.Migration = l.describeMigration()

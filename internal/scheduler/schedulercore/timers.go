@@ -130,13 +130,10 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 	timers := &pb.LeaderTimers{
 		WorkerSilenceMilliseconds: map[uint32]int64{}, GatewaySilenceMilliseconds: map[string]int64{},
 		UpgradeMilliseconds: (now - l.upgrade.stageStartedAt).Milliseconds(), Overloaded: now < l.grace.overloadEndsAt,
-		RestoreMilliseconds: l.restore.duration.Milliseconds(),
+		RestoreMilliseconds: l.recovery.encodeTimer(now),
 	}
 	if l.isInGrace(now) {
 		timers.GraceMilliseconds = (now - l.grace.startedAt).Milliseconds()
-	}
-	if placement := &l.restore.placement; placement.missingCount > 0 && l.state.HasVersion3() {
-		timers.RestoreMissingReplicas, timers.RestoreStallMilliseconds = int64(placement.missingCount), (now - placement.progressAt).Milliseconds()
 	}
 	isSilent := func(heardAt time.Duration) bool {
 		return heardAt < now && heardAt <= max(l.startedAt, now-l.settings.OverdueTimeout())

@@ -105,11 +105,6 @@ func newOutdatedGatewayError(name string) error {
 // closeOutdatedGateway refuses a gateway that would ignore skipped numbers, or that
 // CheckDatasetDeletion did not know. It reports whether it closed the stream.
 func (c *Core) closeOutdatedGateway(stream *gatewayStream) bool {
-	if stream.featureLevel < restoreFeatureLevel && c.state.HasSkippedNumbers() {
-		c.closeStream(stream.id, catalog.Errorf(catalog.Conflict,
-			"gateway %q would accept the snapshot numbers that the schedulers skipped after a possible loss of commits: upgrade it", stream.name))
-		return true
-	}
 	if stream.featureLevel >= proofsFeatureLevel {
 		return false
 	}

@@ -19,14 +19,11 @@ const maxOrphanRecords = 50_000
 
 // receiveWorkerReport marks the worker as lagging if it has not applied expectedNumber.
 func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSource, expectedNumber uint64, now time.Duration) {
-	l.observeAbandonedWorker(report)
-	l.receiveRevocations(report.GetName(), witness{operator: report.GetOperator()}, report.GetFormerRevocations())
 	t := &l.workers
 	tracker := t.byName[report.GetName()]
 	if tracker == nil || tracker.session != report.GetSession() {
 		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
 			t.registrations = append(t.registrations, report)
-			l.observeStoredEpoch(report)
 		}
 		return
 	}
@@ -179,12 +176,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worke
 	// Unknown copies come first, because a removal makes the report too old for them.
 	for _, unknown := range l.listRecordableCopies(worker, report.GetUnknown()) {
 		if !isDead && applied >= worker.LastRemoval {
-			add(placement.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize()).FormerState = getFormerState(unknown)
-		}
-	}
-	for _, unknown := range report.GetUnknown() {
-		if unknown.GetVersion() > l.state.LastVersion() {
-			l.observeForeignNumber(unknown.GetVersion())
+			add(placement.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize())
 		}
 	}
 	for _, id := range report.GetComplete() {
@@ -210,14 +202,6 @@ func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worke
 	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		add(kind, 0, 0)
 	}
-}
-
-// getFormerState keeps only the states that show whether gateways read the copy.
-func getFormerState(unknown *pb.UnknownCopy) pb.ReplicaState {
-	if former := unknown.GetFormerState(); former == placement.Listed || former == placement.Retired {
-		return former
-	}
-	return pb.ReplicaState_REPLICA_STATE_UNSPECIFIED
 }
 
 // listRecordableCopies returns the unknown copies that still lack a record.
@@ -259,7 +243,7 @@ func getDrainOperation(worker *placement.Worker, report *pb.WorkerReport) pb.Ope
 	return pb.OperationKind_OPERATION_KIND_UNSPECIFIED
 }
 
-// isOtherObject detects a copy from a history that a repeated restore has lost, and
+// isOtherObject detects a copy from a history that was lost with its archive, and
 // whose ID has been issued again. It is never recorded, so its worker stays
 // unreconciled: the copy is neither served as this version nor deleted.
 func (l *leader) isOtherObject(unknown *pb.UnknownCopy) bool {

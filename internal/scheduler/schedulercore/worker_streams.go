@@ -30,8 +30,6 @@ type workerStream struct {
 	// isUnregistered means that the session has been told so.
 	isUnregistered bool
 	featureLevel   uint32
-	// omitsReplaced means that the assignments since the last full one pass through clearReplacedFlags.
-	omitsReplaced bool
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *catalog.Error.
@@ -70,11 +68,6 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		return
 	}
 	report.Name, report.Operator = stream.name, stream.operator
-	report.FormerRevocations = c.trimRevocations(report.GetFormerRevocations())
-	if report.GetIncarnation() == 0 {
-		// A restore needs the epoch on the worker's disk, which only the Hello has.
-		report.Applied = stream.applied
-	}
 	if report.GetSession() != stream.session {
 		stream.session, stream.incarnation = report.GetSession(), report.GetIncarnation()
 		stream.isSynchronized, stream.isUnregistered = false, false
@@ -119,14 +112,13 @@ func validateWorkerReport(report *pb.WorkerReport) error {
 // registered, or tells the worker that it no longer is.
 func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
 	stream.isSynchronized = false
-	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) || c.mayServeLostSnapshot(stream.applied) {
+	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) {
 		return
 	}
 	worker := c.state.WorkerByName(stream.name)
 	switch {
 	case worker != nil && worker.Session == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation):
 		stream.isSynchronized, stream.incarnation = true, worker.Incarnation
-		stream.omitsReplaced = stream.featureLevel < restoreFeatureLevel && c.isFormerSnapshotValid()
 		for _, page := range c.state.BuildFullAssignment(worker) {
 			c.sendAssignment(stream, page)
 		}
@@ -137,10 +129,7 @@ func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
-	message.Restoring, message.RevocationsUnknown = c.withholdsSnapshots(), c.state.AreRevocationsUnknown()
-	if stream.omitsReplaced {
-		message = clearReplacedFlags(message, c.state.WorkerByName(stream.name))
-	}
+	message.Restoring = c.state.IsRestoring()
 	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
 }
 
@@ -178,10 +167,10 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 }
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
-	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.withholdsSnapshots(), RevocationsUnknown: c.state.AreRevocationsUnknown()}
+	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
-		if !stream.isSynchronized || stream.omitsReplaced && !c.isFormerSnapshotValid() {
+		if !stream.isSynchronized {
 			c.synchronizeWorker(stream, now)
 		}
 		if stream.isSynchronized {

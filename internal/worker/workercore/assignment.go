@@ -58,7 +58,6 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	c.session.commandVersion = max(c.session.commandVersion, message.CommandVersion)
 	c.session.incarnation, c.session.checksum = message.Incarnation, message.Checksum
 	c.session.status = cmp.Or(message.Status, first.Status, c.session.status)
-	c.setRestoring(message.Restoring, message.RevocationsUnknown)
 	c.setApplied(message.Number, now)
 	if message.Full {
 		c.removeOtherEntries(entries, hadAssignment)
@@ -144,7 +143,7 @@ func (c *Core) applySettings(message *pb.Assignment, now time.Duration) error {
 		}
 	}
 	c.settings, c.hasCommittedSettings = parsed, true
-	c.revocations.setCommitted(message.RevokedNodes, message.Restoring)
+	c.revokedNodes = message.RevokedNodes
 	c.schedulePeriodicReport(now)
 	c.extendContact(now)
 	return nil

@@ -32,11 +32,9 @@ type Config struct {
 	Number    uint64
 	// RevokedNodes is the last result of GetRevokedNodes.
 	RevokedNodes []string
-	// HasCompleteRevocations and AreRevocationsUnknown are the last results of the methods of those names.
-	HasCompleteRevocations, AreRevocationsUnknown bool
-	Copies                                        []Copy
-	Partials                                      []Partial
-	Leaving                                       bool
+	Copies       []Copy
+	Partials     []Partial
+	Leaving      bool
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
@@ -81,9 +79,7 @@ type Core struct {
 	settings settings.Settings
 	// hasCommittedSettings is false while settings are defaults or from a Welcome.
 	hasCommittedSettings bool
-	revocations          revocationState
-	// isRestoring is that of the newest assignment or heartbeat.
-	isRestoring bool
+	revokedNodes         []string
 
 	clusterID string
 	// highestNumber never decreases, even across sessions.
@@ -156,7 +152,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		settings:         settings.Default(),
 		clusterID:        config.ClusterID,
 		highestNumber:    config.Number,
-		revocations:      revocationState{committed: config.RevokedNodes, isComplete: config.HasCompleteRevocations, areUnknown: config.AreRevocationsUnknown},
+		revokedNodes:     config.RevokedNodes,
 		replicas:         make(map[uint64]replica, len(config.Copies)),
 		linkCounts:       map[uint32]int{},
 		downloads:        map[uint64]*download{},

@@ -30,8 +30,6 @@ type replica struct {
 	file        fileState
 	replaced    bool
 	needsRoot   bool
-	// formerState is that of the last entry outside a restore.
-	formerState pb.ReplicaState
 	// linkGroup is zero unless the file is or was shared; see links.go.
 	linkGroup uint32
 	// difference is the report list that holds the version.
@@ -55,7 +53,6 @@ func (c *Core) setCharge(held *replica, charge int64) {
 // or a download ends here.
 func (c *Core) reconcile(version uint64, held replica) {
 	c.reconcileShadowedCopy(version, &held)
-	c.updateFormerState(&held)
 	d := c.downloads[version]
 	assigned := held.state == stateAssigned
 	if assigned && c.diskError != "" && d.failure == nil {

@@ -76,6 +76,9 @@ func (r *reporter) setFailed(version uint64, failed bool) {
 	}
 }
 
+// RequestReport makes the next report due early.
+func (c *Core) RequestReport() { c.reporter.changed = true }
+
 func (c *Core) getReportDeadline() time.Duration {
 	switch {
 	case !c.stream.open || c.session.id == 0:
@@ -120,7 +123,6 @@ func (c *Core) sendReport(now time.Duration) {
 		report.Spec = c.spec
 	} else {
 		c.addDifferences(report)
-		report.FormerRevocations = c.listFormerRevocations()
 	}
 	if c.reporter.changed {
 		c.reporter.changed, c.reporter.allowedAt = false, now+c.settings.Cycle/reportsPerCycle
@@ -143,7 +145,7 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 	}
 	for _, version := range listVersions(&c.reporter.versions[differenceUnknown], report) {
 		held := c.replicas[version]
-		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: held.charge, Fingerprint: held.fingerprint, FormerState: held.formerState})
+		report.Unknown = append(report.Unknown, &pb.UnknownCopy{Version: version, Size: held.charge, Fingerprint: held.fingerprint})
 	}
 	for _, version := range listVersions(&c.reporter.failed, report) {
 		report.Failures = append(report.Failures, c.downloads[version].failure)

@@ -54,7 +54,7 @@ func (c *Core) GetSettings() settings.Settings { return c.settings }
 // GetRevokedNodes returns the revoked names of the last assignment that had them.
 // known is false before the first.
 func (c *Core) GetRevokedNodes() (names []string, known bool) {
-	return c.revocations.listNames(), c.hasCommittedSettings
+	return c.revokedNodes, c.hasCommittedSettings
 }
 
 // ReplicaStatus describes one version that has an entry or a file.

@@ -14,7 +14,7 @@ import (
 // Reasons for Output.Reconnect.
 var (
 	ErrOtherCluster    = errors.New("the scheduler belongs to another cluster")
-	ErrLowerEpoch      = errors.New("the scheduler has a lower restore epoch")
+	ErrLowerEpoch      = errors.New("the scheduler has a lower epoch")
 	ErrProtocolVersion = errors.New("incompatible protocol version")
 	ErrInvalidUpdate   = errors.New("invalid update")
 	ErrContactTimeout  = errors.New("no heartbeat from the scheduler")
@@ -107,7 +107,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
 	c.clusterID, c.highestNumber = clusterID, 0
-	c.hasCommittedSettings, c.revocations = false, revocationState{}
+	c.hasCommittedSettings, c.revokedNodes = false, nil
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)
 }
@@ -125,9 +125,6 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		return err
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
-	if heartbeat.Number >= c.highestNumber {
-		c.setRestoring(heartbeat.Restoring, heartbeat.RevocationsUnknown)
-	}
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
 		c.setApplied(heartbeat.Number, now)
@@ -148,7 +145,7 @@ func (c *Core) checkEpoch(number uint64) error {
 func (c *Core) setApplied(number uint64, now time.Duration) {
 	if nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(c.highestNumber) {
 		c.output.SaveCluster(c.clusterID, number)
-		// A restore ended the last session, and not another process with this name.
+		// A recovery ended the last session, and not another process with this name.
 		c.evictionCount = 0
 	}
 	c.session.applied, c.highestNumber = number, number

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -39,17 +38,6 @@ func (h *harness) restartInEpoch(index int, epoch uint64) {
 	former := h.workers[index]
 	h.workers[index] = &scriptedWorker{name: former.name, session: former.session + 1}
 	require.NoError(h.t, h.core.OpenWorkerStream(schedulercore.StreamID(index), former.name, former.name, newHello(epoch<<40), h.now))
-}
-
-func TestRestoreExceedsTheEpochOfARestartedWorker(t *testing.T) {
-	for _, epoch := range []uint64{0, 1, 2} {
-		h := newHarness(t, 1)
-		h.restoreOnEmptySchedulers()
-		h.restartInEpoch(0, epoch)
-		h.runFor(20 * time.Second)
-		assert.Equal(t, epoch+1, nodeprotocol.GetEpoch(h.machine.State().Number()))
-		assert.False(t, h.machine.State().IsRestoring(), "epoch %d", epoch)
-	}
 }
 
 func TestRestartDuringARestoreKeepsTheEpoch(t *testing.T) {
@@ -90,21 +78,6 @@ func TestOneWorkerCannotPostponeTheEndOfARestore(t *testing.T) {
 			assert.False(t, h.machine.State().IsRestoring(), "restoring 30 s after repair_delay")
 		})
 	}
-}
-
-func TestOneWorkerCannotExhaustTheEpochs(t *testing.T) {
-	const lastEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
-	h := newHarness(t, 10)
-	h.restoreOnEmptySchedulers()
-	for index := range h.workers {
-		h.restartInEpoch(index, 0)
-	}
-	h.workers[0].findings.Applied = (lastEpoch - 1) << nodeprotocol.EpochShift
-	h.runFor(time.Minute)
-	var backup bytes.Buffer
-	require.NoError(t, h.machine.State().BeginCheckpoint().EncodeBackup(&backup, &sync.Mutex{}))
-	_, err := placement.DecodeBackup(&backup, placement.New())
-	require.NoError(t, err)
 }
 
 func TestUnknownCopiesAreBounded(t *testing.T) {
@@ -180,81 +153,4 @@ func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
 		h.runFor(time.Second)
 	}
 	assert.Len(t, isDeleted, fileCount)
-}
-
-// startClockRestore restores a backup on empty schedulers, as the API does, and restarts the workers.
-func startClockRestore(t *testing.T, workerCount int) *harness {
-	h := newHarness(t, workerCount)
-	h.restoreBackup(h.encodeBackup(), placement.New(), &pb.RestoreOptions{UnixMilliseconds: restoreTime.UnixMilli()})
-	for index := range h.workers {
-		h.restartInEpoch(index, 0)
-	}
-	return h
-}
-
-var restoreTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
-
-func computeNumberInEpoch3(restoredAt time.Time) uint64 {
-	return 3<<nodeprotocol.EpochShift + nodeprotocol.ComputeRestoredCounter(restoredAt.UnixMilli())
-}
-
-func TestLateGatewayOfAnAbandonedHistoryFollowsTheRestoredOne(t *testing.T) {
-	h := startClockRestore(t, 3)
-	h.runFor(time.Minute)
-	require.False(t, h.machine.State().IsRestoring())
-	abandoned := computeNumberInEpoch3(restoreTime.Add(-time.Minute))
-	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(abandoned), h.now))
-	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: abandoned}, h.now)
-	h.runFor(3 * time.Second)
-	require.Len(t, h.fullSnapshots, 1)
-	assert.True(t, nodeprotocol.HasReached(h.fullSnapshots[0], abandoned))
-	assert.Greater(t, h.machine.Snapshot().HistoryStart(), abandoned, "the abandoned history's cursors must expire")
-}
-
-func TestLateWorkersRaiseTheEpochOnlyAboveAnEarlierRestore(t *testing.T) {
-	h := startClockRestore(t, 4)
-	h.runFor(time.Minute)
-	reportNumber := func(number uint64, workers ...*scriptedWorker) (epoch uint64) {
-		for _, worker := range workers {
-			worker.findings.Applied = number
-		}
-		h.runFor(5 * time.Second)
-		return nodeprotocol.GetEpoch(h.machine.State().Number())
-	}
-	assert.EqualValues(t, 1, reportNumber(computeNumberInEpoch3(restoreTime.Add(time.Hour)), h.workers...), "these schedulers are the abandoned ones")
-	assert.EqualValues(t, 1, reportNumber(computeNumberInEpoch3(restoreTime.Add(-time.Hour)), h.workers[0]))
-	assert.EqualValues(t, 4, reportNumber(computeNumberInEpoch3(restoreTime.Add(-time.Hour)), h.workers[1]))
-}
-
-func TestAbsentWorkerDoesNotDelayARestore(t *testing.T) {
-	h := startClockRestore(t, 6)
-	h.workers[0].isSilent = true
-	h.runFor(20 * time.Second)
-	assert.False(t, h.machine.State().IsRestoring())
-}
-
-func TestRestoreRecoversTheRevocationsThatMostNodesKnow(t *testing.T) {
-	h := startClockRestore(t, 5)
-	for index, names := range [][]string{{"leaked", "admin"}, {"leaked", "admin"}, {"leaked"}, {}, {}} {
-		h.workers[index].findings.FormerRevocations = &pb.RevokedNames{Names: names}
-	}
-	h.runFor(5 * time.Second)
-	h.core.BecomeLeader(1, h.now)
-	for deadline := h.now + time.Minute; h.machine.State().IsRestoring(); h.runFor(50 * time.Millisecond) {
-		require.Less(t, h.now, deadline)
-	}
-	assert.Equal(t, []string{"leaked"}, h.machine.State().RevokedNodes())
-}
-
-func TestRestoreWithoutWorkersEndsOnlyByAnOperator(t *testing.T) {
-	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
-	require.Equal(t, catalog.Visible, h.getVersion().Phase)
-	h.restoreOnEmptySchedulers()
-	h.runFor(time.Hour)
-	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "the placement of 1 chunk, and has no worker")
-	h.apply(&pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{}}})
-	h.runFor(5 * time.Second)
-	assert.False(t, h.machine.State().IsRestoring())
 }

@@ -1,0 +1,130 @@
+package schedulercore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file decides when a recovery publishes its first snapshot. The workers' inventories
+// rebuild the replica records meanwhile. Only the wait for a majority has no timeout.
+
+// minReplicasPerCycle is a quarter of the inventory entries that a cycle can record.
+const minReplicasPerCycle = 1500
+
+type recoveryProgress struct {
+	// hasMajority means that most workers had stored the epoch at majorityAt, or that an
+	// administrator then waived that. It is cleared repair_delay later, once the recovery has ended.
+	hasMajority bool
+	majorityAt  time.Duration
+	// gatewayDeadline is when gateways have had the time to get the first snapshot.
+	gatewayDeadline time.Duration
+	waitingReason   string
+}
+
+func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
+	return recoveryProgress{hasMajority: timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now)}
+}
+
+// encodeTimer returns pb.LeaderTimers.RestoreMilliseconds.
+func (r *recoveryProgress) encodeTimer(now time.Duration) int64 {
+	if !r.hasMajority {
+		return 0
+	}
+	return max((now - r.majorityAt).Milliseconds(), 1)
+}
+
+// WaiveWorkerMajority lets the recovery continue with the workers that it has. It reports whether one was waiting for more.
+func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
+	if c.leader == nil {
+		return false, ErrNotLeader
+	}
+	recovery := &c.leader.recovery
+	if !c.state.IsRestoring() || recovery.hasMajority {
+		return false, nil
+	}
+	recovery.hasMajority, recovery.majorityAt = true, now
+	return true, nil
+}
+
+// awaitsInventories reports whether a worker of the roster may still report the copies that versions lack.
+func (l *leader) awaitsInventories(now time.Duration) bool {
+	isReconciled := func(name string) bool {
+		worker := l.state.WorkerByName(name)
+		return worker != nil && (worker.Reconciled || worker.Liveness == placement.Dead)
+	}
+	isRecent := l.recovery.hasMajority && now-l.recovery.majorityAt < l.settings.RepairDelay
+	return isRecent && countNames(l.getRoster(), isReconciled) < len(l.getRoster())
+}
+
+// advanceRecovery follows the planner.
+func (l *leader) advanceRecovery(step *planner.Step) {
+	recovery := &l.recovery
+	if !l.state.IsRestoring() {
+		recovery.hasMajority = l.awaitsInventories(step.Now)
+		return
+	}
+	recovery.gatewayDeadline = step.Now + l.settings.SilenceTimeout()
+	if recovery.waitingReason = l.findRecoveryObstacle(step); recovery.waitingReason == "" {
+		step.Add(&pb.Operation{Kind: placement.OpEndRestore})
+	}
+}
+
+// findRecoveryObstacle returns what the first snapshot waits for, or "".
+func (l *leader) findRecoveryObstacle(step *planner.Step) string {
+	if !l.recovery.hasMajority {
+		roster := l.getRoster()
+		if count := countNames(roster, l.hasStoredEpoch); len(roster) > 0 && 2*count <= len(roster) {
+			return fmt.Sprintf("a majority of the workers, and has %d of %d; if the others are lost and no former scheduler runs, run 'chunksched recover'", count, len(roster))
+		}
+		l.recovery.hasMajority, l.recovery.majorityAt = true, step.Now
+	}
+	switch waited := step.Now - l.recovery.majorityAt; {
+	case waited < l.getFenceTimeout():
+		return "the workers' inventories"
+	case waited >= l.getInventoryTimeout():
+	case step.IsHalfFull() || !l.planner.IsIdle():
+		return "the workers' inventories"
+	case waited < l.settings.RepairDelay && (len(step.Operations) > 0 || countNames(l.getRoster(), l.isConnected) < len(l.getRoster())):
+		if count := l.countChunksWithoutHolder(); count > 0 {
+			return "a holder of " + english.Plural(count, "chunk", "") + ", for at most repair_delay"
+		}
+	}
+	return ""
+}
+
+// hasStoredEpoch relies on a worker reporting no number of an epoch that is not on its disk.
+func (l *leader) hasStoredEpoch(name string) bool {
+	tracker := l.workers.byName[name]
+	return tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
+}
+
+func (l *leader) isConnected(name string) bool {
+	worker := l.state.WorkerByName(name)
+	return worker != nil && worker.IsConnected()
+}
+
+// getInventoryTimeout keeps a worker whose inventory never ends from postponing the recovery.
+func (l *leader) getInventoryTimeout() time.Duration {
+	replicaCount := 0
+	for dataset := range l.state.Datasets() {
+		replicaCount += int(dataset.VisibleChunks) * dataset.Replicas
+	}
+	return l.settings.RepairDelay + time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
+}
+
+func (l *leader) countChunksWithoutHolder() (count int) {
+	for version := range l.state.UnsettledVersions() {
+		if version.Phase == catalog.Visible && version.CountEligible(placement.Listed) == 0 {
+			count++
+		}
+	}
+	return count
+}
