@@ -1,0 +1,75 @@
+package archivemodel
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func checkSegments(omitted omission) result {
+	return searchStates(segmentModel{slotCount: maxSlotCount, maxFaultCount: 1, omission: omitted})
+}
+
+func checkFence(omitted omission) result { return searchStates(fenceModel{omitted}) }
+
+func TestProtocolIsSafe(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name     string
+		check    func(omission) result
+		omission omission
+		// lastAction shows that the search reaches the end of a recovery.
+		lastAction string
+	}{
+		{"segments", checkSegments, 0, "history 2 publishes the change"},
+		{"fence", checkFence, 0, "the recovery has its majority"},
+		// The check for a later segment subsumes these two rules.
+		{"no check of the predecessor, and seals are collected", checkSegments, omitPredecessorRules, "history 2 publishes the change"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			outcome := test.check(test.omission)
+			require.Empty(t, outcome.violation, outcome.trace)
+			require.True(t, outcome.actions[test.lastAction])
+			t.Logf("%d states", outcome.stateCount)
+		})
+	}
+}
+
+func TestEachPartOfTheProtocolIsNecessary(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name     string
+		check    func(omission) result
+		omission omission
+		expected violation
+	}{
+		{"write only an absent key", checkSegments, omitCondition, epochRepeated},
+		{"read back after an unknown outcome", checkSegments, omitReadBack, epochRepeated},
+		{"list no later segment", checkSegments, omitSuccessorCheck, acknowledgedRecordLost},
+		{"never collect the head", checkSegments, omitHeadRetention, acknowledgedRecordLost},
+		{"seal the next slot", checkSegments, omitSeal, epochRepeated},
+		{"stop at a higher epoch", checkSegments, omitEpochCheck, visibleChangeUndone},
+		{"stop at records that the log lacks", checkSegments, omitRecordComparison, acknowledgedRecordLost},
+		{"discard a disk that is behind", checkSegments, omitDiskComparison, acknowledgedRecordLost},
+		{"archive before the answer", checkSegments, omitArchiveBeforeAnswer, acknowledgedRecordLost},
+		{"archive the decision before the visibility", checkSegments, omitArchiveBeforeVisibility, visibleChangeUndone},
+		{"cancel no decided change", checkSegments, omitFinalDecision, cancelledChangeVisible},
+		{"recover a decided change as visible", checkSegments, omitDecidedAsVisible, visibleChangeUndone},
+		{"publish only with recent evidence", checkFence, omitFence, formerLeaderPublishes},
+		{"wait for a majority of the workers", checkFence, omitWorkerMajority, formerLeaderPublishes},
+		{"wait until that evidence has expired", checkFence, omitFenceDelay, formerLeaderPublishes},
+		{"store the epoch before the inventory", checkFence, omitStoredEpoch, formerLeaderPublishes},
+		{"count the archived roster", checkFence, omitArchivedRoster, formerLeaderPublishes},
+		{"count the unarchived roster", checkFence, omitUnarchivedRoster, formerLeaderPublishes},
+		{"archive one roster before the next", checkFence, omitSingleRosterUpdate, formerLeaderPublishes},
+		{"date a read by its start", checkFence, omitRequestStartTime, formerLeaderPublishes},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			outcome := test.check(test.omission)
+			require.Equal(t, test.expected, outcome.violation, outcome.trace)
+			t.Logf("%s after %d states:\n%s", outcome.violation, outcome.stateCount, outcome.trace)
+		})
+	}
+}
