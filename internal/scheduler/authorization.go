@@ -4,11 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -80,14 +78,6 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 				return connect.Errorf(connect.CodeInvalidArgument, "invalid header %s %.200q", callerHeader, header)
 			}
 		}
-		if rule := apiRules[spec.Procedure]; caller.Role == pki.RoleAdmin && !rule.isReadOnly && !rule.isLocal {
-			if spec.Procedure == api.SchedulerServiceUpdateSettingsProcedure {
-				defer s.trackDelayedSettingsCall()()
-			}
-			if err := s.awaitRevocations(ctx, spec.Procedure, caller); err != nil {
-				return err
-			}
-		}
 		switch {
 		case s.credentials.IsRevoked(caller.Name):
 			// The forwarding scheduler may not have applied the revocation yet.
@@ -96,52 +86,8 @@ func (s *server) authorizeCaller(next connect.ServerFunc) connect.ServerFunc {
 			return connect.Errorf(connect.CodePermissionDenied, "%s may not call %s", caller, spec.Procedure)
 		case spec.Schema == nil:
 			return connect.Errorf(connect.CodeUnimplemented, "unknown procedure %.200q", spec.Procedure)
-		case caller.Role == pki.RolePublisher:
-			if err := s.checkPublishersAdmitted(apiRules[spec.Procedure].isReadOnly); err != nil {
-				return err
-			}
 		}
 		return next(context.WithValue(ctx, callerKey{}, caller), spec, stream)
-	}
-}
-
-// trackDelayedSettingsCall postpones the end of a restore until release, if awaitRevocations will delay the call.
-func (s *server) trackDelayedSettingsCall() (release func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.core.MustDelayCall(false, time.Since(s.startTime)) {
-		return func() {}
-	}
-	s.core.AddDelayedSettingsCalls(1)
-	return func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.core.AddDelayedSettingsCalls(-1)
-	}
-}
-
-// awaitRevocations delays an administrator's call until the leader can tell whether the caller is revoked.
-// Schedulers that await a restore cannot, so they refuse a revocation, which would be permanent.
-// Without witnesses, only the administrator of `init` may act.
-func (s *server) awaitRevocations(ctx context.Context, procedure string, caller pki.Identity) error {
-	isRevocation := procedure == api.SchedulerServiceRevokeNodeProcedure
-	for {
-		var lacksRevocations bool
-		mustDelay, err := readLocal(s, func(now time.Duration) (bool, error) {
-			lacksRevocations = s.core.LacksRevocations(isRevocation, procedure == api.SchedulerServiceRestoreProcedure)
-			return s.core.MustDelayCall(isRevocation, now), s.core.CheckNotAwaitingRestore(now)
-		})
-		switch {
-		case err != nil && isRevocation:
-			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
-		case !mustDelay && lacksRevocations && caller.Name != pki.AdminName && !s.credentials.IsRevoked(pki.AdminName):
-			return connect.Errorf(connect.CodeFailedPrecondition,
-				"the schedulers cannot tell yet whether %s was revoked: use the client.yaml in the directory of 'chunksched init'", caller)
-		case !mustDelay:
-			return nil
-		case !ctxtime.Sleep(ctx, leaderPollInterval):
-			return connect.NewError(connect.CodeUnavailable, "the nodes have not yet reported their revocations")
-		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
@@ -103,19 +102,4 @@ func (s *server) checkRestoredObject(ctx context.Context, version *placement.Ver
 			return false, err
 		}
 	}
-}
-
-// checkPublishersAdmitted fails until the operator has completed a restore.
-func (s *server) checkPublishersAdmitted(isReadOnly bool) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch current := s.machine.State(); {
-	case current.IsRestoring() || current.AreRevocationsUnknown():
-		// The caller may have been revoked after the backup.
-		return connect.NewError(connect.CodeUnavailable, "a restore is in progress, or an administrator has yet to complete it: see `status`")
-	case current.ArePublishersPaused() && !isReadOnly:
-		return connect.NewError(connect.CodeUnavailable,
-			"publishers are paused after a restore, until an administrator has repeated the discarded changes and run 'chunksched resume deletions'")
-	}
-	return nil
 }

@@ -199,9 +199,6 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.machine = schedulercore.NewMachine(placement.New())
 	s.core = schedulercore.New(schedulercore.Config{
 		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
-		HasDifferingPeer:        func() bool { return s.node.HasDifferingPeer() },
-		MayHaveLostCommits:      func() bool { return s.node.MayHaveLostCommits() },
-		CountJointRecoveries:    func() uint64 { return s.node.CountJointRecoveries() },
 		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
 	}, s.machine, s, 0)
 	return s, nil
