@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
+	"sync"
 
 	"github.com/hashicorp/go-msgpack/v2/codec"
 	"github.com/hashicorp/raft"
@@ -17,10 +19,21 @@ const (
 	valueBucket = "conf"
 )
 
+var errNeedsReopening = errors.New(logFileName + " is in an unknown state after a failed commit: restart this scheduler")
+
 // database is a Bolt file in the layout of hashicorp/raft-boltdb, which older releases used.
 // Each transaction also stores its ID and a checksum as its bucket's sequence number, which that library
 // cannot. Without it, one flipped bit of a page number can select a valid, older copy of the page.
-type database struct{ bolt *bbolt.DB }
+type database struct {
+	bolt *bbolt.DB
+	path string
+
+	writeMutex sync.Mutex
+	// unsynchronizedID is that of a failed commit whose meta page is in the page cache, or zero.
+	unsynchronizedID int
+	// permanentErr refuses every write once Bolt's list of free pages may differ from the file.
+	permanentErr error
+}
 
 func openDatabase(path string) (*database, error) {
 	// The freelist is large after a compaction; writing it would slow every commit.
@@ -28,7 +41,10 @@ func openDatabase(path string) (*database, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = bolt.Update(func(transaction *bbolt.Tx) error {
+	d := &database{bolt: bolt, path: path}
+	// The last commit of an earlier process may have failed too.
+	d.unsynchronizedID = d.readTransactionID()
+	err = d.runTransaction(func(transaction *bbolt.Tx) error {
 		firstName, _ := transaction.Cursor().First()
 		isNew := firstName == nil
 		// Older releases update no sequence number, also when they run after this one.
@@ -38,7 +54,67 @@ func openDatabase(path string) (*database, error) {
 	if err != nil {
 		return nil, errors.Join(err, bolt.Close())
 	}
-	return &database{bolt: bolt}, nil
+	return d, nil
+}
+
+// readTransactionID returns that of the newest meta page in the page cache, or zero if it is unreadable.
+func (d *database) readTransactionID() (id int) {
+	_ = d.bolt.View(func(transaction *bbolt.Tx) error { id = transaction.ID(); return nil })
+	return id
+}
+
+// runTransaction replaces Bolt's Update, whose rollback after a panic reads the whole file in a
+// goroutine that convertPanic does not cover.
+func (d *database) runTransaction(update func(*bbolt.Tx) error) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	transaction, err := d.bolt.Begin(true)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = transaction.Rollback() }() // It fails only after Commit.
+	if err := d.synchronizeMetaPages(transaction); err != nil {
+		return err
+	}
+	if err := update(transaction); err != nil {
+		return err
+	}
+	id := transaction.ID()
+	d.permanentErr = errNeedsReopening // It remains if Commit panics.
+	if err = transaction.Commit(); err != nil && d.readTransactionID() == id {
+		d.unsynchronizedID = id
+	}
+	d.permanentErr = nil
+	return err
+}
+
+// synchronizeMetaPages makes a failed commit durable. Bolt counts the pages of its predecessor
+// as free, so next would otherwise overwrite the only transaction that survives a power loss.
+func (d *database) synchronizeMetaPages(next *bbolt.Tx) error {
+	if d.unsynchronizedID != 0 && d.unsynchronizedID != next.ID()-1 {
+		d.permanentErr = errNeedsReopening // The kernel has evicted the meta page.
+	}
+	if d.unsynchronizedID == 0 || d.permanentErr != nil {
+		return d.permanentErr
+	}
+	file, err := os.OpenFile(d.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// Linux marks a page as clean after a failed sync, so it must be written again.
+	pages := make([]byte, 2*d.bolt.Info().PageSize)
+	if _, err := file.ReadAt(pages, 0); err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(pages, 0); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	d.unsynchronizedID = 0
+	return nil
 }
 
 // wasWrittenLast reports whether the previous transaction stored the bucket's checksum.
@@ -93,7 +169,7 @@ func (d *database) readBucket(name string, read func(*bbolt.Bucket) error) error
 }
 
 func (d *database) updateBucket(name string, update func(*bbolt.Bucket) error) error {
-	return d.bolt.Update(func(transaction *bbolt.Tx) error {
+	return d.runTransaction(func(transaction *bbolt.Tx) error {
 		bucket := transaction.Bucket([]byte(name))
 		if err := update(bucket); err != nil {
 			return err

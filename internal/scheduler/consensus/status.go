@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
 // MemberState is a member's role as another node sees it.
@@ -32,7 +34,7 @@ type Member struct {
 	// Address is the member's advertised address or, if it is unreachable, the one that this node dials.
 	Address string
 	State   MemberState
-	// SafeToRestart means that both other members are up and have recovered.
+	// SafeToRestart means that both other members are up, have recovered, and have the committed entries.
 	SafeToRestart bool
 	// SafeToRestartProcess also holds if only one other member serves, and would confirm this one's
 	// mark. Scheduling then pauses during the restart, and a reboot would need an administrator.
@@ -127,14 +129,23 @@ func (n *Node) fetchStatus(ctx context.Context, name string) *nodeStatus {
 func (n *Node) ListMembers(ctx context.Context) []Member {
 	var statuses [memberCount]*nodeStatus
 	var queries sync.WaitGroup
+	committedIndex := n.applier.appliedIndex.Load()
+	isCurrent := func(status *nodeStatus) bool { return status.State.isServing() && status.Last.Index >= committedIndex }
 	for index, name := range n.members {
-		queries.Go(func() { statuses[index] = n.fetchStatus(ctx, name) })
+		queries.Go(func() {
+			statuses[index] = n.fetchStatus(ctx, name)
+			// The entry may still be in transit.
+			for deadline := time.Now().Add(n.getTimeouts().query); statuses[index].State.isServing() && !isCurrent(statuses[index]) &&
+				time.Now().Before(deadline) && ctxtime.Sleep(ctx, n.getTimeouts().retry); {
+				statuses[index] = n.fetchStatus(ctx, name)
+			}
+		})
 	}
 	queries.Wait()
 	members := make([]Member, memberCount)
 	for index, status := range statuses {
 		others := slices.Concat(statuses[:index], statuses[index+1:])
-		doBothServe := others[0].State.isServing() && others[1].State.isServing()
+		doBothServe := isCurrent(others[0]) && isCurrent(others[1])
 		if status.State == StateDiverged && others[0].State.isServing() != others[1].State.isServing() {
 			// Another diverged member has the whole log, so the two are replaced in turn.
 			doBothServe = others[0].State == StateDiverged || others[1].State == StateDiverged

@@ -201,8 +201,14 @@ func (t *transport) correctAppendRequest(request *raft.AppendEntriesRequest) {
 
 	// When a deposed leader's entries reach beyond an installed snapshot, Raft
 	// compares with those, rejects the request and gets the same snapshot forever.
+	// It also rejects a request whose previous entry this node has compacted.
 	// The snapshot proves the match, and index 0 disables the comparison.
-	if snapshot, _ := t.node.store.getSnapshot(); snapshot == (position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}) {
-		request.PrevLogEntry, request.PrevLogTerm = 0, 0
+	snapshot, _ := t.node.store.getSnapshot()
+	last, compactedCount := position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}, 0
+	for ; compactedCount < len(request.Entries) && last.Index < snapshot.Index; compactedCount++ {
+		last = getPosition(request.Entries[compactedCount])
+	}
+	if last == snapshot || last.Index < snapshot.Index && last.Term <= snapshot.Term {
+		request.PrevLogEntry, request.PrevLogTerm, request.Entries = 0, 0, request.Entries[compactedCount:]
 	}
 }

@@ -1,0 +1,53 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/require"
+)
+
+// After a lost response, the leader repeats entries that the follower may have compacted. A rejection
+// would make it send its older snapshot, which the follower does not install, and then the same entries.
+func TestFollowerAcceptsARepetitionOfCompactedEntries(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, name, _ := c.startAll()
+		c.commit(leader, "first", "second", "third")
+		c.requireCommands("first", "second", "third")
+		c.processes[name].DiscardAppliedEntries()
+		time.Sleep(settleTime)
+		snapshot, _ := c.processes[name].store.getSnapshot()
+		c.commit(leader, "fourth")
+
+		sendEntries := func(firstIndex, lastIndex, entryTerm uint64) bool {
+			request := &raft.AppendEntriesRequest{RPCHeader: leader.buildRPCHeader(), Term: snapshot.Term, PrevLogEntry: firstIndex - 1, PrevLogTerm: snapshot.Term}
+			for index := firstIndex; index <= lastIndex; index++ {
+				entry := &raft.Log{}
+				require.NoError(t, leader.store.GetLog(index, entry))
+				entry.Term, entry.AppendedAt = entryTerm, time.Time{}
+				request.Entries = append(request.Entries, entry)
+			}
+			var response raft.AppendEntriesResponse
+			require.NoError(t, leader.transport.sendAppendRequest(raft.ServerID(name), request, &response))
+			return response.Success
+		}
+		for lastIndex := snapshot.Index - 1; lastIndex <= snapshot.Index+1; lastIndex++ {
+			require.True(t, sendEntries(snapshot.Index-1, lastIndex, snapshot.Term), "last index %d, snapshot index %d", lastIndex, snapshot.Index)
+		}
+		require.False(t, sendEntries(snapshot.Index, snapshot.Index, snapshot.Term-1), "another entry at the snapshot's index")
+		require.False(t, sendEntries(snapshot.Index-1, snapshot.Index-1, snapshot.Term+1), "an entry that is newer than the snapshot")
+		c.requireCommands("first", "second", "third", "fourth")
+	})
+}
+
+func TestLaggingFollowerMakesOtherRestartsUnsafe(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, lagging, current := c.startAll()
+		// Status queries have their own connections.
+		leader.peers[lagging].connections.close()
+		c.network.cutLink(lagging, current)
+		c.commit(leader, "missed")
+		require.Equal(t, map[string]bool{lagging: true, leader.name: false, current: false}, listSafeToRestart(t, leader))
+	})
+}
