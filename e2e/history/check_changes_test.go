@@ -1,0 +1,166 @@
+//go:build linux
+
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const exitConflict = 3
+
+// unknownOutcome matches the errors after which a command may still take effect.
+var unknownOutcome = regexp.MustCompile(`(?i)unavailable|deadline exceeded|timeout|timed out|EOF|connection re|broken pipe`)
+
+func (a attempt) isRefused() bool {
+	return a.ExitStatus == exitConflict || a.ExitStatus > 0 && !unknownOutcome.MatchString(a.Stderr)
+}
+
+// getBaseBounds returns the range of the base that the schedulers must apply to j.
+func (c *checker) getBaseBounds(j *job) (lowest, highest uint64) {
+	switch {
+	case j.IsForced:
+		index := slices.IndexFunc(c.Attempts, func(a attempt) bool { return a.Job == j.ID })
+		return c.findSnapshotBefore(c.Attempts[index].Start), c.findSnapshotAfter(c.Attempts[index].End)
+	case strings.Contains(j.Arguments, "--expect"):
+		// The base is the snapshot that published the expected versions.
+		for slot := j.Slots.From; slot < j.Slots.To; slot++ {
+			if w := c.findWrite(slot, j.Base); w.content != (chunk{}) {
+				lowest = max(lowest, w.change.visibleFrom)
+			}
+		}
+		return lowest, j.Base
+	default:
+		return j.Base, j.Base
+	}
+}
+
+func (c *checker) checkWrites() {
+	for slot, writes := range c.writes {
+		for index, w := range writes[1:] {
+			_, base := c.getBaseBounds(w.change.job)
+			previous := writes[index].change
+			c.checkRule(ruleLostUpdate, previous.visibleFrom <= base, "in slot %d, %v overwrote %v", slot, w.change, previous)
+		}
+	}
+	for _, applied := range c.changes {
+		if applied.altersChunks() && applied.job.Kind != jobImport {
+			isAccepted := slices.ContainsFunc(c.Attempts, func(a attempt) bool { return a.Job == applied.job.ID && !a.isRefused() })
+			c.checkRule(ruleRefusedChange, isAccepted, "every attempt of %v was refused", applied)
+		}
+	}
+}
+
+// checkDecision checks that no job which had read its base before a decision on slots altered them afterwards.
+func (c *checker) checkDecision(decision interval, slots slotRange, description string) {
+	for slot := slots.From; slot < slots.To; slot++ {
+		for _, w := range c.writes[slot] {
+			if j := w.change.job; w.change.lifetime.Start > decision.End && !j.IsForced {
+				c.checkRule(ruleLostDecision, j.Base > c.findSnapshotBefore(decision.Start), "%v overrode %s at %+v", w.change, description, decision)
+			}
+		}
+	}
+}
+
+func (c *checker) checkAttempts() {
+	for _, a := range c.Attempts {
+		j, period := c.Jobs[a.Job-1], a.interval
+		if j.HasIdempotencyKey {
+			// The answer may be that of an earlier attempt.
+			period.Start = j.CreatedAt
+		}
+		if a.isRefused() {
+			isIdentical := j.Kind != jobRevert && !slices.Contains(c.compareContent(j, period), false)
+			isJustified := c.hasPendingConflict(j, period) || !isIdentical && c.hasLaterStamp(j, a)
+			c.checkRule(ruleFalseConflict, isJustified, "job %d (%s; base %d) was refused at %+v: %s", j.ID, j.Arguments, j.Base, a.interval, a.Stderr)
+		}
+		if a.ExitStatus != 0 {
+			continue
+		}
+		isUnchanged := true
+		for _, id := range a.ChangeIDs {
+			final := c.changes[id]
+			isKept := final != nil && (final.State == stateVisible || final.State != stateFailed && c.isWithdrawn(id))
+			c.checkRule(ruleLostChange, isKept, "change %d of job %d was acknowledged at %s, and ended as %v", id, j.ID, a.End, final)
+			isUnchanged = isUnchanged && final != nil && final.State == stateVisible && !final.altersChunks()
+		}
+		if isUnchanged {
+			c.checkRule(ruleFalseSuccess, slices.Contains(c.compareContent(j, period), true), "job %d (%s) succeeded at %+v", j.ID, j.Arguments, a.interval)
+			if j.Kind != jobRevert && !c.hasLaterStamp(j, a) {
+				c.checkDecision(period, j.Slots, fmt.Sprintf("job %d (%s)", j.ID, j.Arguments))
+			}
+		}
+	}
+	for _, request := range c.Cancellations {
+		if final := c.changes[request.ChangeID]; request.ExitStatus == 0 {
+			c.checkRule(ruleLostCancellation, final != nil && final.State != stateVisible, "change %d was cancelled at %s, and ended as %v", request.ChangeID, request.End, final)
+			if final != nil {
+				c.checkDecision(request.interval, final.slots, "the cancellation of "+final.String())
+			}
+		}
+	}
+}
+
+func (c *checker) isWithdrawn(id uint64) bool {
+	return slices.ContainsFunc(c.Cancellations, func(request cancellation) bool { return request.ChangeID == id }) ||
+		slices.ContainsFunc(c.Jobs, func(j *job) bool { return j.Supersedes == id })
+}
+
+// compareContent reports, for each state that the slots of j may have had during period, whether j requests that state.
+func (c *checker) compareContent(j *job, period interval) (isEqual []bool) {
+	snapshots, last := []uint64{c.findSnapshotBefore(period.Start)}, c.findSnapshotAfter(period.End)
+	for _, other := range c.changes {
+		if other.visibleFrom > snapshots[0] && other.visibleFrom <= last {
+			snapshots = append(snapshots, other.visibleFrom)
+		}
+	}
+	for _, snapshot := range snapshots {
+		matches := true
+		for slot := j.Slots.From; slot < j.Slots.To; slot++ {
+			matches = matches && c.findWrite(slot, snapshot).content == c.getRequestedContent(j, slot)
+		}
+		isEqual = append(isEqual, matches)
+	}
+	return isEqual
+}
+
+// hasPendingConflict reports whether another job's change of the same keys may have been pending during period.
+func (c *checker) hasPendingConflict(j *job, period interval) bool {
+	for _, other := range c.changes {
+		if other.job != j && other.slots.overlaps(j.Slots) && other.lifetime.overlaps(period) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLaterStamp reports whether something other than a may have stamped a key of j above its base, before a ended.
+func (c *checker) hasLaterStamp(j *job, a attempt) bool {
+	base, _ := c.getBaseBounds(j)
+	for _, other := range c.changes {
+		isOwnResult := a.ExitStatus == 0 && slices.Contains(a.ChangeIDs, other.ID)
+		if !isOwnResult && other.State != stateFailed && other.slots.overlaps(j.Slots) && other.lifetime.Start < a.End && other.maxStamp > base {
+			return true
+		}
+	}
+	// A command that finds its content visible stamps its keys, and need not get a change ID.
+	return slices.ContainsFunc(c.Attempts, func(other attempt) bool {
+		otherJob := c.Jobs[other.Job-1]
+		mayBeUnchanged := otherJob.Kind == jobImport || len(other.ChangeIDs) == 0 && !other.isRefused()
+		return mayBeUnchanged && other.interval != a.interval && other.Start < a.End && otherJob.Slots.overlaps(j.Slots) && c.findSnapshotAfter(other.End) > base
+	})
+}
+
+func (c *checker) checkChangeReports() {
+	authors := map[uint64]string{}
+	for _, report := range slices.Concat(c.ChangeReports, c.FinalChanges) {
+		authors[report.ID] = cmp.Or(authors[report.ID], report.Author)
+		c.checkRule(ruleRepeatedID, authors[report.ID] == report.Author, "change %d belongs to %s and to %s", report.ID, authors[report.ID], report.Author)
+		if final := c.changes[report.ID]; report.State == stateVisible && report.AddedCount+report.RemovedCount > 0 {
+			c.checkRule(ruleLostChange, final != nil && final.State == stateVisible, "%+v ended as %v", report, final)
+		}
+	}
+}

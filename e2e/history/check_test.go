@@ -1,0 +1,129 @@
+//go:build linux
+
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+const (
+	ruleLostUpdate       = "P12: no change alters a key that was written after its base"
+	ruleLostDecision     = "P12: no change overrides a later cancellation or an empty deletion"
+	ruleFalseConflict    = "no refusal without a conflict"
+	ruleFalseSuccess     = "a command that succeeds without a change finds its content visible"
+	ruleRefusedChange    = "a refused command changes nothing"
+	ruleLostChange       = "P8: an acknowledged change survives"
+	ruleLostCancellation = "P8: an acknowledged cancellation survives"
+	ruleLostSetting      = "P8: an acknowledged setting survives"
+	ruleLostRevocation   = "P8: an acknowledged revocation survives"
+	ruleRepeatedID       = "no change ID or version ID repeats"
+	ruleWrongAnswer      = "P6: an answer is complete, and shows its snapshot"
+	ruleRegression       = "P2: a gateway never goes backward"
+	ruleFailedQuery      = "P1: no query fails avoidably"
+	ruleStaleAnswer      = "P13: a query starts on a recent snapshot"
+	ruleRepeatedDownload = "no worker downloads a copy that it has"
+)
+
+type checker struct {
+	*model
+	// counts and violations are keyed by rule.
+	counts     map[string]int
+	violations map[string][]string
+}
+
+func (c *checker) checkRule(rule string, holds bool, format string, values ...any) {
+	c.counts[rule]++
+	if !holds {
+		c.violations[rule] = append(c.violations[rule], fmt.Sprintf(format, values...))
+	}
+}
+
+func checkHistory(h *history) *checker {
+	c := &checker{model: buildModel(h), counts: map[string]int{}, violations: map[string][]string{}}
+	c.checkWrites()
+	c.checkAttempts()
+	c.checkChangeReports()
+	c.checkAdministration()
+	c.checkAnswers()
+	c.checkSnapshotOrder()
+	c.checkDownloads()
+	return c
+}
+
+func (c *checker) checkAdministration() {
+	for _, observed := range c.SettingReads {
+		var expected uint64
+		for _, written := range c.SettingWrites {
+			if written.End < observed.Start {
+				expected = written.Value
+			}
+		}
+		c.checkRule(ruleLostSetting, observed.Value >= expected, "read %+v after the value %d was acknowledged", observed, expected)
+	}
+	for _, probe := range c.RevocationProbes {
+		c.checkRule(ruleLostRevocation, probe.ExitStatus != 0, "a call of %s succeeded at %s", probe.Name, probe.End)
+	}
+}
+
+func (c *checker) checkAnswers() {
+	versions := map[uint64]listedChunk{}
+	for _, r := range c.Reads {
+		c.checkRule(ruleFailedQuery, r.Failure == "" || c.isUnavoidable(r), "%+v", r)
+		if r.Failure != "" {
+			continue
+		}
+		for slot := r.Slots.From; slot < r.Slots.To; slot++ {
+			expected := c.findWrite(slot, r.Snapshot)
+			c.checkRule(ruleWrongAnswer, r.showsContent(slot, expected.content), "slot %d should show %v, in %+v", slot, expected.change, r)
+		}
+		for _, listed := range r.Chunks {
+			versions[listed.Version] = cmp.Or(versions[listed.Version], listed)
+			c.checkRule(ruleRepeatedID, versions[listed.Version] == listed, "one version is %+v and %+v", versions[listed.Version], listed)
+		}
+		if !r.AllowStale || !r.IsStale {
+			newest := c.findSnapshotBefore(r.Start - graceWindow)
+			c.checkRule(ruleStaleAnswer, r.Snapshot >= newest && !r.IsStale, "snapshot %d was known at %s, before %+v", newest, c.publishedAt[newest], r)
+		}
+	}
+}
+
+// isUnavoidable accepts a failure of the gateway itself, and the end of a lease that could not be renewed.
+// No fault of a worker or of the archive excuses a failed query.
+func (c *checker) isUnavoidable(r read) bool {
+	return slices.ContainsFunc(c.Faults, func(f fault) bool {
+		if r.Failure == "stale_snapshot" {
+			preventsRenewal := f.Target == r.Gateway || f.Target == roleScheduler && f.Name != "archive-outage"
+			return !r.AllowStale && preventsRenewal && f.overlaps(interval{r.Start - graceWindow, r.End})
+		}
+		return f.Target == r.Gateway && f.Name != faultWithoutSchedulers && f.overlaps(r.interval)
+	})
+}
+
+func (c *checker) checkSnapshotOrder() {
+	answers := slices.DeleteFunc(slices.Clone(c.Reads), func(r read) bool { return r.Failure != "" })
+	byEnd := slices.SortedFunc(slices.Values(answers), func(a, b read) int { return cmp.Compare(a.End, b.End) })
+	slices.SortFunc(answers, func(a, b read) int { return cmp.Compare(a.Start, b.Start) })
+	newest := map[string]uint64{}
+	for _, r := range answers {
+		for ; byEnd[0].End < r.Start; byEnd = byEnd[1:] {
+			newest[byEnd[0].Gateway] = max(newest[byEnd[0].Gateway], byEnd[0].Snapshot)
+		}
+		c.checkRule(ruleRegression, r.Snapshot >= newest[r.Gateway], "snapshot %d was served before %+v", newest[r.Gateway], r)
+	}
+}
+
+func (c *checker) checkDownloads() {
+	previousScans := map[string]diskScan{}
+	for _, scan := range c.DiskScans {
+		if previous := previousScans[scan.Worker]; previous.PinnedFile != "" && previous.Generation == scan.Generation {
+			c.checkRule(ruleRepeatedDownload, scan == previous, "the pinned chunk was deleted or written again: %+v, then %+v", previous, scan)
+		}
+		previousScans[scan.Worker] = scan
+	}
+	for _, download := range c.IdleDownloads {
+		// A transfer from a peer also carries proofs.
+		c.checkRule(ruleRepeatedDownload, download.DownloadedBytes <= download.NewContentBytes*11/10, "%+v", download)
+	}
+}

@@ -1,0 +1,91 @@
+//go:build linux
+
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"syscall"
+)
+
+// pinnedChunk has a replica on every worker, so the planner has no reason to move it.
+var pinnedChunk = chunk{Job: -1, Slots: slotRange{0, 1}, PaddingBytes: 1000}
+
+func (c *cluster) publishPinnedChunk() {
+	c.checkError(os.WriteFile(filepath.Join(c.directory, "pinned.jsonl"), pinnedChunk.buildRows(pinnedChunk.Slots), 0o600))
+	c.requireCommand("dataset create pinned --replicas %d", workerCount)
+	c.requireCommand("chunk put pinned pinned.jsonl --range %s --wait", pinnedChunk.Slots.formatKeys())
+}
+
+// scanDisk returns the chunk files of worker by their SHA-256, whatever their names are.
+func (c *cluster) scanDisk(worker *node) map[string]fs.FileInfo {
+	files := map[string]fs.FileInfo{}
+	_ = filepath.Walk(worker.getPath("disk"), func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && info.Size() < 1<<20 {
+			if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte(`{"key":`)) {
+				files[hashBytes(content)] = info
+			}
+		}
+		return nil
+	})
+	scan := diskScan{Worker: worker.name, Generation: worker.generation}
+	if info := files[hashBytes(pinnedChunk.buildRows(pinnedChunk.Slots))]; info != nil {
+		scan.PinnedFile = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano())
+	}
+	appendRecord(c, &c.history.DiskScans, scan)
+	return files
+}
+
+func (c *cluster) getDownloadedBytes(worker *node) (total int) {
+	_, body, err := c.fetchURL("http://" + worker.metricsAddress + "/metrics")
+	c.checkError(err)
+	for _, match := range regexp.MustCompile(`(?m)^chunksched_worker_downloaded_bytes_total\S* (\S+)$`).FindAllSubmatch(body, -1) {
+		value, err := strconv.ParseFloat(string(match[1]), 64)
+		c.checkError(err)
+		total += int(value)
+	}
+	return total
+}
+
+func (c *cluster) waitUntilIdle() {
+	c.waitForStatus("no work remains", func(status clusterStatus) bool {
+		return status.AliveWorkers == workerCount && status.PendingChanges+status.ChunksBelowFloor+status.Downloads == 0
+	})
+}
+
+// recordIdleRecovery empties every scheduler's disk while nothing else causes a download.
+func (c *cluster) recordIdleRecovery() {
+	c.requireCommand("pause rebalance")
+	c.waitUntilIdle()
+	formerFiles, formerBytes := map[*node]map[string]fs.FileInfo{}, map[*node]int{}
+	for _, worker := range c.workers {
+		formerFiles[worker], formerBytes[worker] = c.scanDisk(worker), c.getDownloadedBytes(worker)
+	}
+	if slices.Max(slices.Collect(maps.Values(formerBytes))) == 0 {
+		c.checkError(errors.New("no worker reports chunksched_worker_downloaded_bytes_total"))
+	}
+	c.recordFault("idle-recovery", roleScheduler, func() {
+		c.emptyDisks(c.schedulers...)
+		c.startNodes(c.schedulers...)
+		c.waitForSchedulers()
+		c.waitForGateways()
+	})
+	c.waitUntilIdle()
+	for _, worker := range c.workers {
+		download := idleDownload{Worker: worker.name, DownloadedBytes: c.getDownloadedBytes(worker) - formerBytes[worker]}
+		for hash, info := range c.scanDisk(worker) {
+			if formerFiles[worker][hash] == nil {
+				download.NewContentBytes += int(info.Size())
+			}
+		}
+		appendRecord(c, &c.history.IdleDownloads, download)
+	}
+}

@@ -1,0 +1,10 @@
+// Package history checks the promises on order, durability and freshness (docs/protocol.md)
+// from outside. Publishers read, modify and write overlapping ranges, administrators change
+// settings and revoke names, and readers query, while nodes fail and schedulers lose their
+// disks. The test records what each client sends and receives, and then checks that record.
+//
+// It uses only the binary, HTTP and files, and shares no logic with the product. It needs Linux.
+//
+//	go test ./e2e/history                                                          # each fault once
+//	go test ./e2e/history -v -timeout 1h -seed 100 -seeds 8 -rounds 2 -wrong-clocks # a review
+package history

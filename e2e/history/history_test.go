@@ -1,0 +1,131 @@
+//go:build linux
+
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	// The import makes go test discard cached results when the binary changes.
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	_ "github.com/fathom-archive/chunksched/internal/cli"
+)
+
+var (
+	firstSeed      = flag.Uint64("seed", 1, "the first seed")
+	seedCount      = flag.Uint64("seeds", 1, "the number of consecutive seeds; -parallel limits how many clusters run at once")
+	roundCount     = flag.Int("rounds", 1, "how often each seed injects every fault of the schedulers")
+	faultPattern   = flag.String("faults", "", "a regular expression that selects faults of the schedulers by name")
+	binaryFlag     = flag.String("binary", "", "the absolute path of a chunksched to check, instead of building this checkout")
+	hasWrongClocks = flag.Bool("wrong-clocks", false, "give each process a wall clock that is up to 11 hours off; this recompiles every package")
+)
+
+func buildProgram(t *testing.T) string {
+	if *binaryFlag != "" {
+		return *binaryFlag
+	}
+	program := filepath.Join(t.TempDir(), "chunksched")
+	arguments := []string{"build", "-o", program}
+	if *hasWrongClocks {
+		arguments = append(arguments, "-overlay", writeClockOverlay(t))
+	}
+	output, err := exec.Command("go", append(arguments, "../../cmd/chunksched")...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return program
+}
+
+// Each seed distributes the faults among four clusters. It fixes the faults and their order, but not the timing.
+func TestHistoryKeepsPromises(t *testing.T) {
+	program, pattern := buildProgram(t), regexp.MustCompile(*faultPattern)
+	selected := slices.DeleteFunc(slices.Clone(schedulerFaults), func(f schedulerFault) bool { return !pattern.MatchString(f.name) })
+	require.NotEmpty(t, selected, "faults that match -faults")
+	stores := []string{storeFile, storeS3, storeFile, storeS3}
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		faults := shuffleElements(rand.New(rand.NewPCG(seed, 0)), slices.Repeat(selected, *roundCount))
+		for index, share := range slices.Collect(slices.Chunk(faults, (len(faults)+len(stores)-1)/len(stores))) {
+			t.Run(fmt.Sprintf("seed-%d-%d-%s", seed, index, stores[index]), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, program, stores[index])
+				c.recordRun(rand.New(rand.NewPCG(seed, uint64(index+1))), share)
+				c.requireValidHistory()
+			})
+		}
+	}
+}
+
+// requireValidHistory also writes the record beside the logs, which -artifacts keeps.
+func (c *cluster) requireValidHistory() {
+	encoded, err := json.Marshal(&c.history)
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.logDirectory, "history.json"), encoded, 0o600))
+	require.NoError(c.t, c.ctx.Err(), "the run did not finish")
+	verdict := checkHistory(&c.history)
+	c.t.Logf("checked: %v", verdict.counts)
+	for rule, messages := range verdict.violations {
+		c.t.Errorf("%d violations of %q:\n%.3000s", len(messages), rule, strings.Join(messages[:min(3, len(messages))], "\n"))
+	}
+	for _, rule := range []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload} {
+		assert.Positive(c.t, verdict.counts[rule], "cases of %q", rule)
+	}
+}
+
+func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
+	c.publishPinnedChunk()
+	c.publishCorrection()
+	var readers, writers sync.WaitGroup
+	startTask := func(group *sync.WaitGroup, task func(*rand.Rand)) {
+		forked := rand.New(rand.NewPCG(random.Uint64(), 0))
+		group.Go(func() { task(forked) })
+	}
+	readContext, stopReaders := context.WithCancel(c.ctx)
+	writeContext, stopWriters := context.WithCancel(c.ctx)
+	for _, gateway := range c.gateways {
+		for _, allowStale := range []bool{false, true} {
+			startTask(&readers, func(random *rand.Rand) { c.runReader(readContext, random, gateway, allowStale) })
+		}
+	}
+	readers.Go(func() { c.runObserver(readContext) })
+	for _, worker := range c.workers {
+		c.scanDisk(worker)
+	}
+	for range 3 {
+		startTask(&writers, func(random *rand.Rand) { c.runPublisher(writeContext, random) })
+	}
+	startTask(&writers, func(random *rand.Rand) { c.runAdministrator(writeContext, random) })
+	startTask(&writers, func(random *rand.Rand) { c.runNodeFaults(writeContext, random, c.workers) })
+	// The last gateway never fails, so it must answer every query that allows stale data.
+	startTask(&writers, func(random *rand.Rand) { c.runNodeFaults(writeContext, random, c.gateways[:gatewayCount-1]) })
+	for _, f := range faults {
+		sleepFor(c.ctx, 2*time.Second)
+		c.injectSchedulerFault(random, f)
+	}
+	sleepFor(c.ctx, 2*time.Second)
+	stopWriters()
+	writers.Wait()
+	if c.hasPreconditions {
+		c.recordIdleRecovery()
+	}
+	c.waitForGateways()
+	stopReaders()
+	readers.Wait()
+	c.readSetting()
+	c.probeRevocations(c.revokedNames)
+	c.waitUntil("no change is pending", func() bool {
+		c.history.FinalChanges = c.parseChanges(c.requireCommand("change list events --limit 0 --json"))
+		return !slices.ContainsFunc(c.history.FinalChanges, func(report changeReport) bool { return report.State == statePending })
+	})
+}

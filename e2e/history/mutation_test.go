@@ -1,0 +1,118 @@
+//go:build linux
+
+package history
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func buildInterval(second int) interval {
+	return interval{time.Duration(second) * time.Second, time.Duration(second)*time.Second + time.Millisecond}
+}
+
+// addJob records a put of slot 0 at the given second, at which the snapshot number becomes the same value.
+// With state "", it is refused.
+func (h *history) addJob(second int, base uint64, state string) *job {
+	id := len(h.Jobs) + 1
+	j := &job{ID: id, Kind: jobPut, Slots: slotRange{0, 1}, Chunks: []chunk{{Job: id, Slots: slotRange{0, 1}}}, Base: base}
+	a := attempt{result: result{interval: buildInterval(second), ExitStatus: exitConflict}, Job: id}
+	if state != "" {
+		a.ExitStatus, a.ChangeIDs = 0, []uint64{uint64(id)}
+		h.FinalChanges = append(h.FinalChanges, changeReport{ID: uint64(id), Author: j.getAuthor(), State: state, Snapshot: uint64(second), AddedCount: 1, ReceivedAt: a.End})
+	}
+	h.Jobs, h.Attempts = append(h.Jobs, j), append(h.Attempts, a)
+	h.Snapshots = append(h.Snapshots, numberReport{buildInterval(second + 1), uint64(second)})
+	return j
+}
+
+// addRead records an answer with the rows of jobID.
+func (h *history) addRead(second int, snapshot uint64, jobID int) *read {
+	content := h.Jobs[jobID-1].Chunks[0]
+	h.Reads = append(h.Reads, read{
+		interval: buildInterval(second), Gateway: "gateway-1", Slots: content.Slots, Snapshot: snapshot, SlotHashes: []string{hashRows(content, content.Slots)},
+	})
+	return &h.Reads[len(h.Reads)-1]
+}
+
+// buildValidHistory has an append, a correction, a refusal and a cancellation.
+func buildValidHistory() *history {
+	h := &history{
+		Cancellations:    []cancellation{{result{interval: interval{40100 * time.Millisecond, 40200 * time.Millisecond}}, 4}},
+		SettingWrites:    []numberReport{{buildInterval(1), 3000}},
+		SettingReads:     []numberReport{{buildInterval(2), 3000}},
+		RevocationProbes: []revocationProbe{{result: result{ExitStatus: 1}}},
+		DiskScans:        []diskScan{{"worker-1", 0, "first"}, {"worker-1", 1, "second"}},
+		IdleDownloads:    []idleDownload{{"worker-1", 1000, 1000}},
+		Faults:           []fault{{buildInterval(60), "three-emptied", roleScheduler}, {buildInterval(70), faultKilled, "worker-1"}},
+	}
+	h.addJob(10, 0, stateVisible)
+	h.addRead(11, 10, 1)
+	h.addJob(20, 10, stateVisible)
+	h.addRead(21, 20, 2)
+	h.addJob(30, 10, "")
+	h.addJob(40, 20, "cancelled")
+	h.addRead(60, 40, 2).Failure = "stale_snapshot"
+	return h
+}
+
+func TestEachCheckCanFail(t *testing.T) {
+	require.Empty(t, checkHistory(buildValidHistory()).violations)
+	for _, mutation := range []struct {
+		name, rule string
+		apply      func(*history)
+	}{
+		{"correction with an old base", ruleLostUpdate, func(h *history) { h.Jobs[1].Base = 9 }},
+		{"append after a deletion", ruleLostUpdate, func(h *history) {
+			h.addJob(50, 40, stateVisible).Chunks = nil
+			h.addJob(55, 0, stateVisible)
+		}},
+		{"delayed forced request", ruleLostUpdate, func(h *history) {
+			h.Jobs[1].IsForced, h.Attempts[1].interval = true, buildInterval(5)
+			h.Snapshots = append(h.Snapshots, numberReport{buildInterval(6), 5})
+		}},
+		{"rerun after a cancellation", ruleLostDecision, func(h *history) { h.addJob(50, 20, stateVisible) }},
+		{"correction after an unchanged put", ruleLostDecision, func(h *history) {
+			h.addJob(50, 40, stateVisible).Chunks = h.Jobs[1].Chunks
+			h.FinalChanges[3].AddedCount = 0
+			h.addJob(55, 40, stateVisible)
+		}},
+		{"refusal with a current base", ruleFalseConflict, func(h *history) { h.Jobs[2].Base = 20 }},
+		{"refusal of visible content", ruleFalseConflict, func(h *history) { h.Jobs[2].Chunks = h.Jobs[1].Chunks }},
+		{"success instead of a refusal", ruleFalseSuccess, func(h *history) { h.Attempts[2].ExitStatus = 0 }},
+		{"refused change is visible", ruleRefusedChange, func(h *history) { h.Attempts[1].ExitStatus = exitConflict }},
+		{"change disappears", ruleLostChange, func(h *history) { h.FinalChanges = h.FinalChanges[1:] }},
+		{"valid change fails", ruleLostChange, func(h *history) { h.addJob(50, 40, stateFailed) }},
+		{"cancelled change is published", ruleLostCancellation, func(h *history) { h.FinalChanges[2].State = stateVisible }},
+		{"former setting returns", ruleLostSetting, func(h *history) { h.SettingReads[0].Value-- }},
+		{"revoked name is admitted", ruleLostRevocation, func(h *history) { h.RevocationProbes[0].ExitStatus = 0 }},
+		{"change ID of two jobs", ruleRepeatedID, func(h *history) { h.ChangeReports = []changeReport{{ID: 1, Author: "job-3"}} }},
+		{"version ID of two files", ruleRepeatedID, func(h *history) {
+			h.Reads[0].Chunks, h.Reads[1].Chunks = []listedChunk{{Version: 1, SHA256: "a"}}, []listedChunk{{Version: 1, SHA256: "b"}}
+		}},
+		{"snapshot number with two contents", ruleWrongAnswer, func(h *history) { h.addRead(22, 20, 1) }},
+		{"served version goes back", ruleWrongAnswer, func(h *history) { h.addRead(50, 40+epochGap, 1) }},
+		{"pending version is served", ruleWrongAnswer, func(h *history) { h.addRead(20, 19, 2) }},
+		{"last row is missing", ruleWrongAnswer, func(h *history) {
+			rows := h.Jobs[0].Chunks[0].buildRows(slotRange{0, 1})
+			h.Reads[0].SlotHashes = hashSlots(rows[:bytes.LastIndexByte(rows, '{')], slotRange{0, 1})
+		}},
+		{"listing omits a chunk", ruleWrongAnswer, func(h *history) { h.Reads[0].IsListing = true }},
+		{"gateway returns to an old snapshot", ruleRegression, func(h *history) { h.addRead(22, 10, 1) }},
+		{"query fails with one worker", ruleFailedQuery, func(h *history) { h.addRead(70, 40, 2).Failure = "chunk_unavailable" }},
+		{"allow_stale is ignored", ruleFailedQuery, func(h *history) { h.Reads[2].AllowStale = true }},
+		{"lease ends without a fault", ruleFailedQuery, func(h *history) { h.Faults = nil }},
+		{"answer after the lease", ruleStaleAnswer, func(h *history) { h.addRead(36, 20, 2) }},
+		{"marked answer without allow_stale", ruleStaleAnswer, func(h *history) { h.Reads[0].IsStale = true }},
+		{"file is written again", ruleRepeatedDownload, func(h *history) { h.DiskScans[1].Generation = 0 }},
+		{"download adds no file", ruleRepeatedDownload, func(h *history) { h.IdleDownloads[0].NewContentBytes = 0 }},
+	} {
+		h := buildValidHistory()
+		mutation.apply(h)
+		assert.Contains(t, checkHistory(h).violations, mutation.rule, mutation.name)
+	}
+}

@@ -1,0 +1,171 @@
+//go:build linux
+
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+type clusterStatus struct {
+	Leader           string
+	Snapshot         uint64
+	PendingChanges   int `json:"pending_changes"`
+	ChunksBelowFloor int `json:"chunks_below_floor"`
+	Downloads        int
+	AliveWorkers     int `json:"alive_workers"`
+	Schedulers       []struct {
+		SafeToRestart bool `json:"safe_to_restart"`
+	}
+}
+
+// waitForStatus records each snapshot number that it reads.
+func (c *cluster) waitForStatus(description string, condition func(clusterStatus) bool) (status clusterStatus) {
+	c.waitUntil(description, func() bool {
+		outcome := c.runCommand("status --json")
+		if outcome.ExitStatus != 0 {
+			return false
+		}
+		c.checkError(json.Unmarshal(outcome.stdout, &status))
+		appendRecord(c, &c.history.Snapshots, numberReport{outcome.interval, status.Snapshot})
+		return condition(status)
+	})
+	return status
+}
+
+func (c *cluster) findLeader() string {
+	return c.waitForStatus("a leader is known", func(status clusterStatus) bool { return status.Leader != "" }).Leader
+}
+
+// parseChanges accepts the JSON of one change, or of a list.
+func (c *cluster) parseChanges(outcome result) (reports []changeReport) {
+	var output struct {
+		changeReport
+		Changes []changeReport
+	}
+	if err := json.Unmarshal(outcome.stdout, &output); err != nil && outcome.ExitStatus == 0 {
+		c.checkError(fmt.Errorf("parse %q: %w", outcome.stdout, err))
+	}
+	for _, report := range append(output.Changes, output.changeReport) {
+		if report.ReceivedAt = outcome.End; report.ID != 0 {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// runObserver records when each change is first seen in each state.
+func (c *cluster) runObserver(ctx context.Context) {
+	isRecorded := map[string]bool{}
+	for sleepFor(ctx, 250*time.Millisecond) {
+		for _, report := range c.parseChanges(c.runCommand("change list events --limit 50 --json")) {
+			if key := fmt.Sprintln(report.ID, report.Author, report.State, report.Snapshot); !isRecorded[key] {
+				isRecorded[key] = true
+				appendRecord(c, &c.history.ChangeReports, report)
+			}
+		}
+		c.findLeader()
+	}
+}
+
+// runAdministrator raises one setting in steps, and revokes names.
+func (c *cluster) runAdministrator(ctx context.Context, random *rand.Rand) {
+	for value := uint64(3000); sleepFor(ctx, 400*time.Millisecond); value++ {
+		c.readSetting()
+		if outcome := c.runCommand("config set worker_query_capacity=%d/s", value); outcome.ExitStatus == 0 {
+			appendRecord(c, &c.history.SettingWrites, numberReport{outcome.interval, value})
+		}
+		if random.IntN(2) == 0 {
+			continue
+		}
+		c.probeRevocations(c.revokedNames[max(0, len(c.revokedNames)-1):])
+		name := fmt.Sprint("revoked-", value)
+		c.createPublisher(name)
+		if c.runCommand("node revoke %s", name).ExitStatus == 0 {
+			c.revokedNames = append(c.revokedNames, name)
+		}
+	}
+}
+
+func (c *cluster) readSetting() {
+	outcome := c.requireCommand("config get worker_query_capacity")
+	report := numberReport{interval: outcome.interval}
+	_, err := fmt.Sscanf(string(outcome.stdout), "%d/s", &report.Value)
+	c.checkError(err)
+	appendRecord(c, &c.history.SettingReads, report)
+}
+
+func (c *cluster) probeRevocations(names []string) {
+	for _, name := range names {
+		outcome := c.runProgram(c.getPublisherDirectory(name), waitTimeout, "change list events --limit 1")
+		appendRecord(c, &c.history.RevocationProbes, revocationProbe{outcome, name})
+	}
+}
+
+func (c *cluster) queryGateway(gateway *node, slots slotRange, isListing, allowStale bool) read {
+	r := read{Gateway: gateway.name, Slots: slots, IsListing: isListing, AllowStale: allowStale}
+	endpoint := "rows"
+	if isListing {
+		endpoint = "chunks"
+	}
+	url := fmt.Sprintf("http://%s/v1/datasets/events/%s?from=%d&to=%d&allow_gaps=true", gateway.listenAddress, endpoint, slots.From*slotKeys, slots.To*slotKeys)
+	if allowStale && c.hasPreconditions {
+		url += "&allow_stale=true"
+	}
+	r.Start = c.getTime()
+	response, body, err := c.fetchURL(url)
+	r.End, r.IsStale = c.getTime(), response.Header.Get("Chunksched-Stale") == "true"
+	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
+	var document struct {
+		Code, Detail string
+		Chunks       []listedChunk
+	}
+	switch {
+	case err != nil:
+		r.Failure = err.Error()
+	case response.StatusCode != http.StatusOK:
+		_ = json.Unmarshal(body, &document)
+		r.Failure, r.Detail = cmp.Or(document.Code, strconv.Itoa(response.StatusCode)), document.Detail
+	case isListing:
+		c.checkError(json.Unmarshal(body, &document))
+		r.Chunks = document.Chunks
+	default:
+		r.SlotHashes = hashSlots(body, slots)
+	}
+	appendRecord(c, &c.history.Reads, r)
+	return r
+}
+
+// hashSlots cuts rows before the first line that belongs to a later slot. The last slot gets all remaining bytes.
+func hashSlots(rows []byte, slots slotRange) (hashes []string) {
+	for slot := slots.From; slot < slots.To-1; slot++ {
+		size := 0
+		for line := range bytes.Lines(rows) {
+			field, _, _ := bytes.Cut(bytes.TrimPrefix(line, []byte(`{"key":`)), []byte(","))
+			if key, _ := strconv.Atoi(string(field)); key >= (slot+1)*slotKeys {
+				break
+			}
+			size += len(line)
+		}
+		hashes, rows = append(hashes, hashBytes(rows[:size])), rows[size:]
+	}
+	return append(hashes, hashBytes(rows))
+}
+
+func (c *cluster) runReader(ctx context.Context, random *rand.Rand, gateway *node, allowStale bool) {
+	for sleepFor(ctx, 30*time.Millisecond) {
+		slots := c.getUsedSlots()
+		if random.IntN(10) > 0 {
+			slots.From = slots.To - 1 - random.IntN(activeGroupCount*groupSlots)
+			slots.To = slots.From + 1 + random.IntN(slots.To-slots.From)
+		}
+		c.queryGateway(gateway, slots, random.IntN(2) == 0, allowStale)
+	}
+}
