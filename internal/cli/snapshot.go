@@ -9,9 +9,9 @@ func newSnapshotCommand() *cobra.Command {
 		Long: `Print the current snapshot number. A job that corrects data stores it first, reads its input
 with that --min-snapshot, and publishes with that --based-on. A retry of the last step
 must use the stored number: a new one has the effect of --force.`,
-		Example: `  BASE=$(chunksched snapshot)
-  chunksched query blocks --from 0 --to 1000 --min-snapshot "$BASE" > rows.jsonl
-  chunksched chunk put blocks fixed.jsonl --range 0:1000 --based-on "$BASE"`,
+		Example: `  chunksched snapshot
+  chunksched query blocks --from 0 --to 1000 --min-snapshot 14 > rows.jsonl
+  chunksched chunk put blocks fixed.jsonl --range 0:1000 --based-on 14`,
 		Args: requireArguments(),
 	}), func(call invocation) error {
 		number, err := call.client.GetSnapshot(call.Context())
