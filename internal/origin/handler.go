@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -23,11 +24,19 @@ import (
 //	PUT /{dataset}/{sha256}      201 if stored, 200 if it was stored before
 //	PUT /{dataset}/{sha256}-{n}  the same, for generation n
 //	PUT, DELETE {either}.{token} the same, for an upload that can be collected; from version 2 on
+//
+// From version 3 on, schedulers alone may use the paths that contain ArchiveDirectory:
+//
+//	GET, DELETE /{path}            an object
+//	PUT /{path}                    412 if the object exists
+//	GET /{path}?list-after={name}  the names in a directory, as a JSON array
 const fileOriginHeader = "Chunksched-Origin"
 
 type objectHandler struct {
-	store  *objectStore
-	logger *slog.Logger
+	store *objectStore
+	// archives has the same keys as store.
+	archives ArchiveStore
+	logger   *slog.Logger
 	// credentials and revocations are nil with plain HTTP.
 	credentials *pki.Credentials
 	revocations *pki.RevocationPoller
@@ -41,7 +50,7 @@ func countRequests(registry prometheus.Registerer, next http.Handler) http.Handl
 	}, []string{"method", "code"})
 	registry.MustRegister(counter)
 	return promhttp.InstrumentHandlerCounter(counter, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set(fileOriginHeader, "2")
+		writer.Header().Set(fileOriginHeader, strconv.Itoa(archiveInterfaceVersion))
 		next.ServeHTTP(writer, request)
 	}))
 }
@@ -53,6 +62,8 @@ func (h *objectHandler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	switch method := request.Method; {
+	case isArchiveKey(key):
+		h.serveArchive(writer, request, key)
 	case method == http.MethodGet, method == http.MethodHead:
 		h.serveGet(writer, request, key)
 	case method == http.MethodPut:

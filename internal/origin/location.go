@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -75,18 +76,18 @@ func validateKey(key string) error {
 		return errors.New("its path must be UTF-8 without control characters")
 	}
 	for segment := range strings.SplitSeq(key, "/") {
-		if segment == "" || hidesDotSegment(segment) {
+		if segment == "" || hidesSegment(segment, ".", "..") {
 			return fmt.Errorf("its path must not contain the segment %q", segment)
 		}
 	}
 	return nil
 }
 
-// hidesDotSegment reports whether some server could find "." or ".." in one segment of a key.
-func hidesDotSegment(segment string) bool {
+// hidesSegment reports whether some server could find one of the lower-case names in one segment of a key.
+func hidesSegment(segment string, names ...string) bool {
 	decoded := separatorDecoder.Replace(strings.ToLower(segment))
 	for part := range strings.FieldsFuncSeq(decoded, func(character rune) bool { return character == '/' || character == '\\' }) {
-		if name, _, _ := strings.Cut(part, ";"); name == "." || name == ".." {
+		if name, _, _ := strings.Cut(part, ";"); slices.Contains(names, name) {
 			return true
 		}
 	}

@@ -30,8 +30,16 @@ func newMovedOrigin(formerText, currentText string, config SetConfig) (configure
 // isRelocated reports whether reads of objectURL go to a moved prefix's current location.
 func (s *Set) isRelocated(objectURL string) bool {
 	found, _, _ := s.findOrigin(objectURL)
+	return isMovedBackend(found)
+}
+
+func isMovedBackend(found backend) bool {
 	_, isMoved := found.(movedBackend)
 	return isMoved
+}
+
+func (b movedBackend) openArchiveStore(prefix location) ArchiveStore {
+	return b.current.backend.openArchiveStore(b.relocate(prefix))
 }
 
 func (b movedBackend) relocate(object location) location {

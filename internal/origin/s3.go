@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -82,6 +83,8 @@ type s3Backend struct {
 	signer      *s3Signer
 	urlLifetime time.Duration
 	partSize    int64
+	// hasConditionalWrites caches the success of probeConditionalWrites.
+	hasConditionalWrites atomic.Bool
 }
 
 func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {

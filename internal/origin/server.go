@@ -3,6 +3,7 @@
 //   - Set is the scheduler's side: which URLs a change may name, their presigned
 //     form, and where publishers upload.
 //   - Client is the worker's side: ranged reads with classified errors.
+//   - ArchiveStore holds the objects of the catalog's archive.
 //   - Run is the embedded file origin.
 package origin
 
@@ -85,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 func serve(ctx context.Context, config Config, store *objectStore) error {
 	logger := cmp.Or(config.Logger, slog.Default())
 	registry := httpserver.NewRegistry()
-	handler := &objectHandler{store: store, logger: logger}
+	handler := &objectHandler{store: store, archives: NewDirectoryStore(filepath.Join(config.DataDirectory, objectsDirectory)), logger: logger}
 	server := httpserver.Config{Handler: httpserver.LimitStalls(stallTimeout, handler), Logger: logger}
 	if !config.PlainHTTP {
 		credentials, err := pki.Obtain(ctx, pki.JoinConfig{

@@ -23,6 +23,7 @@ type backend interface {
 	deleteObject(ctx context.Context, object location) error
 	// createUpload leaves the response's URL to the caller.
 	createUpload(ctx context.Context, object location, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error)
+	openArchiveStore(prefix location) ArchiveStore
 }
 
 type configuredOrigin struct {
@@ -33,7 +34,10 @@ type configuredOrigin struct {
 // Set is the origins of a cluster. Every scheduler must have the same ones, in the
 // same order. It is safe for concurrent use. ResolveURL, CreateUpload and
 // CompleteUpload return a *connect.Error, for a handler to pass on.
-type Set struct{ origins []configuredOrigin }
+type Set struct {
+	origins []configuredOrigin
+	config  SetConfig
+}
 
 // SetConfig describes a Set.
 type SetConfig struct {
@@ -49,7 +53,7 @@ type SetConfig struct {
 
 // NewSet validates the configuration. It contacts no origin.
 func NewSet(config SetConfig) (*Set, error) {
-	set := &Set{}
+	set := &Set{config: config}
 	for _, text := range config.URLs {
 		origin, err := newOrigin(text, config)
 		if err != nil {
@@ -70,12 +74,15 @@ func newOrigin(text string, config SetConfig) (origin configuredOrigin, err erro
 	if err := validateKey(origin.prefix.key); err != nil && origin.prefix.key != "" {
 		return origin, err
 	}
-	if origin.prefix.scheme == schemeS3 {
-		origin.backend, err = newS3Backend(config.S3, origin.prefix.host)
-	} else {
-		origin.backend = httpBackend{NewClient(config.Credentials, "chunksched-scheduler")}
-	}
+	origin.backend, err = newBackend(origin.prefix, config)
 	return origin, err
+}
+
+func newBackend(prefix location, config SetConfig) (backend, error) {
+	if prefix.scheme == schemeS3 {
+		return newS3Backend(config.S3, prefix.host)
+	}
+	return httpBackend{NewClient(config.Credentials, "chunksched-scheduler")}, nil
 }
 
 // CheckURL returns an error unless a chunk's URL lies inside a configured origin.
@@ -93,17 +100,23 @@ func (s *Set) findOrigin(chunkURL string) (backend, location, error) {
 	if err != nil {
 		return nil, object, fmt.Errorf("invalid url %.300q: %w", redactURL(chunkURL), err)
 	}
-	// The longest prefix wins, because a former prefix may lie inside the current one.
-	var found configuredOrigin
+	if isArchiveKey(object.key) {
+		return nil, object, fmt.Errorf("invalid url %.300q: the directory %s is reserved for the archive of the catalog", chunkURL, ArchiveDirectory)
+	}
+	if found := s.findLongestPrefix(object); found.backend != nil {
+		return found.backend, object, nil
+	}
+	return nil, object, fmt.Errorf("url %q is outside the configured origins %q", chunkURL, s.getPrefixes())
+}
+
+// findLongestPrefix returns the origin of object, or the zero value. A former prefix may lie inside the current one.
+func (s *Set) findLongestPrefix(object location) (found configuredOrigin) {
 	for _, origin := range s.origins {
 		if origin.prefix.contains(object) && (found.backend == nil || len(origin.prefix.key) > len(found.prefix.key)) {
 			found = origin
 		}
 	}
-	if found.backend != nil {
-		return found.backend, object, nil
-	}
-	return nil, object, fmt.Errorf("url %q is outside the configured origins %q", chunkURL, s.getPrefixes())
+	return found
 }
 
 func (s *Set) getPrefixes() []string {
@@ -154,7 +167,7 @@ func convertError(object location, err error) error {
 	code := connect.CodeUnavailable
 	if errors.Is(err, errUploadEnded) {
 		code = connect.CodeDataLoss
-	} else if GetKind(err) != KindTransient {
+	} else if GetKind(err) != KindTransient || errors.Is(err, ErrUnusableStore) {
 		code = connect.CodeFailedPrecondition
 	}
 	return connect.Errorf(code, "origin object %s: %v", object, err)

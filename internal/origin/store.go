@@ -84,14 +84,16 @@ func syncDatasetDirectories(data *os.Root) error {
 		}
 	}
 	for _, path := range paths {
-		err := syncDirectory(data, path)
-		// No put has written to a foreign directory, or to a read-only file system.
-		isUnwritable := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
-		if err != nil && !isUnwritable {
+		if err := syncDirectory(data, path); err != nil && !isUnwritable(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// isUnwritable reports whether a sync failed on a foreign directory or a read-only file system, to which this process has not written.
+func isUnwritable(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
 }
 
 func (s *objectStore) close() {

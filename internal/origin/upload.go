@@ -131,7 +131,11 @@ func (o configuredOrigin) selectTarget(ctx context.Context, content location, re
 // inspectWritableTarget is inspectTarget after a check of the permission to write.
 func (o configuredOrigin) inspectWritableTarget(ctx context.Context, object location) (uploadTarget, error) {
 	if s3, isS3 := o.backend.(*s3Backend); isS3 {
-		if err := s3.probeWrites(ctx, object); errors.Is(err, errReadOnly) {
+		err := s3.probeWrites(ctx, object)
+		if err == nil {
+			err = s3.probeConditionalWrites(ctx, o.prefix)
+		}
+		if errors.Is(err, errReadOnly) {
 			return uploadTarget{}, err
 		} else if err != nil {
 			return uploadTarget{}, convertError(object, err)
@@ -190,7 +194,7 @@ func (s *Set) DeleteObject(ctx context.Context, objectURL string) error {
 	return nil
 }
 
-// ProbeUploads makes the first requests of an upload, and changes nothing.
+// ProbeUploads makes the first requests of an upload, and stores no chunk.
 func (s *Set) ProbeUploads(ctx context.Context) (err error) {
 	for _, origin := range s.origins {
 		if _, err = origin.inspectWritableTarget(ctx, origin.prefix.join("probe")); !errors.Is(err, errReadOnly) {

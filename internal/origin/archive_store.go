@@ -1,0 +1,147 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+)
+
+// ArchiveDirectory is the path segment that is reserved for archives of the catalog. No
+// dataset can have this name, and no chunk's URL may contain it.
+const ArchiveDirectory = "_chunksched-archive"
+
+const (
+	// maxArchiveObjectBytes exceeds the record of the largest submission.
+	maxArchiveObjectBytes = 256 << 20
+	fileURLPrefix         = "file://"
+	// The delays between createAttemptCount attempts double from firstCreateDelay. Their sum exceeds
+	// one second, because Cloudflare R2 admits one write a second to a key.
+	createAttemptCount = 6
+	firstCreateDelay   = 50 * time.Millisecond
+)
+
+// ErrUnusableStore means that a store has answered, and cannot hold an archive.
+var ErrUnusableStore = errors.New("unusable store")
+
+// errContended is a status 409 or 429 for a write, which says nothing about the object's existence.
+var errContended = errors.New("concurrent writes to one key")
+
+// ArchiveStore holds a scheduler's small immutable objects, under keys of the form
+// DIRECTORY/NAME. Reads and listings show every completed write.
+type ArchiveStore interface {
+	// URL is canonical.
+	URL() string
+	// Create stores an object durably, or returns fs.ErrExist if key exists. After any
+	// error the object may exist with this content, or appear later.
+	Create(ctx context.Context, key string, content []byte) error
+	// Read returns fs.ErrNotExist only if the store itself denies that key exists.
+	Read(ctx context.Context, key string) ([]byte, error)
+	// List returns the sorted names, above after, of the durable objects in directory.
+	List(ctx context.Context, directory, after string) ([]string, error)
+	// Delete succeeds if key does not exist.
+	Delete(ctx context.Context, key string) error
+}
+
+// isArchiveKey reports whether some server could find ArchiveDirectory in key.
+func isArchiveKey(key string) bool {
+	return slices.ContainsFunc(strings.Split(key, "/"), func(segment string) bool {
+		if decoded, err := url.PathUnescape(segment); err == nil {
+			segment = decoded
+		}
+		return hidesSegment(segment, ArchiveDirectory)
+	})
+}
+
+// OpenArchiveStore returns the store BASE/ArchiveDirectory/name, or baseURL itself if that
+// already contains ArchiveDirectory. It follows a moved origin, and contacts no server.
+func (s *Set) OpenArchiveStore(baseURL, name string) (ArchiveStore, error) {
+	storeURL := strings.TrimSuffix(baseURL, "/")
+	if !isArchiveKey(storeURL) {
+		storeURL += "/" + ArchiveDirectory + "/" + name
+	}
+	if directory, isFile := strings.CutPrefix(storeURL, fileURLPrefix); isFile {
+		if !path.IsAbs(directory) {
+			return nil, fmt.Errorf("invalid URL %q: expected an absolute path, as in file:///mnt/shared", redactURL(baseURL))
+		}
+		return NewDirectoryStore(directory), nil
+	}
+	prefix, err := parseLocation(storeURL)
+	if err == nil {
+		err = validateKey(prefix.key)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("invalid URL %q: %w", redactURL(baseURL), err)
+	}
+	found := s.findLongestPrefix(prefix).backend
+	if found == nil {
+		if found, err = newBackend(prefix, s.config); err != nil {
+			return nil, fmt.Errorf("invalid URL %q: %w", redactURL(baseURL), err)
+		}
+	}
+	return found.openArchiveStore(prefix), nil
+}
+
+// ListArchiveStores returns the store ORIGIN/ArchiveDirectory/name of each origin that has not moved, in order.
+func (s *Set) ListArchiveStores(name string) []ArchiveStore {
+	var stores []ArchiveStore
+	for _, origin := range s.origins {
+		if prefix := origin.prefix.join(ArchiveDirectory + "/" + name); !isMovedBackend(s.findLongestPrefix(prefix).backend) {
+			stores = append(stores, origin.backend.openArchiveStore(prefix))
+		}
+	}
+	return stores
+}
+
+// ProbeStore returns ErrUnusableStore unless store refuses a second write of one key. Some
+// services ignore the condition. The probe leaves one small object.
+func ProbeStore(ctx context.Context, store ArchiveStore) error {
+	const directory, name = "probes", "conditional-write"
+	key, second := directory+"/"+name, []byte(rand.Text())
+	if err := store.Create(ctx, key, []byte(rand.Text())); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	secondErr := store.Create(ctx, key, second)
+	if secondErr != nil && !errors.Is(secondErr, fs.ErrExist) {
+		return secondErr
+	}
+	stored, err := store.Read(ctx, key)
+	if err != nil {
+		return err
+	}
+	if secondErr == nil || bytes.Equal(stored, second) {
+		return fmt.Errorf("%w: it ignores %s: *, so a write can replace an object", ErrUnusableStore, conditionHeader)
+	}
+	names, err := store.List(ctx, directory, "")
+	if err == nil && !slices.Contains(names, name) {
+		return fmt.Errorf("%w: its listing omits an object that exists", ErrUnusableStore)
+	}
+	return err
+}
+
+// retryContended repeats create while it returns errContended.
+func retryContended(ctx context.Context, create func() error) error {
+	err := create()
+	for attempt := 0; attempt < createAttemptCount-1 && errors.Is(err, errContended) && ctxtime.Sleep(ctx, firstCreateDelay<<attempt); attempt++ {
+		err = create()
+	}
+	return err
+}
+
+func readArchiveObject(body io.Reader) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(body, maxArchiveObjectBytes+1))
+	if len(content) > maxArchiveObjectBytes {
+		return nil, fmt.Errorf("the object exceeds the limit of %d bytes", maxArchiveObjectBytes)
+	}
+	return content, err
+}

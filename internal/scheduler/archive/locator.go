@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+)
+
+const flagAdvice = "give each scheduler --archive URL, with a writable s3:// prefix or a file origin"
+
+// Locator finds a cluster's archive from a scheduler's configuration.
+type Locator struct {
+	origins     *origin.Set
+	credentials *pki.Credentials
+	// candidates has the archive of --archive, or else one for each origin.
+	candidates []*Archive
+}
+
+// NewLocator validates baseURL, the value of --archive, which may be empty. It contacts no store.
+// The CA's fingerprint is part of each path, so that clusters can share a store.
+func NewLocator(baseURL string, origins *origin.Set, credentials *pki.Credentials) (*Locator, error) {
+	name := fmt.Sprintf("%.8x", credentials.CAFingerprint())
+	stores := origins.ListArchiveStores(name)
+	if baseURL != "" {
+		store, err := origins.OpenArchiveStore(baseURL, name)
+		if err != nil {
+			return nil, fmt.Errorf("--archive: %w", err)
+		}
+		stores = []origin.ArchiveStore{store}
+	}
+	locator := &Locator{origins: origins, credentials: credentials}
+	for _, store := range stores {
+		locator.candidates = append(locator.candidates, New(store, credentials))
+	}
+	return locator, nil
+}
+
+// OpenURL returns the archive at a result of Archive.URL, or at its new location if its origin has moved.
+func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {
+	store, err := l.origins.OpenArchiveStore(archiveURL, "")
+	if err != nil {
+		return nil, err
+	}
+	return New(store, l.credentials), nil
+}
+
+// Find returns the archive from which to recover: that of recordedURL or, if it is empty, the
+// configured one, which need not exist. It follows each move of the archive.
+func (l *Locator) Find(ctx context.Context, recordedURL string) (found *Archive, err error) {
+	if recordedURL != "" {
+		found, err = l.OpenURL(recordedURL)
+	} else {
+		found, err = l.findConfigured(ctx)
+	}
+	for visitedURLs := []string{}; err == nil; {
+		head, readErr := found.ReadHead(ctx)
+		switch {
+		case errors.Is(readErr, ErrNotFound) && len(visitedURLs) == 0:
+			return found, nil
+		case errors.Is(readErr, ErrNotFound), slices.Contains(visitedURLs, found.URL()):
+			return nil, found.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
+		case readErr != nil:
+			return nil, readErr
+		case head.MovedTo == "":
+			return found, nil
+		}
+		visitedURLs = append(visitedURLs, found.URL())
+		found, err = l.OpenURL(head.MovedTo)
+	}
+	return nil, err
+}
+
+// SelectTarget returns the archive to which a leader writes. That is the one of recordedURL only while
+// the configuration covers it, because schedulers with empty disks have nothing else to find it by.
+func (l *Locator) SelectTarget(ctx context.Context, recordedURL string) (*Archive, error) {
+	for _, candidate := range l.candidates {
+		if candidate.URL() == recordedURL {
+			return candidate, nil
+		}
+	}
+	return l.findConfigured(ctx)
+}
+
+// CheckStore returns an error that names --archive, unless the configured store is usable.
+func (l *Locator) CheckStore(ctx context.Context) error {
+	found, err := l.findConfigured(ctx)
+	if err != nil {
+		return err
+	}
+	if err := found.Probe(ctx); err != nil {
+		return fmt.Errorf("%w: %s", err, flagAdvice)
+	}
+	return nil
+}
+
+// findConfigured returns the first candidate that has an archive, or else the first usable one.
+// A candidate that does not answer may have the archive, so it prevents the second choice.
+func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
+	var emptyCandidates []*Archive
+	var refusals []string
+	var failure error
+	recordError := func(err error) {
+		if errors.Is(err, ErrUnusable) {
+			refusals = append(refusals, err.Error())
+		} else if failure == nil {
+			failure = err
+		}
+	}
+	for _, candidate := range l.candidates {
+		switch _, err := candidate.ReadHead(ctx); {
+		case err == nil && failure == nil:
+			return candidate, nil
+		case errors.Is(err, ErrNotFound):
+			emptyCandidates = append(emptyCandidates, candidate)
+		default:
+			recordError(err)
+		}
+	}
+	for _, candidate := range emptyCandidates {
+		if failure != nil {
+			break
+		}
+		err := candidate.Probe(ctx)
+		if err == nil {
+			return candidate, nil
+		}
+		recordError(err)
+	}
+	if failure != nil {
+		return nil, fmt.Errorf("%w (--archive selects the store)", failure)
+	}
+	return nil, fmt.Errorf("%w for the archive of the catalog: %s (%s)", ErrUnusable, flagAdvice, strings.Join(refusals, "; "))
+}

@@ -1,0 +1,224 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"sync/atomic"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// fullSegmentBytes is the size above which no further record is added to a segment.
+	fullSegmentBytes = 8 << 20
+	// maxConflictCount bounds the attempts of one call. A former leader has few records left to write.
+	maxConflictCount = 8
+)
+
+// Records are the committed records of a catalog that follow State.ArchivedSequence.
+type Records interface {
+	Len() int
+	Encode(index int) ([]byte, error)
+	// IsEqual compares a record with its encoding by any release.
+	IsEqual(index int, encoded []byte) bool
+}
+
+// State is a leader's committed catalog.
+type State struct {
+	ClusterID string
+	Epoch     uint64
+	// Schedulers has the address of each scheduler, by name.
+	Schedulers map[string]string
+	// ArchivedSequence is the sequence up to which a writer has confirmed the archive.
+	ArchivedSequence uint64
+	Records          Records
+}
+
+func (s State) getLastSequence() uint64 { return s.ArchivedSequence + uint64(s.Records.Len()) }
+
+// Snapshot is a catalog at one sequence.
+type Snapshot interface {
+	Sequence() uint64
+	Encode(writer io.Writer) error
+}
+
+// Writer extends an archive during one term of leadership. One goroutine may call
+// Adopt, Append and RecordMove while another calls the methods of maintenance.go.
+type Writer struct {
+	*Archive
+	// head is the last segment that is known to agree with the state, or nil.
+	head atomic.Pointer[Head]
+	// isHeadCurrent is false after an error, which leaves the end of the log unknown.
+	isHeadCurrent bool
+	// pendingCheckpoint is complete, and is not yet named by a segment.
+	pendingCheckpoint atomic.Pointer[pb.ArchiveCheckpoint]
+	// markedNumber and collectedNumber belong to the maintenance.
+	markedNumber, collectedNumber uint64
+}
+
+// NewWriter does not contact the store.
+func (a *Archive) NewWriter() *Writer { return &Writer{Archive: a} }
+
+// Append returns nil once the archive has every record of state, and its head was in state's epoch
+// at some time during the call. It takes one write and one listing, or without new records one listing.
+func (w *Writer) Append(ctx context.Context, state State) error {
+	err := ErrConflict
+	for count := 0; count < maxConflictCount && errors.Is(err, ErrConflict); count++ {
+		err = w.appendRecords(ctx, state)
+		w.isHeadCurrent = err == nil
+	}
+	return w.addURL(err)
+}
+
+func (w *Writer) appendRecords(ctx context.Context, state State) error {
+	isConfirmed := !w.isHeadCurrent
+	if !w.isHeadCurrent {
+		head, err := w.inspectHead(ctx, func(head *Head) error { return w.reconcileHead(ctx, head, state) })
+		if errors.Is(err, ErrNotFound) {
+			return fmt.Errorf("%w: it has no segments, expected records up to sequence %d", ErrDamaged, state.ArchivedSequence)
+		} else if err != nil {
+			return err
+		}
+		w.head.Store(head)
+	}
+	for {
+		head := w.head.Load()
+		segment, err := w.buildSegment(head, state)
+		switch {
+		case err != nil:
+			return err
+		case segment == nil && isConfirmed:
+			return nil
+		case segment == nil:
+			return w.checkLogEnd(ctx, head.Number, head.Number)
+		}
+		if head, err = w.appendSegment(ctx, segment); err != nil {
+			return err
+		}
+		w.head.Store(head)
+		isConfirmed = true
+	}
+}
+
+// buildSegment returns nil if head lacks nothing.
+func (w *Writer) buildSegment(head *Head, state State) (*pb.ArchiveSegment, error) {
+	segment := head.newSuccessor()
+	segment.Schedulers = state.Schedulers
+	for size := 0; segment.LastSequence < state.getLastSequence() && size < fullSegmentBytes; segment.LastSequence++ {
+		record, err := state.Records.Encode(int(segment.LastSequence - state.ArchivedSequence))
+		if err != nil {
+			return nil, err
+		}
+		segment.Records, size = append(segment.Records, record), size+len(record)
+	}
+	if pending := w.getPendingCheckpoint(head); pending != nil && pending.Sequence <= segment.LastSequence {
+		segment.Checkpoint = pending
+	}
+	if len(segment.Records) == 0 && segment.Checkpoint == head.Checkpoint && maps.Equal(segment.Schedulers, head.Schedulers) && head.MovedTo == "" {
+		return nil, nil
+	}
+	return segment, nil
+}
+
+// checkOwner refuses a head that state must not follow, whatever its records.
+func checkOwner(head *Head, state State) error {
+	switch {
+	case head.ClusterId != state.ClusterID:
+		return fmt.Errorf("%w: it has the cluster ID %s, expected %s", ErrForeign, head.ClusterId, state.ClusterID)
+	case head.Epoch > state.Epoch:
+		return fmt.Errorf("%w: it is in epoch %d, and this scheduler in epoch %d", ErrFenced, head.Epoch, state.Epoch)
+	case head.LastSequence > state.getLastSequence():
+		return newBehindError(head, state.getLastSequence())
+	}
+	return nil
+}
+
+func newBehindError(head *Head, sequence uint64) error {
+	return fmt.Errorf("%w: it ends at sequence %d, and this scheduler's catalog at %d", ErrDiverged, head.LastSequence, sequence)
+}
+
+// reconcileHead checks that the archive is a prefix of state. Two leaders of one history write
+// equal records, whereas machines that were reverted reuse sequences for others.
+func (w *Writer) reconcileHead(ctx context.Context, head *Head, state State) error {
+	if err := checkOwner(head, state); err != nil {
+		return err
+	}
+	if head.LastSequence < state.ArchivedSequence || head.Epoch < state.Epoch {
+		return fmt.Errorf("%w: it is truncated: it ends at sequence %d of epoch %d, and had sequence %d of epoch %d",
+			ErrDamaged, head.LastSequence, head.Epoch, state.ArchivedSequence, state.Epoch)
+	}
+	for segment := head; ; {
+		for index, record := range segment.Records {
+			sequence := segment.getPreviousSequence() + uint64(index) + 1
+			if sequence > state.ArchivedSequence && !state.Records.IsEqual(int(sequence-state.ArchivedSequence-1), record) {
+				return fmt.Errorf("%w: record %d differs", ErrDiverged, sequence)
+			}
+		}
+		switch {
+		case segment.getPreviousSequence() <= state.ArchivedSequence, segment.ReplacesContent:
+			return nil
+		case segment.Number <= head.Checkpoint.GetFirstSegment():
+			// The predecessor may exist still. If it is collected, its history had committed a higher ArchivedSequence.
+			if numbers, err := w.listNumbers(ctx, logDirectory, segment.Number-1); err != nil {
+				return err
+			} else if len(numbers) > 0 && numbers[0] >= segment.Number {
+				return fmt.Errorf("%w: the records after sequence %d are already collected", ErrDiverged, state.ArchivedSequence)
+			}
+		}
+		previous, err := w.readSegment(ctx, segment.Number-1)
+		if err == nil {
+			err = checkLink(previous, segment)
+		}
+		if err != nil {
+			return err
+		}
+		segment = previous
+	}
+}
+
+// Adopt makes snapshot the content of an archive that state does not record as its own. The
+// store must be empty, or hold an earlier part of state's history or an interrupted adoption.
+// snapshot has at least the records of state.
+func (w *Writer) Adopt(ctx context.Context, state State, snapshot Snapshot) error {
+	head, err := w.inspectHead(ctx, func(head *Head) error {
+		if head.LastSequence <= state.ArchivedSequence {
+			return checkOwner(head, state)
+		}
+		return w.reconcileHead(ctx, head, state)
+	})
+	if errors.Is(err, ErrNotFound) {
+		head = &Head{ArchiveSegment: &pb.ArchiveSegment{ClusterId: state.ClusterID}}
+	} else if err != nil {
+		return w.addURL(err)
+	}
+	if err := w.Probe(ctx); err != nil {
+		return err
+	}
+	checkpoint, err := w.WriteCheckpoint(ctx, head, snapshot.Sequence(), snapshot.Encode)
+	if err != nil {
+		return err
+	}
+	segment := head.newSuccessor()
+	segment.Epoch, segment.Schedulers = state.Epoch, state.Schedulers
+	replaceContent(segment, checkpoint)
+	head, err = w.appendSegment(ctx, segment)
+	if w.isHeadCurrent = err == nil; err == nil {
+		w.head.Store(head)
+	}
+	return w.addURL(err)
+}
+
+// RecordMove ends the log with a segment that sends a recovery to targetURL.
+func (w *Writer) RecordMove(ctx context.Context, state State, targetURL string) error {
+	head, err := w.inspectHead(ctx, func(head *Head) error { return w.reconcileHead(ctx, head, state) })
+	if err == nil && head.MovedTo != targetURL {
+		segment := head.newSuccessor()
+		segment.MovedTo = targetURL
+		_, err = w.appendSegment(ctx, segment)
+	}
+	w.isHeadCurrent = false
+	return w.addURL(err)
+}
