@@ -16,7 +16,7 @@ func newSchedulerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scheduler --credentials DIR --data-dir DIR --peers NAME=ADDRESS,... --origin URL",
 		Short: "Run one of the three schedulers",
-		Long: `Run one of the three schedulers. All three need the same origins, in the same order.
+		Long: `Run one of the three schedulers. All three need the same archive, and the same origins in the same order.
 An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
 or else from a web identity or container role, or else from AWS_SHARED_CREDENTIALS_FILE.
 All but the first are refreshed without a restart.`,
@@ -34,6 +34,7 @@ All but the first are refreshed without a restart.`,
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST:PORT` at which the other schedulers reach this one (default: --listen)")
 	peers := flags.StringSlice("peers", nil, "the other schedulers, each as `NAME=HOST:PORT`; an entry for this one is ignored")
 	flags.StringArrayVar(&config.Origins, "origin", nil, "s3://, https:// or http:// `URL` below which chunks lie, or FORMER=CURRENT for one that moved; repeatable")
+	flags.StringVar(&config.Archive, "archive", "", "s3://, file origin or shared file:// `URL` below which the catalog is archived (default: the first writable origin)")
 	flags.StringVar(&config.S3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible service (default: AWS_ENDPOINT_URL, or Amazon S3)")
 	flags.StringVar(&config.S3.Region, "s3-region", "", "`REGION` of the bucket (default: AWS_REGION, or us-east-1)")
 	flags.BoolVar(&config.S3.UseInstanceRole, "s3-instance-role", false, "take the S3 credentials from the instance metadata service")

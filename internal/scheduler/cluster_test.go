@@ -38,11 +38,12 @@ const (
 
 // cluster is three schedulers in this process, and an origin that serves objectDirectory.
 type cluster struct {
-	t               testing.TB
-	pki             *pkitest.Cluster
-	members         []*member
-	originURL       string
-	objectDirectory string
+	t                testing.TB
+	pki              *pkitest.Cluster
+	members          []*member
+	originURL        string
+	archiveDirectory string
+	objectDirectory  string
 	// forbiddenPaths has the paths that the origin answers with 403.
 	forbiddenPaths sync.Map
 	// interceptOrigin, if set before the start, reports whether it has answered a request to the origin.
@@ -103,7 +104,7 @@ func newLogger(t testing.TB) *slog.Logger {
 
 // newCluster returns stopped schedulers.
 func newCluster(t testing.TB, heartbeatInterval string) *cluster {
-	c := &cluster{t: t, objectDirectory: t.TempDir()}
+	c := &cluster{t: t, objectDirectory: t.TempDir(), archiveDirectory: t.TempDir()}
 	origin := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if c.interceptOrigin != nil && c.interceptOrigin(writer, request) {
 			return
@@ -135,6 +136,7 @@ func newCluster(t testing.TB, heartbeatInterval string) *cluster {
 			CredentialsDirectory: c.pki.IssueDirectory(pki.RoleScheduler, m.name),
 			Peers:                peers,
 			Origins:              []string{origin.URL},
+			Archive:              "file://" + c.archiveDirectory,
 			InitialSettings:      map[string]string{"cycle": "20ms", "heartbeat_interval": heartbeatInterval},
 			Logger:               newLogger(t).With("node", m.name),
 		}

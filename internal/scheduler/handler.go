@@ -82,8 +82,23 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	mux.Handle("/healthz", pki.AnnounceClock(monitoringMux))
 	mux.Handle("/readyz", monitoringMux)
 	services.Handle("/metrics", require(monitoringMux, pki.RoleAdmin))
-	mux.Handle("/", s.requireReady(s.announceAddresses(services)))
+	readyServices := s.requireReady(s.announceAddresses(services))
+	mux.Handle(api.IdentityServiceJoinProcedure, s.admitOriginEarly(readyServices))
+	mux.Handle("/", readyServices)
 	return mux
+}
+
+// admitOriginEarly lets a file origin join a scheduler that has no state. That scheduler
+// must look for an archive on the origin before it may start a cluster.
+func (s *server) admitOriginEarly(next http.Handler) http.Handler {
+	originJoin := limitIdentityCalls(s.credentials.NewJoinHandler(pki.RoleOrigin))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if s.isInitialized.Load() {
+			next.ServeHTTP(writer, request)
+		} else {
+			originJoin.ServeHTTP(writer, request)
+		}
+	})
 }
 
 func newConnectHandler(server *connect.Server, extraOptions ...connecthttp.Option) http.Handler {

@@ -30,6 +30,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -57,6 +58,8 @@ type Config struct {
 	Peers map[string]string
 	// Origins are the URL prefixes that chunks may come from; see origin.SetConfig.
 	Origins []string
+	// Archive is the URL below which the catalog is archived. The default is the first writable origin.
+	Archive string
 	S3      origin.S3Config
 	// InitialSettings, in the syntax of `config set`, apply if the cluster is new.
 	InitialSettings map[string]string
@@ -68,12 +71,13 @@ type Config struct {
 type server struct {
 	driver
 
-	name         string
-	memberNames  []string
-	logger       *slog.Logger
-	credentials  *pki.Credentials
-	origins      *origin.Set
-	originClient *origin.Client
+	name           string
+	memberNames    []string
+	logger         *slog.Logger
+	credentials    *pki.Credentials
+	origins        *origin.Set
+	originClient   *origin.Client
+	archiveLocator *archive.Locator
 	// isProbingOrigin admits one run of observeOriginFailure at a time.
 	isProbingOrigin atomic.Bool
 	hashingPeer     atomic.Pointer[peerPreference]
@@ -173,11 +177,16 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	archiveLocator, err := archive.NewLocator(config.Archive, origins, credentials)
+	if err != nil {
+		return nil, err
+	}
 	s := &server{
 		name:                 identity.Name,
 		logger:               cmp.Or(config.Logger, slog.Default()),
 		credentials:          credentials,
 		origins:              origins,
+		archiveLocator:       archiveLocator,
 		originClient:         origin.NewClient(credentials, "chunksched-scheduler"),
 		backgroundReads:      rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
 		events:               make(chan event, maxQueuedEvents),

@@ -7,6 +7,7 @@
 //	client.yaml   administrator credentials for client commands
 //	pki/          the CA and the schedulers' credentials
 //	data/NAME/    a node's data directory, which holds nothing that Command needs
+//	archive/      the archive of the catalog, if the origin is read-only
 //	logs/NAME.log a node's output
 //
 // On Linux no node outlives the process that started it.

@@ -39,8 +39,12 @@ func (b commandBuilder) configureNode(node *Node) error {
 	}
 	node.Command = slices.Concat(buildNiceCommand(b.config.Niceness[node.Role]), common, arguments, node.Arguments)
 	var variables []string
+	if node.Role == RoleScheduler && strings.HasPrefix(b.config.OriginURL, "http") {
+		// Such an origin is read-only. Unlike a flag, the variable also lets Binary be a release without an archive.
+		variables = append(variables, "CHUNKSCHED_ARCHIVE=file://"+filepath.Join(b.config.Directory, "archive"))
+	}
 	if b.config.GetEnvironment != nil {
-		variables = b.config.GetEnvironment(node)
+		variables = append(variables, b.config.GetEnvironment(node)...)
 	}
 	node.environment = buildEnvironment(variables)
 	return nil

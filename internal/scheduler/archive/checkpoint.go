@@ -27,12 +27,9 @@ func getPartName(checkpoint *pb.ArchiveCheckpoint, index uint32) string {
 	return fmt.Sprintf("%s-%s-%d", formatNumber(checkpoint.GetFirstSegment()), checkpoint.GetId(), index)
 }
 
-// WriteCheckpoint stores the output of encode, the catalog at sequence, which must not be
-// below head.LastSequence. The checkpoint has no effect until a segment names it.
+// WriteCheckpoint stores the output of encode, the catalog at sequence, to replace the
+// segments up to head. The checkpoint has no effect until a segment names it.
 func (a *Archive) WriteCheckpoint(ctx context.Context, head *Head, sequence uint64, encode func(io.Writer) error) (*pb.ArchiveCheckpoint, error) {
-	if sequence < head.LastSequence {
-		return nil, a.addURL(newBehindError(head, sequence))
-	}
 	checkpoint := &pb.ArchiveCheckpoint{FirstSegment: head.Number + 1, Id: rand.Text(), Sequence: sequence}
 	hash, buffer := sha256.New(), bufio.NewWriterSize(&partWriter{ctx, a, checkpoint}, maxPartBytes)
 	err := encode(io.MultiWriter(hash, buffer))

@@ -41,6 +41,9 @@ func (w *Writer) AddCheckpoint(ctx context.Context, takeSnapshot func() Snapshot
 	// In this order, the snapshot has every record of the head.
 	head := w.head.Load()
 	snapshot := takeSnapshot()
+	if snapshot.Sequence() < head.LastSequence {
+		return w.addURL(newBehindError(head, snapshot.Sequence()))
+	}
 	checkpoint, err := w.WriteCheckpoint(ctx, head, snapshot.Sequence(), snapshot.Encode)
 	if err == nil {
 		w.pendingCheckpoint.Store(checkpoint)

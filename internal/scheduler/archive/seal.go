@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -19,6 +20,10 @@ type Seal struct {
 	Payload []byte
 	// Checkpoint, if not nil, replaces the archive's content. It is a result of WriteCheckpoint for the same head.
 	Checkpoint *pb.ArchiveCheckpoint
+	// ClusterID, if not empty, is that of Checkpoint.
+	ClusterID string
+	// Records follow Checkpoint, or else the head.
+	Records [][]byte
 }
 
 // Seal writes the segment after head, which fences every writer of an earlier epoch, and returns
@@ -36,7 +41,10 @@ func (a *Archive) Seal(ctx context.Context, head *Head, seal Seal) (*Head, error
 			return nil, a.addURL(fmt.Errorf("the checkpoint was written for segment %d, expected %d", seal.Checkpoint.FirstSegment, segment.Number))
 		}
 		replaceContent(segment, seal.Checkpoint)
+		segment.ClusterId = cmp.Or(seal.ClusterID, segment.ClusterId)
 	}
+	segment.Records = seal.Records
+	segment.LastSequence += uint64(len(seal.Records))
 	sealed, writeErr := a.appendSegment(ctx, segment)
 	if writeErr == nil {
 		return sealed, nil

@@ -18,27 +18,6 @@ const (
 	maxConflictCount = 8
 )
 
-// Records are the committed records of a catalog that follow State.ArchivedSequence.
-type Records interface {
-	Len() int
-	Encode(index int) ([]byte, error)
-	// IsEqual compares a record with its encoding by any release.
-	IsEqual(index int, encoded []byte) bool
-}
-
-// State is a leader's committed catalog.
-type State struct {
-	ClusterID string
-	Epoch     uint64
-	// Schedulers has the address of each scheduler, by name.
-	Schedulers map[string]string
-	// ArchivedSequence is the sequence up to which a writer has confirmed the archive.
-	ArchivedSequence uint64
-	Records          Records
-}
-
-func (s State) getLastSequence() uint64 { return s.ArchivedSequence + uint64(s.Records.Len()) }
-
 // Snapshot is a catalog at one sequence.
 type Snapshot interface {
 	Sequence() uint64
@@ -121,62 +100,6 @@ func (w *Writer) buildSegment(head *Head, state State) (*pb.ArchiveSegment, erro
 		return nil, nil
 	}
 	return segment, nil
-}
-
-// checkOwner refuses a head that state must not follow, whatever its records.
-func checkOwner(head *Head, state State) error {
-	switch {
-	case head.ClusterId != state.ClusterID:
-		return fmt.Errorf("%w: it has the cluster ID %s, expected %s", ErrForeign, head.ClusterId, state.ClusterID)
-	case head.Epoch > state.Epoch:
-		return fmt.Errorf("%w: it is in epoch %d, and this scheduler in epoch %d", ErrFenced, head.Epoch, state.Epoch)
-	case head.LastSequence > state.getLastSequence():
-		return newBehindError(head, state.getLastSequence())
-	}
-	return nil
-}
-
-func newBehindError(head *Head, sequence uint64) error {
-	return fmt.Errorf("%w: it ends at sequence %d, and this scheduler's catalog at %d", ErrDiverged, head.LastSequence, sequence)
-}
-
-// reconcileHead checks that the archive is a prefix of state. Two leaders of one history write
-// equal records, whereas machines that were reverted reuse sequences for others.
-func (w *Writer) reconcileHead(ctx context.Context, head *Head, state State) error {
-	if err := checkOwner(head, state); err != nil {
-		return err
-	}
-	if head.LastSequence < state.ArchivedSequence || head.Epoch < state.Epoch {
-		return fmt.Errorf("%w: it is truncated: it ends at sequence %d of epoch %d, and had sequence %d of epoch %d",
-			ErrDamaged, head.LastSequence, head.Epoch, state.ArchivedSequence, state.Epoch)
-	}
-	for segment := head; ; {
-		for index, record := range segment.Records {
-			sequence := segment.getPreviousSequence() + uint64(index) + 1
-			if sequence > state.ArchivedSequence && !state.Records.IsEqual(int(sequence-state.ArchivedSequence-1), record) {
-				return fmt.Errorf("%w: record %d differs", ErrDiverged, sequence)
-			}
-		}
-		switch {
-		case segment.getPreviousSequence() <= state.ArchivedSequence, segment.ReplacesContent:
-			return nil
-		case segment.Number <= head.Checkpoint.GetFirstSegment():
-			// The predecessor may exist still. If it is collected, its history had committed a higher ArchivedSequence.
-			if numbers, err := w.listNumbers(ctx, logDirectory, segment.Number-1); err != nil {
-				return err
-			} else if len(numbers) > 0 && numbers[0] >= segment.Number {
-				return fmt.Errorf("%w: the records after sequence %d are already collected", ErrDiverged, state.ArchivedSequence)
-			}
-		}
-		previous, err := w.readSegment(ctx, segment.Number-1)
-		if err == nil {
-			err = checkLink(previous, segment)
-		}
-		if err != nil {
-			return err
-		}
-		segment = previous
-	}
 }
 
 // Adopt makes snapshot the content of an archive that state does not record as its own. The

@@ -27,29 +27,45 @@ const (
 // namesPerPage keeps a FindRevokedResponse below 1 MiB.
 const namesPerPage = 10_000
 
-// MountIdentityService registers IdentityService on a scheduler's mux, which must
-// be served with PublicServerTLS and must not itself be behind Require.
-func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
+func (s identityService) newHandler() http.Handler {
 	server := connect.NewServer()
-	chunkschedv1connect.RegisterIdentityServiceHandler(server, identityService{c})
+	chunkschedv1connect.RegisterIdentityServiceHandler(server, s)
 	procedures := http.NewServeMux()
 	connecthttp.Mount(procedures, server, append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(MaxIdentityRequestBytes))...)
-	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(IdentityRequestTimeout))
 		procedures.ServeHTTP(writer, request)
 	})
+}
+
+// NewJoinHandler serves Join to one role, and tells every other to retry.
+func (c *Credentials) NewJoinHandler(role Role) http.Handler {
+	return identityService{credentials: c, onlyRole: role}.newHandler()
+}
+
+// MountIdentityService registers IdentityService on a scheduler's mux, which must
+// be served with PublicServerTLS and must not itself be behind Require.
+func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
+	handler := identityService{credentials: c}.newHandler()
 	mux.Handle(chunkschedv1connect.IdentityServiceJoinProcedure, handler)
 	// Schedulers sign their own certificates.
 	mux.Handle(chunkschedv1connect.IdentityServiceRenewProcedure, c.Require(handler, RoleWorker, RoleGateway, RoleOrigin, RolePublisher, RoleAdmin))
 	mux.Handle(chunkschedv1connect.IdentityServiceFindRevokedProcedure, c.Require(handler, RoleOrigin))
 }
 
-type identityService struct{ credentials *Credentials }
+type identityService struct {
+	credentials *Credentials
+	// onlyRole, if not empty, is the only role that may join.
+	onlyRole Role
+}
 
 func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
 	token, err := s.credentials.authority.verifyTokenAt(request.Token, s.credentials.clock.getTime())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
+	}
+	if s.onlyRole != "" && token.Identity.Role != s.onlyRole {
+		return nil, connect.Errorf(connect.CodeUnavailable, "scheduler %q is not ready: it waits for the initialization or recovery of the cluster", s.credentials.Identity().Name)
 	}
 	if err := s.credentials.checkRevocation(token.Identity); err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err.Error())
