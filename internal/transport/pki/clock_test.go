@@ -57,7 +57,7 @@ func TestSchedulerWithASlowClockRefusesExpiredCredentials(t *testing.T) {
 		authority.schedulers = []string{serveClock(t, server, 0)}
 		token, err := authority.CreateToken(workerIdentity, time.Hour)
 		require.NoError(t, err)
-		_, err = identityService{server}.Join(t.Context(), &pb.JoinRequest{Token: token})
+		_, err = identityService{credentials: server}.Join(t.Context(), &pb.JoinRequest{Token: token})
 		assert.ErrorContains(t, err, "expired at")
 	}
 }
@@ -133,11 +133,11 @@ func TestCertificatesAreIssuedByTheMedianClock(t *testing.T) {
 		_, certificateRequest, err := createCertificateRequest()
 		require.NoError(t, err)
 		require.Equal(t, http.StatusOK, serveRequest(server, admin, func(_ http.ResponseWriter, request *http.Request) {
-			checkIssueTime(identityService{server}.Renew(request.Context(), &pb.RenewRequest{CertificateRequest: certificateRequest}))
+			checkIssueTime(identityService{credentials: server}.Renew(request.Context(), &pb.RenewRequest{CertificateRequest: certificateRequest}))
 		}).Code)
 		token, err := authority.CreateToken(workerIdentity, 0, serveClock(t, server, 0))
 		require.NoError(t, err)
-		checkIssueTime(identityService{server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest}))
+		checkIssueTime(identityService{credentials: server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest}))
 	}
 }
 
@@ -149,6 +149,6 @@ func TestTokenCreatedWithASlowClockLastsItsLifetime(t *testing.T) {
 	require.NoError(t, err)
 	_, certificateRequest, err := createCertificateRequest()
 	require.NoError(t, err)
-	_, err = identityService{server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest})
+	_, err = identityService{credentials: server}.Join(t.Context(), &pb.JoinRequest{Token: token, CertificateRequest: certificateRequest})
 	assert.NoError(t, err)
 }

@@ -94,7 +94,7 @@ func (s *skewedService) Renew(ctx context.Context, request *pb.RenewRequest) (*p
 // serveSkewedSchedulers gives authority three schedulers. The one that is called first has the offset.
 func serveSkewedSchedulers(t *testing.T, authority *Authority, offset time.Duration) {
 	scheduler, server, procedures, mux := issueCredentials(t, authority, schedulerIdentity), connect.NewServer(), http.NewServeMux(), http.NewServeMux()
-	service := &skewedService{identityService: identityService{scheduler}, t: t}
+	service := &skewedService{identityService: identityService{credentials: scheduler}, t: t}
 	service.offset.Store(int64(offset))
 	chunkschedv1connect.RegisterIdentityServiceHandler(server, service)
 	connecthttp.Mount(procedures, server)
