@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
@@ -35,7 +36,7 @@ func TestFileOriginRefusesTheFirstReadOfARevokedName(t *testing.T) {
 		mux.ServeHTTP(writer, request)
 	}))
 	config := origin.Config{DataDirectory: t.TempDir(), JoinToken: cluster.CreateToken(pki.RoleOrigin, "origin", schedulerAddress)}
-	address, stop := startOrigin(t, config)
+	address, stop := origintest.StartFileOrigin(t, config)
 	isServed := func(name string) bool {
 		client := origin.NewHTTPClient(cluster.Issue(pki.RoleWorker, name))
 		defer client.CloseIdleConnections()
@@ -55,12 +56,12 @@ func TestFileOriginRefusesTheFirstReadOfARevokedName(t *testing.T) {
 
 	stop()
 	scheduler.SetRevokedNames(append(revoked, "w2"))
-	address, stop = startOrigin(t, config)
+	address, stop = origintest.StartFileOrigin(t, config)
 	assert.False(t, isServed("w2"), "revoked while the origin was stopped")
 
 	stop()
 	isSchedulerDown.Store(true)
-	address, _ = startOrigin(t, config)
+	address, _ = origintest.StartFileOrigin(t, config)
 	assert.False(t, isServed("departed-1"), "after a restart without schedulers")
 	assert.True(t, isServed("w3"), "reads need no scheduler")
 }

@@ -94,13 +94,14 @@ func TestCompleteUploadDoesNotReplaceAConcurrentUpload(t *testing.T) {
 func TestSignaturesUseTheClockOfS3(t *testing.T) {
 	const amzDateLayout = "20060102T150405Z"
 	for _, offset := range []time.Duration{-23 * time.Hour, 23 * time.Hour} {
+		probeObject := &mockProbeObject{}
 		handler := func(writer http.ResponseWriter, request *http.Request) {
 			now := time.Now().Add(offset)
 			writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
 			if signedAt, _ := time.Parse(amzDateLayout, request.Header.Get("X-Amz-Date")); now.Sub(signedAt).Abs() > 15*time.Minute {
 				writer.WriteHeader(http.StatusForbidden)
 			} else {
-				writer.WriteHeader(http.StatusNotFound)
+				probeObject.ServeHTTP(writer, request)
 			}
 		}
 		isSignedNow := func(presigned string) bool {

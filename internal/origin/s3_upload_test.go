@@ -19,10 +19,13 @@ import (
 
 // newEmptyBuckets has the buckets archive, readonly and conflicting, in which no upload can be completed.
 func newEmptyBuckets(t *testing.T, urls ...string) *origin.Set {
+	probeObject := &mockProbeObject{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch query := request.URL.Query(); {
 		case strings.HasPrefix(request.URL.Path, "/readonly/"):
 			http.Error(writer, formatS3Error("AccessDenied", "Access Denied"), http.StatusForbidden)
+		case isArchiveRequest(request):
+			probeObject.ServeHTTP(writer, request)
 		case query.Has("uploads"):
 			_, _ = io.WriteString(writer, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 		case query.Get("uploadId") != "1":

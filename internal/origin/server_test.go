@@ -1,16 +1,13 @@
 package origin_test
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,34 +15,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 )
 
 const waitTimeout = 2 * time.Minute
 
-// startOrigin runs a file origin until stop is called or the test ends.
-func startOrigin(t *testing.T, config origin.Config) (address string, stop func()) {
-	config.ListenAddress, config.Logger = portstest.ReserveAddress(t), slog.New(slog.DiscardHandler)
-	ctx, cancel := context.WithCancel(context.Background())
-	stopped := make(chan error, 1)
-	go func() { stopped <- origin.Run(ctx, config) }()
-	stop = sync.OnceFunc(func() { cancel(); assert.NoError(t, <-stopped) })
-	t.Cleanup(stop)
-	require.Eventually(t, func() bool {
-		connection, err := net.Dial("tcp", config.ListenAddress)
-		return err == nil && connection.Close() == nil
-	}, waitTimeout, 5*time.Millisecond)
-	return config.ListenAddress, stop
-}
-
 func TestFileOriginInCluster(t *testing.T) {
 	t.Parallel()
 	cluster := pkitest.New(t)
 	scheduler, schedulerAddress := cluster.ServeScheduler("s1", http.NewServeMux())
-	address, _ := startOrigin(t, origin.Config{DataDirectory: t.TempDir(), JoinToken: cluster.CreateToken(pki.RoleOrigin, "origin", schedulerAddress)})
+	address, _ := origintest.StartFileOrigin(t, origin.Config{DataDirectory: t.TempDir(), JoinToken: cluster.CreateToken(pki.RoleOrigin, "origin", schedulerAddress)})
 	set, err := origin.NewSet(origin.SetConfig{URLs: []string{"https://" + address}, Credentials: scheduler})
 	require.NoError(t, err)
 	publisher := origin.NewHTTPClient(cluster.IssueIdentity(pki.Identity{Role: pki.RolePublisher, Name: "p1", Datasets: []string{"blocks"}}))
@@ -106,7 +88,7 @@ func TestFileOriginInCluster(t *testing.T) {
 func TestFileOriginUploads(t *testing.T) {
 	t.Parallel()
 	config := origin.Config{DataDirectory: t.TempDir(), PlainHTTP: true}
-	address, stop := startOrigin(t, config)
+	address, stop := origintest.StartFileOrigin(t, config)
 	client, content := origin.NewHTTPClient(nil), []byte("0123456789")
 	path := "/blocks/" + getDigest(content)
 	objectURL := "http://" + address + path
@@ -140,7 +122,7 @@ func TestFileOriginUploads(t *testing.T) {
 	second.ListenAddress = "127.0.0.1:0"
 	assert.ErrorContains(t, origin.Run(t.Context(), second), "in use by another process")
 	stop()
-	address, _ = startOrigin(t, config)
+	address, _ = origintest.StartFileOrigin(t, config)
 	assert.Equal(t, string(content), sendRequest(t, client, http.MethodGet, "http://"+address+path, nil).body)
 	assert.Equal(t, "10", sendRequest(t, client, http.MethodHead, "http://"+address+path, nil).header.Get("Content-Length"))
 }
@@ -148,7 +130,7 @@ func TestFileOriginUploads(t *testing.T) {
 func TestFileOriginConfinesPaths(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	address, _ := startOrigin(t, origin.Config{DataDirectory: directory, PlainHTTP: true})
+	address, _ := origintest.StartFileOrigin(t, origin.Config{DataDirectory: directory, PlainHTTP: true})
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "private"), []byte("confidential"), 0o600))
 	require.NoError(t, os.Symlink("../private", filepath.Join(directory, "objects", "link")))
 	require.NoError(t, os.Symlink("..", filepath.Join(directory, "objects", "parent")))

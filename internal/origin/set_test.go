@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -108,7 +109,7 @@ func TestUploadSkipsReadOnlyOrigins(t *testing.T) {
 	_, err = set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)
 	assert.ErrorContains(t, err, "accepts uploads")
 
-	address, _ := startOrigin(t, origin.Config{DataDirectory: t.TempDir(), PlainHTTP: true})
+	address, _ := origintest.StartFileOrigin(t, origin.Config{DataDirectory: t.TempDir(), PlainHTTP: true})
 	set, err = origin.NewSet(origin.SetConfig{URLs: []string{readOnly.URL, "http://" + address}})
 	require.NoError(t, err)
 	upload, err := set.CreateUpload(t.Context(), newUploadRequest("blocks", []byte("x")), keepContentURL)

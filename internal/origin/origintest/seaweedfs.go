@@ -1,4 +1,4 @@
-// Package origintest starts a real S3 server for tests.
+// Package origintest starts a file origin or a real S3 server for tests.
 package origintest
 
 import (
