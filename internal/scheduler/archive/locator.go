@@ -136,3 +136,25 @@ func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 	}
 	return nil, fmt.Errorf("%w for the archive of the catalog: %s (%s)", ErrUnusable, flagAdvice, strings.Join(refusals, "; "))
 }
+
+// MoveArchive makes target adopt snapshot. The archive of formerURL, if there is one and it
+// answers, can fence state, and afterwards points to target.
+func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Writer, state State, snapshot Snapshot) error {
+	former, err := l.OpenURL(formerURL)
+	if err != nil || former.URL() == target.URL() {
+		return target.Adopt(ctx, state, snapshot)
+	}
+	source := former.NewWriter()
+	sourceErr := source.Append(ctx, state)
+	if errors.Is(sourceErr, ErrFenced) || errors.Is(sourceErr, ErrDiverged) {
+		return sourceErr
+	}
+	// A move is also the remedy for an archive that is lost or damaged.
+	if err := target.Adopt(ctx, state, snapshot); err != nil || sourceErr != nil {
+		return err
+	}
+	if err := source.RecordMove(ctx, state, target.URL()); errors.Is(err, ErrFenced) || errors.Is(err, ErrDiverged) || errors.Is(err, ErrConflict) {
+		return err
+	}
+	return nil
+}
