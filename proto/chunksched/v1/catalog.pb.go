@@ -2395,6 +2395,8 @@ type CatalogChange struct {
 	SubmittedAtUnixMilliseconds int64  `protobuf:"varint,15,opt,name=submitted_at_unix_milliseconds,json=submittedAtUnixMilliseconds,proto3" json:"submitted_at_unix_milliseconds,omitempty"`
 	// The IDs of an earlier release's changes that were merged into this one, and share its outcome.
 	MergedIds     []uint64 `protobuf:"varint,16,rep,packed,name=merged_ids,json=mergedIds,proto3" json:"merged_ids,omitempty"`
+	SharedCount   uint32   `protobuf:"varint,17,opt,name=shared_count,json=sharedCount,proto3" json:"shared_count,omitempty"`
+	SharedChanges []uint64 `protobuf:"varint,18,rep,packed,name=shared_changes,json=sharedChanges,proto3" json:"shared_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2537,6 +2539,20 @@ func (x *CatalogChange) GetSubmittedAtUnixMilliseconds() int64 {
 func (x *CatalogChange) GetMergedIds() []uint64 {
 	if x != nil {
 		return x.MergedIds
+	}
+	return nil
+}
+
+func (x *CatalogChange) GetSharedCount() uint32 {
+	if x != nil {
+		return x.SharedCount
+	}
+	return 0
+}
+
+func (x *CatalogChange) GetSharedChanges() []uint64 {
+	if x != nil {
+		return x.SharedChanges
 	}
 	return nil
 }
@@ -3061,7 +3077,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12!\n" +
-	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xf1\x04\n" +
+	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xbb\x05\n" +
 	"\rCatalogChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x129\n" +
@@ -3083,7 +3099,9 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06author\x18\x0e \x01(\tR\x06author\x12C\n" +
 	"\x1esubmitted_at_unix_milliseconds\x18\x0f \x01(\x03R\x1bsubmittedAtUnixMilliseconds\x12\x1d\n" +
 	"\n" +
-	"merged_ids\x18\x10 \x03(\x04R\tmergedIds\"X\n" +
+	"merged_ids\x18\x10 \x03(\x04R\tmergedIds\x12!\n" +
+	"\fshared_count\x18\x11 \x01(\rR\vsharedCount\x12%\n" +
+	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\"X\n" +
 	"\vEndedChange\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\"x\n" +

@@ -1479,6 +1479,9 @@ type Change struct {
 	Decided bool `protobuf:"varint,101,opt,name=decided,proto3" json:"decided,omitempty"`
 	// Who cancelled it.
 	CancelledBy string `protobuf:"bytes,102,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
+	// With skip_conflicts: the additions that other pending changes already have, and those changes. They are not counted as skipped.
+	SharedCount   uint32   `protobuf:"varint,103,opt,name=shared_count,json=sharedCount,proto3" json:"shared_count,omitempty"`
+	SharedChanges []uint64 `protobuf:"varint,104,rep,packed,name=shared_changes,json=sharedChanges,proto3" json:"shared_changes,omitempty"`
 	// The remaining fields are observations of the leader, and are not stored.
 	WaitingReason string `protobuf:"bytes,12,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
 	// Additions that have their floor of confirmed replicas.
@@ -1666,6 +1669,20 @@ func (x *Change) GetCancelledBy() string {
 		return x.CancelledBy
 	}
 	return ""
+}
+
+func (x *Change) GetSharedCount() uint32 {
+	if x != nil {
+		return x.SharedCount
+	}
+	return 0
+}
+
+func (x *Change) GetSharedChanges() []uint64 {
+	if x != nil {
+		return x.SharedChanges
+	}
+	return nil
 }
 
 func (x *Change) GetWaitingReason() string {
@@ -1991,7 +2008,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"allowEmpty\x12)\n" +
 	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\x12'\n" +
 	"\fallow_shrink\x18\x17 \x01(\bB\x04\x88\xb5\x18\x03R\vallowShrinkB\v\n" +
-	"\t_based_on\"\x87\a\n" +
+	"\t_based_on\"\xd1\a\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -2017,7 +2034,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\areverts\x18\x15 \x01(\x04R\areverts\x12\x1c\n" +
 	"\tunchanged\x18d \x01(\bR\tunchanged\x12\x18\n" +
 	"\adecided\x18e \x01(\bR\adecided\x12!\n" +
-	"\fcancelled_by\x18f \x01(\tR\vcancelledBy\x12%\n" +
+	"\fcancelled_by\x18f \x01(\tR\vcancelledBy\x12!\n" +
+	"\fshared_count\x18g \x01(\rR\vsharedCount\x12%\n" +
+	"\x0eshared_changes\x18h \x03(\x04R\rsharedChanges\x12%\n" +
 	"\x0ewaiting_reason\x18\f \x01(\tR\rwaitingReason\x12\x1f\n" +
 	"\vready_count\x18\r \x01(\rR\n" +
 	"readyCount\x12\x16\n" +
