@@ -124,6 +124,16 @@ groups:
           summary: "Worker {{ $labels.worker }} is faulty"
           runbook: docs/operations.md#chunkschedworkerfaulty
 
+      - alert: ChunkschedArchiveLagging
+        expr: >-
+          (max by (job) (chunksched_archive_lag_seconds)
+          or max by (job) (last_over_time(chunksched_archive_lag_seconds[10m]))) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of the catalog is {{ $value | humanizeDuration }} behind, so no change is published"
+          runbook: docs/operations.md#chunkschedarchivelagging
+
       - alert: ChunkschedOriginFailing
         expr: >-
           (max by (job) (chunksched_origin_failing)

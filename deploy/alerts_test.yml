@@ -17,6 +17,7 @@ tests:
       - {series: 'chunksched_mass_failure{job="c"}', values: 0x40}
       - {series: 'chunksched_watermark_age_seconds{job="c"}', values: 3x40}
       - {series: 'chunksched_oldest_change_seconds{job="c"}', values: 40x40}
+      - {series: 'chunksched_archive_lag_seconds{job="c"}', values: 2x19 25 0x19}
       - {series: 'chunksched_used_bytes{job="c"}', values: 75x40}
       - {series: 'chunksched_capacity_bytes{job="c"}', values: 100x40}
       - {series: 'chunksched_certificate_expiry_timestamp_seconds{job="c"}', values: 5184000x40}
@@ -48,6 +49,7 @@ tests:
       - {series: 'chunksched_gateway_stale{job="c"}', values: 1x400}
       - {series: 'chunksched_faulty_worker{job="c",worker="w"}', values: _x5 1x395}
       - {series: 'chunksched_origin_failing{job="c"}', values: 0x5 1x395}
+      - {series: 'chunksched_archive_lag_seconds{job="c"}', values: 0x5 30+60x394}
       - {series: 'chunksched_wrong_objects{job="c"}', values: 0x5 1x395}
       - {series: 'chunksched_restoring{job="c"}', values: 0x5 1x395}
       - {series: 'chunksched_silent_gateway{job="c",gateway="g"}', values: _x5 1x395}
@@ -79,6 +81,7 @@ tests:
           - {labels: '{alertname="ChunkschedPaused"}', value: 1}
           - {labels: '{alertname="ChunkschedCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ChunkschedWorkerFaulty"}', value: 1}
+          - {labels: '{alertname="ChunkschedArchiveLagging"}', value: 1}
           - {labels: '{alertname="ChunkschedOriginFailing"}', value: 1}
           - {labels: '{alertname="ChunkschedOriginObjectWrong"}', value: 1}
           - {labels: '{alertname="ChunkschedRecoveryWaiting"}', value: 1}

@@ -32,7 +32,7 @@ func startClusterWithStalledLeader(w *workspace, isStalled func(*http.Request) b
 				http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(buildRows(key, key+1, 0)))
 			}))
 			w.t.Cleanup(func() { endpoint.CloseClientConnections(); endpoint.Close() })
-			return []string{"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "CHUNKSCHED_S3_ENDPOINT=" + endpoint.URL}
+			return []string{"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "CHUNKSCHED_S3_ENDPOINT=" + endpoint.URL, "CHUNKSCHED_ARCHIVE=file://" + w.getPath("archive")}
 		},
 	})
 	addNode(w.t, cluster, newWorkerSpec())

@@ -75,6 +75,8 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	output.addField("leader", "%s", status.Leader)
 	output.addField("snapshot", "%d", status.Snapshot)
 	output.addField("watermark", "%d, %s behind", status.Watermark, describe.FormatSeconds(status.WatermarkAgeSeconds))
+	output.addField("archive", "%s; %s and %s behind", cmp.Or(status.Archive.GetUrl(), "none yet"),
+		formatCount(int(status.Archive.GetUnarchivedRecords()), "record"), describe.FormatSeconds(status.Archive.GetLagSeconds()))
 	output.addField("workers", "%d alive, %d suspect, %d dead; %d lagging, %d draining",
 		status.AliveWorkers, status.SuspectWorkers, status.DeadWorkers, status.LaggingWorkers, status.DrainingWorkers)
 	output.addField("gateways", "%d; %d lagging, %d silent", status.Gateways, status.LaggingGateways, len(status.SilentGateways))

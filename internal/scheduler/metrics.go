@@ -125,6 +125,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"quarantined_workers", "Workers whose copies count toward no floor because of a fault.", float64(quarantinedCount)},
 		{"silent_gateways", "Gateways that have stopped reporting.", float64(len(status.SilentGateways))},
 		{"origin_failing", "1 while so many workers fail to download from the origin that the fault is not theirs.", convertBool(status.OriginProblem != "")},
+		{"archive_lag_seconds", "Time since the archive last had every record of the catalog and no failure.", status.GetArchive().GetLagSeconds()},
+		{"unarchived_records", "Committed records of the catalog that the archive is not known to have.", float64(status.GetArchive().GetUnarchivedRecords())},
 		{"wrong_objects", "Visible versions whose object in the origin is missing or wrong.", float64(len(status.WrongObjects))},
 		{"unverified_objects", "Objects in the origin that await a scheduler's check.", float64(unverifiedCount)},
 		{"repair_remaining_bytes", "Bytes to copy until every visible chunk has its floor.", float64(status.RepairRemainingBytes)},

@@ -97,7 +97,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	return result, nil
 }
 
-var simulatorActions = []scenario.Action{scenario.StepClocks, scenario.BreakDisks, scenario.HangSchedulerDisks, scenario.PartitionSite}
+var simulatorActions = []scenario.Action{scenario.StepClocks, scenario.BreakDisks, scenario.HangSchedulerDisks, scenario.PartitionSite, scenario.ArchiveOutage}
 
 func checkSupport(s *scenario.Scenario, options Options) error {
 	for _, event := range s.Events {
@@ -108,6 +108,9 @@ func checkSupport(s *scenario.Scenario, options Options) error {
 	if options.External != nil {
 		// The delays then describe the cluster's real network, so that sim can run the same file.
 		return options.External.checkSupport(s)
+	}
+	if s.ArchiveWriteTime != scenario.DefaultArchiveWriteTime {
+		return fmt.Errorf("archive_write_time %s is supported only by sim", s.ArchiveWriteTime)
 	}
 	if s.NetworkLatency != 0 {
 		return fmt.Errorf("network_latency %s is supported only by sim", s.NetworkLatency)

@@ -51,6 +51,9 @@ func Load(path string) (*Scenario, error) {
 	return scenario, nil
 }
 
+// DefaultArchiveWriteTime is typical of a small PUT and a LIST on S3.
+const DefaultArchiveWriteTime = 100 * time.Millisecond
+
 // Parse decodes and validates a scenario. An error names the key and its line.
 func Parse(text []byte) (*Scenario, error) {
 	root, err := parseDocument(text)
@@ -58,7 +61,7 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s := &Scenario{
-		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1,
+		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1, ArchiveWriteTime: DefaultArchiveWriteTime,
 		Config: map[string]string{}, Settings: settings.Default(),
 		Queries: Queries{ResponseSize: 4 << 10, Timeout: 10 * time.Second, LongChunks: 50},
 		Churn:   Churn{RestartDowntime: time.Minute}, Corrections: Corrections{ChangedFraction: 1},
@@ -103,19 +106,20 @@ func parseDocument(text []byte) (*yaml.Node, error) {
 func (s *Scenario) bindKeys() map[string]decoder {
 	parseSeed := func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) }
 	return map[string]decoder{
-		"name":              bindText(&s.Name),
-		"seed":              bindScalar(&s.Seed, describeSyntax(parseSeed, "a non-negative integer")),
-		"warmup":            bindDuration(&s.Warmup, 0),
-		"duration":          bindDuration(&s.Duration, time.Millisecond),
-		"settle":            bindDuration(&s.Settle, 0),
-		"config":            s.decodeConfig,
-		"network_latency":   bindDuration(&s.NetworkLatency, 0),
-		"origin_first_byte": bindDuration(&s.OriginFirstByte, 0),
-		"sites":             s.decodeSites,
-		"schedulers":        bindChoice(new(string), strconv.Itoa(SchedulerCount)),
-		"gateways":          bindInt(&s.Gateways, 1, maxGateways),
-		"workers":           bindList(s.decodeWorkerClass),
-		"datasets":          bindList(s.decodeDataset),
+		"name":               bindText(&s.Name),
+		"seed":               bindScalar(&s.Seed, describeSyntax(parseSeed, "a non-negative integer")),
+		"warmup":             bindDuration(&s.Warmup, 0),
+		"duration":           bindDuration(&s.Duration, time.Millisecond),
+		"settle":             bindDuration(&s.Settle, 0),
+		"config":             s.decodeConfig,
+		"network_latency":    bindDuration(&s.NetworkLatency, 0),
+		"origin_first_byte":  bindDuration(&s.OriginFirstByte, 0),
+		"archive_write_time": bindDuration(&s.ArchiveWriteTime, 0),
+		"sites":              s.decodeSites,
+		"schedulers":         bindChoice(new(string), strconv.Itoa(SchedulerCount)),
+		"gateways":           bindInt(&s.Gateways, 1, maxGateways),
+		"workers":            bindList(s.decodeWorkerClass),
+		"datasets":           bindList(s.decodeDataset),
 		"queries": bindMapping("queries", map[string]decoder{
 			"rate":          bindRate(&s.Queries.Rate),
 			"response_size": bindSize(&s.Queries.ResponseSize),

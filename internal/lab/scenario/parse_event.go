@@ -35,6 +35,7 @@ var keysByAction = map[Action]actionKeys{
 	CrashSchedulers:     {"target duration", "disk disk_age"},
 	PauseSchedulers:     {"target duration", ""},
 	PartitionSchedulers: {"target duration", ""},
+	ArchiveOutage:       {"duration", ""},
 	OriginOutage:        {"duration", ""},
 	CorrectChunks:       {"count", "dataset atomic changed_fraction"},
 	RevertChange:        {"", ""},

@@ -30,6 +30,8 @@ type Scenario struct {
 	NetworkLatency time.Duration
 	// OriginFirstByte is added to each of the origin's answers.
 	OriginFirstByte time.Duration
+	// ArchiveWriteTime is the duration of a write to the archive, besides the round trips to the origin's site.
+	ArchiveWriteTime time.Duration
 	// Sites has at least one element.
 	Sites       []Site
 	Gateways    int
@@ -119,6 +121,7 @@ const (
 	CrashSchedulers     Action = "crash_schedulers"
 	PauseSchedulers     Action = "pause_schedulers"
 	PartitionSchedulers Action = "partition_schedulers"
+	ArchiveOutage       Action = "archive_outage"
 	OriginOutage        Action = "origin_outage"
 	CorrectChunks       Action = "correct_chunks"
 	RevertChange        Action = "revert_change"

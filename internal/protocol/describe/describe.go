@@ -81,6 +81,9 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
 		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; check --archive and --origin; if the archive was lost too, restore a backup", clusterID))
 	}
+	if problem := status.GetArchive().GetProblem(); problem != "" {
+		warnings = append(warnings, "no change is acknowledged or published until the archive can be written: "+problem)
+	}
 	if status.GetMassFailure() {
 		warnings = append(warnings, "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")
 	}

@@ -2465,7 +2465,8 @@ type GetStatusResponse struct {
 	// The gateway names under which several processes report at once. Each counts as one gateway.
 	SharedGatewayNames []string `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
 	// A restore may have lost revocations. They must be repeated before deletions are resumed.
-	RevocationsUnknown bool `protobuf:"varint,51,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
+	RevocationsUnknown bool           `protobuf:"varint,51,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
+	Archive            *ArchiveStatus `protobuf:"bytes,140,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2801,6 +2802,85 @@ func (x *GetStatusResponse) GetRevocationsUnknown() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty until the archive's first checkpoint is complete.
+	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// Committed records of the catalog that the archive is not known to have.
+	UnarchivedRecords int64 `protobuf:"varint,2,opt,name=unarchived_records,json=unarchivedRecords,proto3" json:"unarchived_records,omitempty"`
+	// Time since the archive last had every record and no problem.
+	LagSeconds float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	// The error of the last request, if it failed.
+	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ArchiveStatus) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *ArchiveStatus) GetUnarchivedRecords() int64 {
+	if x != nil {
+		return x.UnarchivedRecords
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type WorkerProblem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2811,7 +2891,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2823,7 +2903,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2916,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WorkerProblem) GetName() string {
@@ -2867,7 +2947,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2959,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2972,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -2957,7 +3037,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3049,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3062,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -3046,7 +3126,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3138,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3151,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -3124,7 +3204,7 @@ type ListSchedulersRequest struct {
 
 func (x *ListSchedulersRequest) Reset() {
 	*x = ListSchedulersRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3216,7 @@ func (x *ListSchedulersRequest) String() string {
 func (*ListSchedulersRequest) ProtoMessage() {}
 
 func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3229,7 @@ func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulersRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type ListSchedulersResponse struct {
@@ -3164,7 +3244,7 @@ type ListSchedulersResponse struct {
 
 func (x *ListSchedulersResponse) Reset() {
 	*x = ListSchedulersResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3256,7 @@ func (x *ListSchedulersResponse) String() string {
 func (*ListSchedulersResponse) ProtoMessage() {}
 
 func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3269,7 @@ func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulersResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSchedulersResponse) GetSchedulers() []*SchedulerInfo {
@@ -3221,7 +3301,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3313,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3326,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 type ListNodesResponse struct {
@@ -3260,7 +3340,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3352,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3365,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -3334,7 +3414,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3426,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3439,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -3467,7 +3547,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3559,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3572,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -3545,7 +3625,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3637,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3650,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -3609,7 +3689,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3701,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3714,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 type MarkNodesDeadRequest struct {
@@ -3651,7 +3731,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3743,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3756,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -3708,7 +3788,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3800,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3813,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 type RevokeNodeRequest struct {
@@ -3749,7 +3829,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3841,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3854,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -3806,7 +3886,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3898,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3911,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 type TransferLeaderRequest struct {
@@ -3848,7 +3928,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3940,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3953,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -3906,7 +3986,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +3998,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4011,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -3949,7 +4029,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4041,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4054,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type GetSettingsResponse struct {
@@ -3991,7 +4071,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4083,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4096,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4053,7 +4133,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4145,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4158,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -4111,7 +4191,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4203,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4216,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4157,7 +4237,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4249,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4262,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -4201,7 +4281,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4293,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4306,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -4254,7 +4334,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4346,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4359,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -4326,7 +4406,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4418,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4431,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -4540,7 +4620,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\x0e\n" +
+	"\x10GetStatusRequest\"\xcb\x0e\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4589,7 +4669,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\flost_commits\x18- \x01(\tR\vlostCommits\x12+\n" +
 	"\x11publishers_paused\x18. \x01(\bR\x10publishersPaused\x120\n" +
 	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\x12/\n" +
-	"\x13revocations_unknown\x183 \x01(\bR\x12revocationsUnknown\";\n" +
+	"\x13revocations_unknown\x183 \x01(\bR\x12revocationsUnknown\x127\n" +
+	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchive\"\x8b\x01\n" +
+	"\rArchiveStatus\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12-\n" +
+	"\x12unarchived_records\x18\x02 \x01(\x03R\x11unarchivedRecords\x12\x1f\n" +
+	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
+	"lagSeconds\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\";\n" +
 	"\rWorkerProblem\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc3\x01\n" +
@@ -4744,7 +4831,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -4786,147 +4873,149 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*ExplainChunkResponse)(nil),   // 37: chunksched.v1.ExplainChunkResponse
 	(*GetStatusRequest)(nil),       // 38: chunksched.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 39: chunksched.v1.GetStatusResponse
-	(*WorkerProblem)(nil),          // 40: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),               // 41: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),        // 42: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),          // 43: chunksched.v1.SchedulerInfo
-	(*ListSchedulersRequest)(nil),  // 44: chunksched.v1.ListSchedulersRequest
-	(*ListSchedulersResponse)(nil), // 45: chunksched.v1.ListSchedulersResponse
-	(*ListNodesRequest)(nil),       // 46: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 47: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 48: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 49: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 50: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 51: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 52: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 53: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 54: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 55: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 56: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 57: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 58: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 59: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 60: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 61: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 62: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 63: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 64: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 65: chunksched.v1.RestoreResponse
-	nil,                            // 66: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 67: chunksched.v1.Dataset
-	(*Change)(nil),                 // 68: chunksched.v1.Change
-	(*ChangeRequest)(nil),          // 69: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),               // 70: chunksched.v1.Conflict
-	(*KeyRange)(nil),               // 71: chunksched.v1.KeyRange
-	(*ChunkSpec)(nil),              // 72: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 73: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 74: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 75: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 76: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 77: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 78: chunksched.v1.Settings
+	(*ArchiveStatus)(nil),          // 40: chunksched.v1.ArchiveStatus
+	(*WorkerProblem)(nil),          // 41: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),               // 42: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),        // 43: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),          // 44: chunksched.v1.SchedulerInfo
+	(*ListSchedulersRequest)(nil),  // 45: chunksched.v1.ListSchedulersRequest
+	(*ListSchedulersResponse)(nil), // 46: chunksched.v1.ListSchedulersResponse
+	(*ListNodesRequest)(nil),       // 47: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 48: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),             // 49: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),            // 50: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),       // 51: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 52: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),   // 53: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),  // 54: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),      // 55: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),     // 56: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),  // 57: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 58: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),     // 59: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),    // 60: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),  // 61: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 62: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),          // 63: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),         // 64: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),         // 65: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),        // 66: chunksched.v1.RestoreResponse
+	nil,                            // 67: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 68: chunksched.v1.Dataset
+	(*Change)(nil),                 // 69: chunksched.v1.Change
+	(*ChangeRequest)(nil),          // 70: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),               // 71: chunksched.v1.Conflict
+	(*KeyRange)(nil),               // 72: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),              // 73: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 74: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 75: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 76: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 77: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 78: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 79: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	67, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	67, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	67, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	67, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	68, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	68, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	68, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	68, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	67, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	68, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	68, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	69, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
 	13, // 7: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
 	16, // 8: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	66, // 9: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	69, // 10: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	68, // 11: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	69, // 12: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	67, // 9: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	70, // 10: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	69, // 11: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	70, // 12: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
 	25, // 13: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	68, // 14: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	70, // 15: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
-	68, // 16: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	68, // 17: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	68, // 18: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	71, // 19: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	69, // 14: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	71, // 15: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	69, // 16: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	69, // 17: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	69, // 18: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	72, // 19: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
 	34, // 20: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	71, // 21: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	72, // 22: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	72, // 21: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	73, // 22: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
 	35, // 23: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	73, // 24: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	74, // 25: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	75, // 26: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	74, // 24: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	75, // 25: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	76, // 26: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
 	34, // 27: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	43, // 28: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	42, // 29: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	40, // 30: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	41, // 31: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	43, // 32: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	43, // 33: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	48, // 34: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	49, // 35: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	76, // 36: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	77, // 37: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	78, // 38: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	78, // 39: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	78, // 40: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 41: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 42: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 43: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 44: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 45: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 46: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 47: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 48: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 49: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	21, // 50: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	23, // 51: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	26, // 52: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	28, // 53: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	30, // 54: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	32, // 55: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	36, // 56: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	38, // 57: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	44, // 58: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	46, // 59: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	50, // 60: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	52, // 61: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	54, // 62: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	56, // 63: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	58, // 64: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	60, // 65: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	62, // 66: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	64, // 67: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 68: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 69: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 70: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 71: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 72: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 73: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 74: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 75: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 76: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	22, // 77: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	24, // 78: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	27, // 79: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	29, // 80: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	31, // 81: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	33, // 82: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	37, // 83: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	39, // 84: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	45, // 85: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	47, // 86: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	51, // 87: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	53, // 88: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	55, // 89: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	57, // 90: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	59, // 91: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	61, // 92: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	63, // 93: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	65, // 94: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	68, // [68:95] is the sub-list for method output_type
-	41, // [41:68] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	44, // 28: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	43, // 29: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	41, // 30: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	42, // 31: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	40, // 32: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
+	44, // 33: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	44, // 34: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	49, // 35: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	50, // 36: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	77, // 37: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	78, // 38: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	79, // 39: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	79, // 40: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	79, // 41: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	0,  // 42: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 43: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 44: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 45: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 46: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 47: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 48: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 49: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 50: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	21, // 51: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	23, // 52: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	26, // 53: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	28, // 54: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	30, // 55: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	32, // 56: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	36, // 57: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	38, // 58: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	45, // 59: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	47, // 60: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	51, // 61: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	53, // 62: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	55, // 63: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	57, // 64: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	59, // 65: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	61, // 66: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	63, // 67: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	65, // 68: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 69: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 70: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 71: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 72: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 73: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 74: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 75: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 76: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 77: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	22, // 78: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	24, // 79: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	27, // 80: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	29, // 81: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	31, // 82: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	33, // 83: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	37, // 84: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	39, // 85: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	46, // 86: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	48, // 87: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	52, // 88: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	54, // 89: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	56, // 90: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	58, // 91: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	60, // 92: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	62, // 93: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	64, // 94: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	66, // 95: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	69, // [69:96] is the sub-list for method output_type
+	42, // [42:69] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -4937,14 +5026,14 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_chunksched_v1_api_proto_msgTypes[48].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3494,7 +3494,9 @@ func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
 type ProbeOriginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The object to read. Not set selects the destination of uploads.
-	Object        *ChunkSpec `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Object *ChunkSpec `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// If set, selects the archive instead. It is the catalog's URL, which is empty until an archive exists.
+	ArchiveUrl    *string `protobuf:"bytes,140,opt,name=archive_url,json=archiveUrl,proto3,oneof" json:"archive_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3534,6 +3536,13 @@ func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
 		return x.Object
 	}
 	return nil
+}
+
+func (x *ProbeOriginRequest) GetArchiveUrl() string {
+	if x != nil && x.ArchiveUrl != nil {
+		return *x.ArchiveUrl
+	}
+	return ""
 }
 
 type ProbeOriginResponse struct {
@@ -4048,9 +4057,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
-	"\x16ForwardReportsResponse\"F\n" +
+	"\x16ForwardReportsResponse\"}\n" +
 	"\x12ProbeOriginRequest\x120\n" +
-	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\"\x15\n" +
+	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12%\n" +
+	"\varchive_url\x18\x8c\x01 \x01(\tH\x00R\n" +
+	"archiveUrl\x88\x01\x01B\x0e\n" +
+	"\f_archive_url\"\x15\n" +
 	"\x13ProbeOriginResponse\"\xca\x01\n" +
 	"\x11HashObjectRequest\x120\n" +
 	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12\x1b\n" +
@@ -4277,6 +4289,7 @@ func file_chunksched_v1_node_proto_init() {
 	}
 	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{}
 	file_chunksched_v1_node_proto_msgTypes[28].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
