@@ -1,0 +1,141 @@
+// Package catalog holds the replicated state that no inventory can rebuild: datasets, versions,
+// stamps, changes, settings and identities.
+//
+// It has no I/O and no clock. The leader resolves a request into an effect with the read-only
+// Resolve methods, which hold the policy. Apply is deterministic, is the only mutator, and checks
+// only stamps and invariants. Callers treat every exported field as read-only.
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Catalog is not safe for concurrent use.
+type Catalog struct {
+	clusterID string
+	// These are described in pb.CatalogHeader.
+	sequence, lastNumber, epochStart     uint64
+	lastVersion, lastChange, lastDataset uint64
+	// lostHistories and archive are replaced rather than modified.
+	lostHistories []*pb.LostHistory
+	archive       *pb.ArchiveLocation
+
+	settings settings.Settings
+	// heldRetention is a former, longer retention that is still in force. It was lowered by commit heldSince.
+	heldRetention time.Duration
+	heldSince     uint64
+	// revoked is sorted, and replaced rather than modified.
+	revoked []string
+	drained boundedSet[string]
+
+	datasets btree.Map[uint64, *Dataset]
+	// datasetsByName has the newest dataset of each name, which may be deleted.
+	datasetsByName btree.Map[string, *Dataset]
+	versions       btree.Map[uint64, *Version]
+	pendingChanges btree.Map[uint64, *Change]
+	// mergedChanges has the pending changes by their mergedIDs.
+	mergedChanges btree.Map[uint64, *Change]
+	// frozenHashes is sorted, and never modified once it is loaded.
+	frozenHashes []truncatedHash
+
+	history changeHistory
+	calls   callReceipts
+	// uploads is by object name.
+	uploads          btree.Map[string, upload]
+	collectedUploads boundedSet[truncatedHash]
+
+	limits      limits
+	observer    Observer
+	checkpoints []*Checkpoint
+	// These belong to the effect that is being applied.
+	commit          Commit
+	outcome         Outcome
+	previousVersion Version
+}
+
+// limits bound everything that outlives a chunk. They decide what Apply discards, so every scheduler must have the same.
+type limits struct {
+	deletedRanges                  int
+	endedChanges, unchangedChanges int
+	historyBytes                   int
+	idempotencyReceipts            int
+	collectedUploads, drainedNames int
+	// Each owner of calls has its own limits, so that no publisher can displace another caller's receipts.
+	// Above ownerTextBytes, the oldest refusals lose their texts, but still stand.
+	ownerReceipts, ownerTextBytes int
+}
+
+var defaultLimits = limits{
+	deletedRanges:       1 << 14,
+	endedChanges:        500_000, // 34 days at 600 changes an hour.
+	unchangedChanges:    1 << 18,
+	historyBytes:        512 << 20,
+	idempotencyReceipts: 1 << 20,
+	collectedUploads:    1 << 18,
+	drainedNames:        100_000,
+	ownerReceipts:       1 << 18, // More than one call can have.
+	ownerTextBytes:      32 << 20,
+}
+
+// New returns the catalog of a cluster that is not yet initialized.
+func New() *Catalog {
+	return &Catalog{settings: settings.Default(), history: newChangeHistory(), calls: newCallReceipts(), limits: defaultLimits, observer: NopObserver{}}
+}
+
+// ClusterID is empty until the cluster is initialized.
+func (c *Catalog) ClusterID() string { return c.clusterID }
+
+// Sequence is that of the last record.
+func (c *Catalog) Sequence() uint64 { return c.sequence }
+
+// LastNumber is the highest snapshot number that an effect has taken.
+func (c *Catalog) LastNumber() uint64 { return c.lastNumber }
+
+// LastVersion is the highest version ID issued.
+func (c *Catalog) LastVersion() uint64 { return c.lastVersion }
+
+// LastChange is the highest change ID issued.
+func (c *Catalog) LastChange() uint64 { return c.lastChange }
+
+// ArchiveURL is empty until an archive exists.
+func (c *Catalog) ArchiveURL() string { return c.archive.GetUrl() }
+
+// Version returns the unexpired version with this ID, or nil.
+func (c *Catalog) Version(id uint64) *Version {
+	version, _ := c.versions.Get(id)
+	return version
+}
+
+// Versions iterates over the unexpired versions in ID order.
+func (c *Catalog) Versions() iter.Seq[*Version] { return iterateValues(c.versions.Scan) }
+
+// PendingChange returns the pending change with this ID, or nil.
+func (c *Catalog) PendingChange(id uint64) *Change {
+	change, _ := c.pendingChanges.Get(id)
+	return change
+}
+
+// findPendingChange also finds the change into which id was merged.
+func (c *Catalog) findPendingChange(id uint64) *Change {
+	merged, _ := c.mergedChanges.Get(id)
+	return cmp.Or(c.PendingChange(id), merged)
+}
+
+// PendingChanges iterates in submission order.
+func (c *Catalog) PendingChanges() iter.Seq[*Change] { return iterateValues(c.pendingChanges.Scan) }
+
+// PendingChangeCount includes the decided changes.
+func (c *Catalog) PendingChangeCount() int { return c.pendingChanges.Len() }
+
+func iterateValues[K, V any](scan func(func(K, V) bool)) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		scan(func(_ K, value V) bool { return yield(value) })
+	}
+}

@@ -1,0 +1,188 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// checkpointBatchSize is the number of versions or changes read for each acquisition of the lock.
+	checkpointBatchSize = 512
+	hashesPerRecord     = 4096
+)
+
+type checkpointRecord = pb.CatalogCheckpointRecord
+
+// Checkpoint is a copy-on-write view of a catalog.
+type Checkpoint struct {
+	catalog       *Catalog
+	header        *pb.CatalogHeader
+	datasets      []*pb.CatalogDataset
+	deletedRanges []*btree.Map[int64, stampedRange]
+	versions      preservedTable[Version]
+	changes       preservedTable[Change]
+
+	historyQueues       [2]*btree.Map[uint64, historyEntry]
+	idempotencyReceipts *btree.BTreeG[idempotencyReceipt]
+	callReceipts        *btree.BTreeG[*callReceipt]
+	uploads             *btree.Map[string, upload]
+	collectedUploads    *btree.Map[uint64, truncatedHash]
+	frozenHashes        []truncatedHash
+}
+
+// preservedTable is a view of entries that are modified in place.
+type preservedTable[T any] struct {
+	entries *btree.Map[uint64, *T]
+	// originals has a copy of each entry that has been modified since the view began.
+	originals map[*T]*T
+}
+
+func newPreservedTable[T any](entries *btree.Map[uint64, *T]) preservedTable[T] {
+	return preservedTable[T]{entries.Copy(), map[*T]*T{}}
+}
+
+func (t preservedTable[T]) preserveEntry(entry *T) {
+	if t.originals[entry] == nil {
+		t.originals[entry] = new(*entry)
+	}
+}
+
+// scanCopies allocates nothing under the lock, where assisting the garbage collector would delay Apply.
+func (t preservedTable[T]) scanCopies(lock sync.Locker, visit func(*T) bool) {
+	batch := make([]T, 0, checkpointBatchSize)
+	for next := uint64(0); ; batch = batch[:0] {
+		lock.Lock()
+		t.entries.Ascend(next, func(id uint64, entry *T) bool {
+			batch, next = append(batch, *cmp.Or(t.originals[entry], entry)), id+1
+			return len(batch) < checkpointBatchSize
+		})
+		lock.Unlock()
+		for index := range batch {
+			if !visit(&batch[index]) {
+				return
+			}
+		}
+		if len(batch) < checkpointBatchSize {
+			return
+		}
+	}
+}
+
+func (c *Catalog) preserveVersion(version *Version) {
+	for _, checkpoint := range c.checkpoints {
+		checkpoint.versions.preserveEntry(version)
+	}
+}
+
+func (c *Catalog) preserveChange(change *Change) {
+	for _, checkpoint := range c.checkpoints {
+		checkpoint.changes.preserveEntry(change)
+	}
+}
+
+// BeginCheckpoint needs the same lock as Apply. Its time does not depend on the number of chunks or changes.
+func (c *Catalog) BeginCheckpoint() *Checkpoint {
+	checkpoint := &Checkpoint{
+		catalog: c,
+		header: &pb.CatalogHeader{
+			ClusterId: c.clusterID, Sequence: c.sequence, LastNumber: c.lastNumber, LastVersion: c.lastVersion, LastChange: c.lastChange, LastDataset: c.lastDataset,
+			Settings: c.settings.ToProto(), HeldRetentionNanoseconds: int64(c.heldRetention), HeldSince: c.heldSince,
+			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
+		},
+		versions:            newPreservedTable(&c.versions),
+		changes:             newPreservedTable(&c.pendingChanges),
+		historyQueues:       [...]*btree.Map[uint64, historyEntry]{c.history.altering.entries.Copy(), c.history.unchanged.entries.Copy()},
+		idempotencyReceipts: c.history.receiptsByChange.Copy(),
+		callReceipts:        c.calls.byAge.Copy(),
+		uploads:             c.uploads.Copy(),
+		collectedUploads:    c.collectedUploads.byAge.Copy(),
+		frozenHashes:        c.frozenHashes,
+	}
+	for _, dataset := range c.datasets.Scan {
+		checkpoint.datasets = append(checkpoint.datasets, dataset.toRecord())
+		checkpoint.deletedRanges = append(checkpoint.deletedRanges, dataset.deletedRanges.Copy())
+	}
+	c.checkpoints = append(c.checkpoints, checkpoint)
+	return checkpoint
+}
+
+// Release ends the view. It needs the same lock as Apply.
+func (c *Checkpoint) Release() {
+	c.catalog.checkpoints = slices.DeleteFunc(c.catalog.checkpoints, func(other *Checkpoint) bool { return other == c })
+}
+
+// Sequence is that of the last record that the checkpoint includes.
+func (c *Checkpoint) Sequence() uint64 { return c.header.GetSequence() }
+
+// Records may run concurrently with Apply, whose lock it takes briefly. A record is valid until the next is yielded.
+func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRecord] {
+	return func(yield func(*checkpointRecord) bool) {
+		isOpen := true
+		emit := func(record *checkpointRecord) bool {
+			isOpen = isOpen && yield(record)
+			return isOpen
+		}
+		emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Header{Header: c.header}})
+		c.emitDatasets(emit)
+		contents := &pb.CatalogVersion{}
+		versionRecord := &checkpointRecord{Record: &pb.CatalogCheckpointRecord_Version{Version: contents}}
+		c.versions.scanCopies(lock, func(version *Version) bool {
+			version.fillRecord(contents)
+			return emit(versionRecord)
+		})
+		c.changes.scanCopies(lock, func(change *Change) bool {
+			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_PendingChange{PendingChange: change.toRecord()}})
+		})
+		c.emitHistory(emit)
+		c.uploads.Scan(func(_ string, entry upload) bool {
+			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Upload{Upload: entry.toRecord()}})
+		})
+		for hashes := range slices.Chunk(c.collectedUploads.Values(), hashesPerRecord) {
+			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_CollectedUploads{CollectedUploads: concatenateHashes(hashes)}})
+		}
+		for hashes := range slices.Chunk(c.frozenHashes, hashesPerRecord) {
+			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_FrozenHashes{FrozenHashes: concatenateHashes(hashes)}})
+		}
+	}
+}
+
+func (c *Checkpoint) emitDatasets(emit func(*checkpointRecord) bool) {
+	for index, dataset := range c.datasets {
+		emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Dataset{Dataset: dataset}})
+		c.deletedRanges[index].Scan(func(_ int64, deleted stampedRange) bool {
+			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_DeletedRange{DeletedRange: &pb.DeletedRange{
+				Dataset: dataset.GetId(), Start: deleted.start, End: deleted.end, Stamp: deleted.stamp.number, StampChange: deleted.stamp.change,
+			}}})
+		})
+	}
+}
+
+func (c *Checkpoint) emitHistory(emit func(*checkpointRecord) bool) {
+	for _, queue := range c.historyQueues {
+		queue.Scan(func(_ uint64, entry historyEntry) bool {
+			encoded := marshalMessage(&pb.EndedChange{Status: entry.decodeStatus(), Contents: entry.contents})
+			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_EndedChange{EndedChange: encoded}})
+		})
+	}
+	c.idempotencyReceipts.Scan(func(receipt idempotencyReceipt) bool {
+		return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_IdempotencyReceipt{IdempotencyReceipt: &pb.IdempotencyReceipt{
+			KeyHigh: receipt.keyHigh, KeyLow: receipt.keyLow, RequestHash: receipt.requestHash, Change: receipt.change,
+		}}})
+	})
+	c.callReceipts.Scan(func(receipt *callReceipt) bool {
+		return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_CallReceipt{CallReceipt: receipt.toRecord()}})
+	})
+}
+
+func concatenateHashes(hashes []truncatedHash) (encoded []byte) {
+	for _, hash := range hashes {
+		encoded = append(encoded, hash[:]...)
+	}
+	return encoded
+}

@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	defaultReplicas   = 3
+	maxReplicas       = 16
+	defaultKeyField   = "key"
+	maxKeyFieldLength = 128
+)
+
+// Dataset is a set of chunks with disjoint key ranges. One that is created again after its deletion is another Dataset.
+type Dataset struct {
+	ID       uint64
+	Name     string
+	KeyField string
+	// Replicas is the replica floor.
+	Replicas                    int
+	VisibleChunks, VisibleBytes int64
+	// ChunksWithoutRoot counts the visible versions that an earlier release published without a root.
+	ChunksWithoutRoot int64
+	// Format is unspecified until an administrator or a visible chunk sets it.
+	Format pb.ChunkFormat
+	// CreatedAt and CreatedSequence are the snapshot and the record of its creation, or zero if unknown.
+	CreatedAt, CreatedSequence uint64
+
+	// These are described in pb.CatalogDataset.
+	hasExplicitFormat                       bool
+	deletedBy, previousDeletion, lastChange uint64
+	frozenHashGeneration                    *uint64
+	writtenEnd                              int64
+	// isDeleted means that the change deletedBy is visible.
+	isDeleted bool
+	// predecessor is the previous dataset of this name, or nil.
+	predecessor  *Dataset
+	pendingCount int
+
+	// These are by start key.
+	visible       btree.Map[int64, *Version]
+	deletedRanges btree.Map[int64, stampedRange]
+	pendingRanges btree.Map[int64, pendingRange]
+	// While Format is unspecified, these hold the pending versions that have bytes, by ID.
+	pendingWithFormat, pendingWithoutFormat btree.Map[uint64, *Version]
+}
+
+// pendingRange is one of the requested ranges of a pending change.
+type pendingRange struct {
+	keyRange
+	change *Change
+}
+
+// ToProto returns the dataset's definition.
+func (d *Dataset) ToProto() *pb.Dataset {
+	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField, Format: d.Format, Deleted: d.isDeleted}
+}
+
+// IsDeleted reports whether the dataset's deletion is visible.
+func (d *Dataset) IsDeleted() bool { return d.isDeleted }
+
+// IterateVisibleVersions yields the visible versions that overlap [start, end), in key order.
+func (d *Dataset) IterateVisibleVersions(start, end int64) iter.Seq[*Version] {
+	return iterateOverlapping(&d.visible, keyRange{start, end})
+}
+
+// IteratePendingChanges yields each pending change that has requested a key in [start, end), once.
+func (d *Dataset) IteratePendingChanges(start, end int64) iter.Seq[*Change] {
+	return func(yield func(*Change) bool) {
+		isYielded := map[*Change]bool{}
+		for pending := range iterateOverlapping(&d.pendingRanges, keyRange{start, end}) {
+			if !isYielded[pending.change] && !yield(pending.change) {
+				return
+			}
+			isYielded[pending.change] = true
+		}
+	}
+}
+
+// findPendingRange returns the first of keys that a pending change other than ignoredID has requested. Its change is nil if there is none.
+func (d *Dataset) findPendingRange(keys keySet, ignoredID uint64) pendingRange {
+	for _, requested := range keys {
+		for pending := range iterateOverlapping(&d.pendingRanges, requested) {
+			if pending.change.ID != ignoredID {
+				return pendingRange{requested.intersectWith(pending.keyRange), pending.change}
+			}
+		}
+	}
+	return pendingRange{}
+}
+
+func (d *Dataset) addVisible(version *Version) {
+	d.visible.Set(version.Start, version)
+	d.accountVisible(version, +1)
+	d.writtenEnd = max(d.writtenEnd, version.End)
+}
+
+func (d *Dataset) accountVisible(version *Version, sign int64) {
+	d.VisibleChunks += sign
+	d.VisibleBytes += sign * version.Size
+	if !version.HasRoot() {
+		d.ChunksWithoutRoot += sign
+	}
+}
+
+// Dataset returns the named dataset, or nil if there is none or its deletion is visible.
+func (c *Catalog) Dataset(name string) *Dataset {
+	if dataset, found := c.datasetsByName.Get(name); found && !dataset.isDeleted {
+		return dataset
+	}
+	return nil
+}
+
+// DatasetByID returns nil if the dataset is unknown. It also finds every deleted one.
+func (c *Catalog) DatasetByID(id uint64) *Dataset {
+	dataset, _ := c.datasets.Get(id)
+	return dataset
+}
+
+// Datasets iterates in name order over those that are not deleted.
+func (c *Catalog) Datasets() iter.Seq[*Dataset] {
+	return func(yield func(*Dataset) bool) {
+		c.datasetsByName.Scan(func(_ string, dataset *Dataset) bool { return dataset.isDeleted || yield(dataset) })
+	}
+}
+
+// RoutedDataset returns what gateways may know under name, or nil. That can be a deleted dataset, and never
+// one whose creation a recovery would undo.
+func (c *Catalog) RoutedDataset(name string, archivedSequence uint64) *Dataset {
+	dataset, found := c.datasetsByName.Get(name)
+	if found && dataset.CreatedSequence > archivedSequence {
+		return dataset.predecessor
+	}
+	return dataset
+}
+
+// RoutedDatasets iterates in name order over the results of RoutedDataset.
+func (c *Catalog) RoutedDatasets(archivedSequence uint64) iter.Seq[*Dataset] {
+	return func(yield func(*Dataset) bool) {
+		c.datasetsByName.Scan(func(name string, _ *Dataset) bool {
+			dataset := c.RoutedDataset(name, archivedSequence)
+			return dataset == nil || yield(dataset)
+		})
+	}
+}
+
+// RequireDataset returns a NotFound error unless the named dataset exists and accepts changes.
+func (c *Catalog) RequireDataset(name string) (*Dataset, error) {
+	dataset := c.Dataset(name)
+	if dataset == nil || dataset.deletedBy != 0 {
+		return nil, Errorf(NotFound, "dataset %q does not exist", name)
+	}
+	return dataset, nil
+}
+
+// RequireDatasetRecord also finds a deleted dataset.
+func (c *Catalog) RequireDatasetRecord(name string) (*Dataset, error) {
+	if dataset, found := c.datasetsByName.Get(name); found {
+		return dataset, nil
+	}
+	return c.RequireDataset(name)
+}
+
+// addDataset takes the datasets of one name in ID order.
+func (c *Catalog) addDataset(record *pb.CatalogDataset) *Dataset {
+	definition := record.GetDefinition()
+	dataset := &Dataset{
+		ID: record.GetId(), Name: definition.GetName(), KeyField: definition.GetKeyField(), Replicas: int(definition.GetReplicas()), Format: definition.GetFormat(),
+		CreatedAt: record.GetCreatedAt(), CreatedSequence: record.GetCreatedSequence(), hasExplicitFormat: record.GetExplicitFormat(),
+		isDeleted: definition.GetDeleted(), deletedBy: record.GetDeletedBy(), previousDeletion: record.GetPreviousDeletion(), lastChange: record.GetLastChange(),
+		frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
+	}
+	c.datasets.Set(dataset.ID, dataset)
+	dataset.predecessor, _ = c.datasetsByName.Set(dataset.Name, dataset)
+	return dataset
+}
+
+func (d *Dataset) toRecord() *pb.CatalogDataset {
+	return &pb.CatalogDataset{
+		Id: d.ID, Definition: d.ToProto(), ExplicitFormat: d.hasExplicitFormat, CreatedAt: d.CreatedAt, CreatedSequence: d.CreatedSequence,
+		DeletedBy: d.deletedBy, PreviousDeletion: d.previousDeletion, LastChange: d.lastChange,
+		FrozenHashGeneration: d.frozenHashGeneration, WrittenEnd: new(d.writtenEnd),
+	}
+}
+
+func (c *Catalog) reportDataset(dataset *Dataset) {
+	c.takeNumber()
+	c.observer.OnDatasetUpdated(dataset)
+}

@@ -1,0 +1,127 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file creates, updates and deletes datasets.
+
+func validateReplicas(replicas uint32) error {
+	if replicas > maxReplicas {
+		return Errorf(Invalid, "replicas is %d, expected 1 to %d", replicas, maxReplicas)
+	}
+	return nil
+}
+
+// ResolveCreateDataset validates a definition, and fills in its defaults.
+func (c *Catalog) ResolveCreateDataset(request *pb.Dataset) (*pb.CatalogEffect, error) {
+	definition := &pb.Dataset{
+		Name: request.GetName(), KeyField: cmp.Or(request.GetKeyField(), defaultKeyField), Replicas: cmp.Or(request.GetReplicas(), defaultReplicas), Format: request.GetFormat(),
+	}
+	if err := nodeprotocol.ValidateDatasetName(definition.GetName()); err != nil {
+		return nil, Errorf(Invalid, "%v", err)
+	}
+	if len(definition.GetKeyField()) > maxKeyFieldLength {
+		return nil, Errorf(Invalid, "the key field has %d bytes, expected at most %d", len(definition.GetKeyField()), maxKeyFieldLength)
+	}
+	if err := validateReplicas(definition.GetReplicas()); err != nil {
+		return nil, err
+	}
+	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_CreateDataset{CreateDataset: definition}}, nil
+}
+
+// ResolveUpdateDataset validates a new replica floor or format.
+func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, error) {
+	dataset, err := c.RequireDataset(request.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if keyField := request.GetKeyField(); keyField != "" && keyField != dataset.KeyField {
+		return nil, Errorf(Invalid, "the key field of dataset %q is %q and cannot change: its chunks are sorted by it", dataset.Name, dataset.KeyField)
+	}
+	if err := validateReplicas(request.GetReplicas()); err != nil {
+		return nil, err
+	}
+	update := &pb.Dataset{Name: dataset.Name, Replicas: request.GetReplicas(), Format: request.GetFormat()}
+	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
+}
+
+// applyCreateDataset accepts the repetition of an identical definition, so that a retry and a rerun succeed.
+func (c *Catalog) applyCreateDataset(definition *pb.Dataset, call *pb.Call) error {
+	record := &pb.CatalogDataset{Definition: definition, ExplicitFormat: definition.GetFormat() != formatUnknown}
+	if existing, found := c.datasetsByName.Get(definition.GetName()); found {
+		switch {
+		case existing.deletedBy == 0:
+			return existing.repeatDefinition(definition)
+		case !existing.isDeleted:
+			return Errorf(Unavailable, "the deletion of dataset %q by change %d is not yet visible", existing.Name, existing.deletedBy)
+		case call != nil && len(call.GetReceiptKey()) == 0:
+			// It could be a late attempt of the call that created the deleted dataset.
+			return Errorf(Invalid, "creating the deleted dataset %q again needs a call_id: set callId to a unique value, or upgrade the client", existing.Name)
+		}
+		record.PreviousDeletion = existing.deletedBy
+	}
+	c.lastDataset++
+	record.Id, record.CreatedAt, record.CreatedSequence = c.lastDataset, c.takeNumber(), c.sequence+1
+	c.reportDataset(c.addDataset(record))
+	return nil
+}
+
+func (d *Dataset) repeatDefinition(definition *pb.Dataset) error {
+	if d.Replicas != int(definition.GetReplicas()) || d.KeyField != definition.GetKeyField() {
+		return Errorf(AlreadyExists, "dataset %q already exists, with %d replicas and key field %q", d.Name, d.Replicas, d.KeyField)
+	}
+	if format := definition.GetFormat(); format != formatUnknown {
+		if format != d.Format {
+			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", d.Name, chunkformat.GetName(format))
+		}
+		d.hasExplicitFormat = true
+	}
+	return nil
+}
+
+func (c *Catalog) applyUpdateDataset(update *pb.Dataset) error {
+	dataset, err := c.RequireDataset(update.GetName())
+	if err != nil {
+		return err
+	}
+	dataset.hasExplicitFormat = dataset.hasExplicitFormat || update.GetFormat() != formatUnknown
+	c.setDatasetFormat(dataset, update.GetFormat())
+	if replicas := int(update.GetReplicas()); replicas != 0 && replicas != dataset.Replicas {
+		dataset.Replicas = replicas
+		c.reportDataset(dataset)
+	}
+	return nil
+}
+
+// applyDeleteDataset removes the chunks by a change that is decided at once, so that queries in
+// progress keep their retention. A repetition returns the same change.
+func (c *Catalog) applyDeleteDataset(effect *pb.DeleteDataset) error {
+	dataset, err := c.RequireDatasetRecord(effect.GetName())
+	switch {
+	case err != nil:
+		return err
+	case dataset.deletedBy != 0:
+		return c.answerWithChange(dataset.deletedBy)
+	case effect.PreviousChange != nil && dataset.lastChange > effect.GetPreviousChange():
+		return Errorf(AlreadyExists, "a change of dataset %q has followed previous_change: %s", dataset.Name, nodeprotocol.CallOrderRemedy)
+	}
+	for _, pending := range slices.Collect(dataset.IteratePendingChanges(allKeys.start, allKeys.end)) {
+		if !pending.IsDecided() {
+			c.cancelChange(pending, &pb.Change{Error: "the dataset was deleted", CancelledBy: effect.GetAuthor()})
+		}
+	}
+	c.lastChange++
+	dataset.deletedBy = c.lastChange
+	change := newChange(&pb.CatalogChange{
+		Id: c.lastChange, Author: effect.GetAuthor(), SubmittedAtUnixMilliseconds: c.commit.UnixMilliseconds, DecidedSequence: c.sequence + 1,
+	}, dataset)
+	c.linkChange(change)
+	c.observer.OnChangeUpdated(change)
+	return c.answerWithChange(change.ID)
+}

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// EpochStart is the first number of the current epoch, or zero before the first recovery.
+// No retention ends before this number is older than the retention.
+func (c *Catalog) EpochStart() uint64 { return c.epochStart }
+
+// Epoch is that of the snapshot numbers and IDs that are being issued.
+func (c *Catalog) Epoch() uint64 { return nodeprotocol.GetEpoch(c.lastNumber) }
+
+func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
+	if epoch := nodeprotocol.GetEpoch(c.commit.Number); epoch <= c.Epoch() {
+		return Errorf(Conflict, "epoch %d does not follow epoch %d", epoch, c.Epoch())
+	}
+	hasLostHistory := effect.GetLastKnownNumber() != 0
+	first := c.takeNumber()
+	c.epochStart, c.lastVersion, c.lastChange, c.lastDataset = first, first, first, first
+	if hasLostHistory {
+		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
+	}
+	if c.heldSince != 0 {
+		c.heldSince = first
+	}
+	for _, change := range c.pendingChanges.Values() {
+		if change.IsDecided() {
+			c.publishChange(change)
+		} else if hasLostHistory {
+			// It may have been cancelled after the backup, so neither it nor its job's retry may publish it.
+			c.cancelChange(change, &pb.Change{Error: "it was pending in the restored backup, and its outcome is unknown"})
+		}
+	}
+	for _, entry := range c.uploads.Values() {
+		entry.usedAt, entry.isInherited = c.commit.Elapsed, entry.isInherited || hasLostHistory
+		c.setUpload(entry)
+	}
+	return nil
+}
+
+func (c *Catalog) isLostNumber(number uint64) bool {
+	return slices.ContainsFunc(c.lostHistories, func(lost *pb.LostHistory) bool {
+		return lost.GetLastKnownNumber() < number && number < lost.GetNextNumber()
+	})
+}

@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"math"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// changeHistory holds the newest ended changes, and the receipts of idempotency keys. Stamps,
+// and not the history, keep a late request from undoing a change.
+type changeHistory struct {
+	// Unchanged requests have their own queue, so that reruns displace no change that can be reverted.
+	altering, unchanged historyQueue
+	// positions has the key of each change ID in one of the queues.
+	positions    btree.Map[uint64, uint64]
+	lastPosition uint64
+
+	receiptsByKey, receiptsByChange *btree.BTreeG[idempotencyReceipt]
+}
+
+type historyQueue struct {
+	entries   btree.Map[uint64, historyEntry]
+	byteCount int
+}
+
+// historyEntry holds a pb.Change and a pb.RevertContents in encoded form, which takes a third of the memory.
+type historyEntry struct {
+	id               uint64
+	status, contents []byte
+}
+
+func newChangeHistory() changeHistory {
+	return changeHistory{
+		receiptsByKey: btree.NewBTreeGOptions(func(a, b idempotencyReceipt) bool { return compareReceiptKeys(a, b) < 0 }, btree.Options{NoLocks: true}),
+		receiptsByChange: btree.NewBTreeGOptions(func(a, b idempotencyReceipt) bool {
+			return cmp.Or(cmp.Compare(a.change, b.change), compareReceiptKeys(a, b)) < 0
+		}, btree.Options{NoLocks: true}),
+	}
+}
+
+func marshalMessage(message proto.Message) []byte {
+	encoded, _ := proto.Marshal(message) // Its strings come from decoded messages, so they are valid UTF-8.
+	return encoded
+}
+
+func (e historyEntry) decodeStatus() *pb.Change {
+	status := &pb.Change{}
+	_ = proto.Unmarshal(e.status, status) // addEntry encoded it.
+	return status
+}
+
+func (h *changeHistory) findEntry(id uint64) (historyEntry, bool) {
+	position, _ := h.positions.Get(id)
+	if entry, found := h.altering.entries.Get(position); found {
+		return entry, true
+	}
+	return h.unchanged.entries.Get(position)
+}
+
+// addEntry discards the oldest entries above the limits, with their receipts.
+func (h *changeHistory) addEntry(status *pb.Change, contents []byte, limits limits) {
+	queue, maxCount := &h.altering, limits.endedChanges
+	if status.GetUnchanged() {
+		queue, maxCount = &h.unchanged, limits.unchangedChanges
+	}
+	// A quarter is enough for a correction of 500,000 chunks, and keeps one change from displacing all others.
+	if len(contents) > limits.historyBytes/4 {
+		contents = nil
+	}
+	entry := historyEntry{status.GetId(), marshalMessage(status), contents}
+	h.lastPosition++
+	h.positions.Set(entry.id, h.lastPosition)
+	queue.entries.Load(h.lastPosition, entry)
+	queue.byteCount += len(entry.status) + len(entry.contents)
+	for queue.entries.Len() > maxCount || queue.byteCount > limits.historyBytes {
+		_, oldest, _ := queue.entries.PopMin()
+		queue.byteCount -= len(oldest.status) + len(oldest.contents)
+		h.positions.Delete(oldest.id)
+		h.removeReceipts(oldest.id)
+	}
+}
+
+func (c *Catalog) recordEndedChange(change *Change, status *pb.Change) {
+	for _, id := range change.mergedIDs {
+		merged := proto.CloneOf(status)
+		merged.Id, merged.SupersededBy = id, cmp.Or(status.GetSupersededBy(), change.ID)
+		c.history.addEntry(merged, nil, c.limits)
+	}
+	var contents []byte
+	if change.State == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.DeletesDataset {
+		contents = change.encodeRevertContents()
+	}
+	c.history.addEntry(status, contents, c.limits)
+}
+
+// GetChange returns a new message with the committed status of a change.
+func (c *Catalog) GetChange(id uint64) (*pb.Change, error) {
+	if change := c.findPendingChange(id); change != nil {
+		status := change.ToProto()
+		status.Id = id
+		return status, nil
+	}
+	if entry, found := c.history.findEntry(id); found {
+		return entry.decodeStatus(), nil
+	}
+	if id != 0 && id <= c.lastChange {
+		return nil, Errorf(NotFound, "change %d does not exist, or is no longer in the history", id)
+	}
+	return nil, Errorf(NotFound, "change %d does not exist", id)
+}
+
+// RecentChangeIDs yields the IDs below before (if not zero) of the pending and,
+// unless pendingOnly, the ended changes of the history, newest first.
+func (c *Catalog) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for limit := min(before-1, math.MaxInt64); ; {
+			var id uint64
+			c.pendingChanges.Descend(limit, func(key uint64, _ *Change) bool { id = key; return false })
+			if !pendingOnly {
+				c.history.positions.Descend(limit, func(key, _ uint64) bool { id = max(id, key); return false })
+			}
+			if id == 0 || !yield(id) {
+				return
+			}
+			limit = id - 1
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+)
+
+// CheckInvariants returns the first inconsistency of the catalog. It visits every version.
+func (c *Catalog) CheckInvariants() error {
+	visibleCount := 0
+	for _, dataset := range c.datasets.Scan {
+		if err := c.checkDataset(dataset); err != nil {
+			return fmt.Errorf("dataset %d (%q): %w", dataset.ID, dataset.Name, err)
+		}
+		visibleCount += dataset.visible.Len()
+	}
+	for version := range c.Versions() {
+		if version.ID == 0 || version.ID > c.lastVersion || version.Phase == Expired || (version.Phase == Pending) != (version.Change != nil) {
+			return fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.Phase, version.ID, c.lastVersion)
+		}
+		if version.Phase == Visible {
+			visibleCount--
+		}
+	}
+	if visibleCount != 0 {
+		return fmt.Errorf("%d visible versions have the start of another", -visibleCount)
+	}
+	for change := range c.PendingChanges() {
+		if change.ID > c.lastChange || change.DecidedSequence > c.sequence {
+			return fmt.Errorf("change %d is above last_change %d, or was decided after record %d", change.ID, c.lastChange, c.sequence)
+		}
+		if err := change.checkVersions(); err != nil {
+			return fmt.Errorf("change %d: %w", change.ID, err)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) checkDataset(dataset *Dataset) error {
+	if dataset.ID > c.lastDataset || dataset.isDeleted && dataset.visible.Len()+dataset.pendingCount > 0 {
+		return fmt.Errorf("it is above last_dataset %d, or is deleted and not empty", c.lastDataset)
+	}
+	previousEnd := allKeys.start
+	checkRange := func(keys keyRange, value stamp) error {
+		if keys.start < previousEnd || keys.start >= keys.end || value.number == 0 || value.number > c.lastNumber {
+			return fmt.Errorf("range %s is empty, overlaps its predecessor, or has a stamp (%d) outside 1 to last_number %d", keys, value.number, c.lastNumber)
+		}
+		previousEnd = keys.end
+		return nil
+	}
+	var expected Dataset
+	for _, version := range dataset.visible.Scan {
+		if err := checkRange(version.getKeys(), version.stamp); err != nil {
+			return err
+		}
+		expected.accountVisible(version, +1)
+	}
+	if expected.VisibleChunks != dataset.VisibleChunks || expected.VisibleBytes != dataset.VisibleBytes || expected.ChunksWithoutRoot != dataset.ChunksWithoutRoot {
+		return errors.New("its totals differ from those of its visible chunks")
+	}
+	previousEnd = allKeys.start
+	for _, deleted := range dataset.deletedRanges.Scan {
+		if err := checkRange(deleted.keyRange, deleted.stamp); err != nil {
+			return err
+		}
+	}
+	return nil
+}

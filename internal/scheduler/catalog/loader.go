@@ -1,0 +1,191 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Loader builds a catalog from the records of a checkpoint. It discards the oldest history above the limits.
+type Loader struct {
+	catalog   *Catalog
+	hasHeader bool
+}
+
+// NewLoader returns a loader that expects a header.
+func NewLoader() *Loader { return &Loader{catalog: New()} }
+
+// AddRecord may keep references into any record but that of a version.
+func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
+	if l.hasHeader == (message.GetHeader() != nil) {
+		return errors.New("the catalog must have exactly one header, as its first record")
+	}
+	l.hasHeader = true
+	switch c, record := l.catalog, message.GetRecord(); record := record.(type) {
+	case *pb.CatalogCheckpointRecord_Header:
+		return c.loadHeader(record.Header)
+	case *pb.CatalogCheckpointRecord_Dataset:
+		return c.loadDataset(record.Dataset)
+	case *pb.CatalogCheckpointRecord_Version:
+		return c.loadVersion(record.Version)
+	case *pb.CatalogCheckpointRecord_DeletedRange:
+		return c.loadDeletedRange(record.DeletedRange)
+	case *pb.CatalogCheckpointRecord_PendingChange:
+		return c.loadPendingChange(record.PendingChange)
+	case *pb.CatalogCheckpointRecord_EndedChange:
+		return c.loadEndedChange(record.EndedChange)
+	case *pb.CatalogCheckpointRecord_IdempotencyReceipt:
+		if id := record.IdempotencyReceipt.GetChange(); c.hasChange(id) {
+			c.history.addReceipt(record.IdempotencyReceipt, id, c.limits)
+		}
+	case *pb.CatalogCheckpointRecord_CallReceipt:
+		c.calls.addReceipt(record.CallReceipt.GetCall(), record.CallReceipt.GetOutcome(), c.limits)
+	case *pb.CatalogCheckpointRecord_Upload:
+		c.loadUpload(record.Upload)
+	case *pb.CatalogCheckpointRecord_CollectedUploads:
+		return splitHashes(record.CollectedUploads, func(hash truncatedHash) { c.collectedUploads.addElement(hash, c.limits.collectedUploads) })
+	case *pb.CatalogCheckpointRecord_FrozenHashes:
+		return splitHashes(record.FrozenHashes, func(hash truncatedHash) { c.frozenHashes = append(c.frozenHashes, hash) })
+	default:
+		return fmt.Errorf("unknown catalog record type %T", record)
+	}
+	return nil
+}
+
+// Finish returns the catalog, if it is consistent. The loader must not be used again.
+func (l *Loader) Finish() (*Catalog, error) {
+	if !l.hasHeader {
+		return nil, errors.New("the catalog has no header")
+	}
+	c := l.catalog
+	slices.SortFunc(c.frozenHashes, compareHashes)
+	for version := range c.Versions() {
+		for _, objectURL := range version.listURLs() {
+			if entry, found := c.getUpload(objectURL); found {
+				entry.referenceCount++
+				c.setUpload(entry)
+			}
+		}
+	}
+	if err := c.CheckInvariants(); err != nil {
+		return nil, fmt.Errorf("the catalog is inconsistent: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
+	c.clusterID, c.sequence, c.lastNumber, c.epochStart = header.GetClusterId(), header.GetSequence(), header.GetLastNumber(), header.GetEpochStart()
+	c.lastVersion, c.lastChange, c.lastDataset = header.GetLastVersion(), header.GetLastChange(), header.GetLastDataset()
+	c.heldRetention, c.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
+	c.revoked, c.archive, c.lostHistories = slices.Sorted(slices.Values(header.GetRevokedNodes())), header.GetArchive(), header.GetLostHistories()
+	for _, name := range header.GetDrainedWorkers() {
+		c.drained.addElement(name, c.limits.drainedNames)
+	}
+	c.settings, err = settings.FromProto(header.GetSettings())
+	return err
+}
+
+func (c *Catalog) loadDataset(record *pb.CatalogDataset) error {
+	lastID, _, _ := c.datasets.Max()
+	definition := record.GetDefinition()
+	if record.GetId() <= lastID || c.Dataset(definition.GetName()) != nil || definition.GetDeleted() && record.GetDeletedBy() == 0 {
+		return fmt.Errorf("dataset %d (%q) is out of order, repeats a name, or lacks deleted_by", record.GetId(), definition.GetName())
+	}
+	c.addDataset(record)
+	return nil
+}
+
+func (c *Catalog) requireDatasetID(id uint64) (*Dataset, error) {
+	if dataset := c.DatasetByID(id); dataset != nil {
+		return dataset, nil
+	}
+	return nil, fmt.Errorf("a record names the unknown dataset %d", id)
+}
+
+func (c *Catalog) loadVersion(record *pb.CatalogVersion) error {
+	dataset, err := c.requireDatasetID(record.GetDataset())
+	if err != nil {
+		return err
+	}
+	version, err := DecodeVersion(record, dataset)
+	if err != nil {
+		return err
+	}
+	c.addVersion(version)
+	if version.Phase == Visible {
+		dataset.addVisible(version)
+	}
+	return nil
+}
+
+func (c *Catalog) loadDeletedRange(record *pb.DeletedRange) error {
+	dataset, err := c.requireDatasetID(record.GetDataset())
+	if err != nil {
+		return err
+	}
+	deleted := stampedRange{keyRange{record.GetStart(), record.GetEnd()}, stamp{record.GetStamp(), record.GetStampChange()}}
+	if _, isRepeated := dataset.deletedRanges.Set(deleted.start, deleted); isRepeated {
+		return fmt.Errorf("two deleted ranges of dataset %q start at %d", dataset.Name, deleted.start)
+	}
+	return nil
+}
+
+func (c *Catalog) loadPendingChange(record *pb.CatalogChange) error {
+	dataset, err := c.requireDatasetID(record.GetDataset())
+	if err != nil {
+		return err
+	}
+	change := newChange(record, dataset)
+	if change.Adds, err = c.findVersions(record.GetAdds(), dataset, Pending); err != nil {
+		return err
+	}
+	if change.Removes, err = c.findVersions(record.GetRemoves(), dataset, Visible); err != nil {
+		return err
+	}
+	if other := dataset.findPendingRange(change.requestedKeys, 0); other.change != nil {
+		return fmt.Errorf("the pending changes %d and %d share the keys %s", other.change.ID, change.ID, other.keyRange)
+	}
+	c.linkChange(change)
+	return nil
+}
+
+func (c *Catalog) hasChange(id uint64) bool {
+	_, hasEnded := c.history.positions.Get(id)
+	return hasEnded || c.findPendingChange(id) != nil
+}
+
+func (c *Catalog) loadEndedChange(encoded []byte) error {
+	ended := &pb.EndedChange{}
+	if err := proto.Unmarshal(encoded, ended); err != nil {
+		return err
+	}
+	if id := ended.GetStatus().GetId(); id == 0 || c.hasChange(id) {
+		return fmt.Errorf("an ended change has the missing or repeated ID %d", id)
+	}
+	c.history.addEntry(ended.GetStatus(), ended.GetContents(), c.limits)
+	return nil
+}
+
+func (c *Catalog) loadUpload(record *pb.CatalogUpload) {
+	c.setUpload(upload{
+		url: record.GetUrl(), size: record.GetSize(), usedAt: time.Duration(record.GetUsedAtNanoseconds()),
+		awaitsSubmission: record.GetAwaitsSubmission(), isCollected: record.GetCollected(), isInherited: record.GetInherited(),
+	})
+}
+
+func splitHashes(encoded []byte, addHash func(truncatedHash)) error {
+	const hashBytes = len(truncatedHash{})
+	if len(encoded)%hashBytes != 0 {
+		return fmt.Errorf("a list of hashes has %d bytes, expected a multiple of %d", len(encoded), hashBytes)
+	}
+	for hash := range slices.Chunk(encoded, hashBytes) {
+		addHash(truncatedHash(hash))
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	chunkpatch "github.com/fathom-archive/chunksched/internal/chunk/patch"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file validates the chunks of a request.
+
+// parseAdditions returns the new versions in key order. They have no IDs.
+func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error) {
+	adds := make([]*Version, len(chunks))
+	for i, chunk := range chunks {
+		if err := ValidateRange(chunk.GetStart(), chunk.GetEnd()); err != nil {
+			return nil, err
+		}
+		version, err := parseChunk(dataset, chunk)
+		if err != nil {
+			return nil, Errorf(Invalid, "chunk %d:%d: %v", chunk.GetStart(), chunk.GetEnd(), err)
+		}
+		adds[i] = version
+	}
+	slices.SortStableFunc(adds, compareStarts)
+	for i := 1; i < len(adds); i++ {
+		if previous, next := adds[i-1], adds[i]; previous.End > next.Start {
+			return nil, Errorf(Invalid, "chunks %s and %s of the change overlap", previous.getKeys(), next.getKeys())
+		}
+	}
+	return adds, nil
+}
+
+func parseChunk(dataset *Dataset, chunk *pb.ChunkSpec) (version *Version, err error) {
+	version = &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd(), Size: chunk.GetSize(), URL: chunk.GetUrl(), Format: chunk.GetFormat()}
+	switch err := parseDigest(&version.SHA256, "sha256", chunk.GetSha256()); {
+	case err != nil:
+		return nil, err
+	case version.Size < 0 || version.Size > maxChunkSize:
+		return nil, Errorf(Invalid, "size %d must be from 0 to %d bytes", version.Size, maxChunkSize)
+	case version.URL == "" || len(version.URL) > maxURLLength:
+		return nil, Errorf(Invalid, "url must have 1 to %d characters", maxURLLength)
+	}
+	if chunk.GetRoot() != "" {
+		if err := parseDigest(&version.Root, "root", chunk.GetRoot()); err != nil {
+			return nil, err
+		}
+	}
+	if version.HasRoot() {
+		version.RootSource = pb.RootSource_ROOT_SOURCE_PUBLISHER
+	}
+	version.Patch, err = parsePatch(chunk.GetPatch())
+	if version.Patch != nil {
+		version.Object = ObjectUnchecked
+	}
+	return version, err
+}
+
+func parsePatch(message *pb.Patch) (*Patch, error) {
+	if message == nil {
+		return nil, nil
+	}
+	patch := &Patch{URL: message.GetUrl(), Size: message.GetSize(), Bases: make([][sha256.Size]byte, len(message.GetBaseSha256()))}
+	switch {
+	case len(patch.Bases) == 0 || len(patch.Bases) > chunkpatch.MaxBaseCount:
+		return nil, Errorf(Invalid, "the patch has %d bases, expected 1 to %d", len(patch.Bases), chunkpatch.MaxBaseCount)
+	case patch.URL == "" || len(patch.URL) > maxURLLength:
+		return nil, Errorf(Invalid, "the patch's url must have 1 to %d characters", maxURLLength)
+	case patch.Size <= 0 || patch.Size > maxChunkSize:
+		return nil, Errorf(Invalid, "the patch's size %d must be from 1 to %d bytes", patch.Size, maxChunkSize)
+	}
+	for i, text := range message.GetBaseSha256() {
+		if err := parseDigest(&patch.Bases[i], "base_sha256", text); err != nil {
+			return nil, err
+		}
+	}
+	return patch, nil
+}
+
+func parseDigest(target *[32]byte, fieldName, text string) error {
+	digest, err := hex.DecodeString(text)
+	if err != nil || len(digest) != len(target) {
+		return Errorf(Invalid, "%s %.100q is not 64 hexadecimal digits", fieldName, text)
+	}
+	copy(target[:], digest)
+	return nil
+}
+
+// parseRanges returns disjoint ranges in key order.
+func parseRanges(messages []*pb.KeyRange) ([]keyRange, error) {
+	ranges := make([]keyRange, len(messages))
+	for index, message := range messages {
+		if err := ValidateRange(message.GetStart(), message.GetEnd()); err != nil {
+			return nil, err
+		}
+		ranges[index] = keyRange{message.GetStart(), message.GetEnd()}
+	}
+	return mergeOverlapping(ranges), nil
+}

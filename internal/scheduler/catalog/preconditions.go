@@ -1,0 +1,178 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file selects the base of a request, and checks its preconditions.
+
+// maxListedVersions limits the version IDs in an error message.
+const maxListedVersions = 10
+
+// noEffectText follows the cause in the message of a conflict, unless the rest of the request is applied.
+const noEffectText = ". Nothing was changed"
+
+func (r *resolver) selectBase(requested contents, defaultBase uint64) error {
+	switch request := r.request; {
+	case request.GetBasedOn() != 0:
+		r.base = request.GetBasedOn()
+		return r.validateBase()
+	case request.GetForce():
+		r.base = r.number
+	default:
+		r.base = defaultBase
+		keys := requested.listKeys()
+		for _, id := range request.GetExpectedVersions() {
+			version := r.catalog.Version(id)
+			if version != nil && version.Phase == Visible && version.Dataset == r.dataset && len(selectOverlapping(keys, version.getKeys())) > 0 {
+				r.base = max(r.base, version.VisibleFrom)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *resolver) validateBase() error {
+	conflict := &pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_INVALID_BASE}
+	var reason string
+	switch {
+	case r.base > r.number:
+		reason = fmt.Sprintf("is above the current snapshot %d", r.number)
+	case r.catalog.isLostNumber(r.base):
+		reason = "belongs to a history that the restore of a backup has lost"
+	case r.base < r.dataset.CreatedAt:
+		conflict.Snapshot = r.dataset.CreatedAt
+		reason = fmt.Sprintf("precedes the creation of dataset %q in snapshot %d", r.dataset.Name, r.dataset.CreatedAt)
+	default:
+		return nil
+	}
+	return r.newConflict(conflict, "the base %d %s"+noEffectText+"; read the data again, and pass the snapshot of that read as --based-on", r.base, reason)
+}
+
+// selectSuperseded ignores a change that has ended, so that the request can be retried. Its stamps then decide.
+func (r *resolver) selectSuperseded(requested contents) error {
+	id := r.request.GetSupersede()
+	if id == 0 {
+		return nil
+	}
+	change := r.catalog.findPendingChange(id)
+	if change == nil {
+		_, err := r.catalog.GetChange(id)
+		return err
+	}
+	common := requested.listKeys().intersectWith(change.requestedKeys)
+	if change.Dataset != r.dataset || len(common) == 0 {
+		return Errorf(Invalid, "supersede names change %d, which has none of the requested keys of dataset %q", id, r.dataset.Name)
+	}
+	if change.IsDecided() {
+		return r.newPendingConflict(pendingRange{common[0], change})
+	}
+	r.supersededID = change.ID
+	r.work += len(change.Adds) + len(change.Removes)
+	return nil
+}
+
+func (r *resolver) checkStamps(compared difference) error {
+	if newer, _ := r.dataset.listStampsAbove(compared.alteredKeys, r.base); len(newer) > 0 {
+		conflict, text := r.describeDecision(newer[0])
+		for _, entry := range newer {
+			conflict.RequiredBase = max(conflict.GetRequiredBase(), entry.stamp.number)
+		}
+		return r.newDecisionConflict(conflict, text)
+	}
+	if r.base != 0 {
+		return nil
+	}
+	if index := slices.IndexFunc(compared.newChunks, r.catalog.hasFrozenHash); index >= 0 {
+		keys := compared.newChunks[index].getKeys()
+		conflict := &pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: keys.toProto(), RequiredBase: r.number}
+		return r.newDecisionConflict(conflict, fmt.Sprintf("the same bytes were removed from keys %s of dataset %q before the upgrade", keys, r.dataset.Name))
+	}
+	return nil
+}
+
+func (r *resolver) newDecisionConflict(conflict *pb.Conflict, text string) error {
+	remedy := fmt.Sprintf("pass --based-on %d", conflict.GetRequiredBase())
+	if r.request.BasedOn == nil {
+		remedy += " (based_on in the API; a client of an earlier release needs an upgrade, --expect or --force)"
+	}
+	return r.newConflict(conflict, "%s"+noEffectText+"; to replace them, %s", text, remedy)
+}
+
+// describeDecision names the change and its author while the history has them.
+func (r *resolver) describeDecision(decided stampedRange) (*pb.Conflict, string) {
+	conflict := &pb.Conflict{
+		Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: decided.toProto(), Snapshot: decided.stamp.number, Change: decided.stamp.change, RequiredBase: decided.stamp.number,
+	}
+	text := fmt.Sprintf("keys %s of dataset %q were decided in snapshot %d", decided.keyRange, r.dataset.Name, decided.stamp.number)
+	if status, err := r.catalog.GetChange(decided.stamp.change); err == nil {
+		action := "change"
+		if conflict.Author = status.GetAuthor(); status.GetState() == pb.ChangeState_CHANGE_STATE_CANCELLED {
+			conflict.Author, action = status.GetCancelledBy(), "the cancellation of change"
+		}
+		text += fmt.Sprintf("%s (%s %d)", describeAuthor(conflict.GetAuthor()), action, status.GetId())
+	}
+	if r.base != 0 && r.base < decided.stamp.number {
+		text += fmt.Sprintf(", after the base %d", r.base)
+	}
+	return conflict, text
+}
+
+func describeAuthor(author string) string {
+	if author == "" {
+		return ""
+	}
+	return " by " + author
+}
+
+// newBoundaryError refuses a request that splits a visible chunk. If its base has not seen that chunk, it is a conflict.
+func (r *resolver) newBoundaryError(version *Version, message string) error {
+	if version.stamp.number <= r.base {
+		return Errorf(Conflict, "%s", message)
+	}
+	conflict, text := r.describeDecision(stampedRange{version.getKeys(), version.stamp})
+	return r.newConflict(conflict, "%s. The %s, so replacing them also needs --based-on %d", message, text, version.stamp.number)
+}
+
+func (r *resolver) newPendingConflict(pending pendingRange) error {
+	change := pending.change
+	remedy := fmt.Sprintf("wait for it, or replace it with --supersede %d", change.ID)
+	if change.IsDecided() {
+		remedy = "it is already decided, so wait until it is visible"
+	}
+	return r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_PENDING, Keys: pending.toProto(), Change: change.ID, Author: change.author},
+		"keys %s of dataset %q have the pending change %d%s"+noEffectText+"; %s", pending.keyRange, r.dataset.Name, change.ID, describeAuthor(change.author), remedy)
+}
+
+// checkExpectedVersions lets the rerun of a job that has succeeded pass, and the repair of a wrong object.
+func (r *resolver) checkExpectedVersions(compared difference) error {
+	movesChunk := slices.ContainsFunc(compared.change.Removes, func(version *Version) bool { return version.Object != ObjectWrong })
+	if len(r.request.GetExpectedVersions()) == 0 || len(compared.alteredKeys) == 0 && !movesChunk {
+		return nil
+	}
+	expected := slices.Compact(slices.Sorted(slices.Values(r.request.GetExpectedVersions())))
+	if expected[0] == 0 {
+		expected = expected[1:]
+	}
+	actual := listIDs(compared.matched)
+	if slices.Sort(actual); slices.Equal(actual, expected) {
+		return nil
+	}
+	conflict, text := &pb.Conflict{Keys: compared.change.requestedKeys[0].toProto()}, ""
+	if stamps, _ := r.dataset.listStampsAbove(compared.change.requestedKeys, 0); len(stamps) > 0 {
+		conflict, text = r.describeDecision(slices.MaxFunc(stamps, func(a, b stampedRange) int { return cmp.Compare(a.stamp.number, b.stamp.number) }))
+		text = ": " + text
+	}
+	conflict.Kind = pb.ConflictKind_CONFLICT_KIND_UNEXPECTED_VERSIONS
+	return r.newConflict(conflict, "expected to replace versions %v, but the current versions are %v%s",
+		expected[:min(len(expected), maxListedVersions)], actual[:min(len(actual), maxListedVersions)], text)
+}
+
+func (r *resolver) newConflict(conflict *pb.Conflict, format string, arguments ...any) error {
+	conflict.Dataset = r.dataset.Name
+	return &Error{Code: KeyConflict, Message: fmt.Sprintf(format, arguments...), Conflict: conflict}
+}

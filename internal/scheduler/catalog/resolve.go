@@ -1,0 +1,267 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file resolves a change request against the visible chunks, without modifying anything.
+
+const (
+	maxPendingChanges = 1_000_000
+	// MaxBatchWork is the sum of Resolution.Work after which a caller releases its lock. The size
+	// of a request is no bound, because a range of a few bytes can cover a whole dataset.
+	MaxBatchWork = 1 << 14
+)
+
+// Resolution is an accepted request.
+type Resolution struct {
+	// Effect is nil if the request repeats an idempotency key.
+	Effect *pb.CatalogEffect
+	// Change is the answer if Effect is nil. Otherwise it answers a dry run, and has an ID only if an identical change is pending.
+	Change *pb.Change
+	// Work counts the chunks and ranges visited. It is set for a refusal too.
+	Work int
+}
+
+// contents is what a request determines: its additions, and the ranges in which nothing else
+// remains. Both are disjoint and in key order.
+type contents struct {
+	adds    []*Version
+	replace []keyRange
+}
+
+func (c contents) listKeys() keySet { return newKeySet(encodeRanges(c.replace), c.adds) }
+
+type resolver struct {
+	catalog *Catalog
+	dataset *Dataset
+	request *pb.ChangeRequest
+	// number is the current snapshot.
+	number, base uint64
+	// supersededID is the pending change that the request cancels, or zero.
+	supersededID uint64
+	work         int
+}
+
+// ResolveChange turns a request into an effect. number is the current snapshot number.
+func (c *Catalog) ResolveChange(request *pb.ChangeRequest, author string, number uint64) (Resolution, error) {
+	if earlier, err := c.FindRepetition(request); earlier != nil || err != nil {
+		return Resolution{Change: earlier, Work: 1 + len(request.GetAdd())}, err
+	}
+	dataset, err := c.RequireDataset(request.GetDataset())
+	if err != nil {
+		return Resolution{Work: 1}, err
+	}
+	r := &resolver{catalog: c, dataset: dataset, request: request, number: number, work: 1 + len(request.GetAdd()) + len(request.GetReplace())}
+	change, err := r.resolveRequest()
+	if err != nil {
+		return Resolution{Work: r.work}, err
+	}
+	change.author = author
+	effect := &pb.SubmitChange{
+		Change: change.toRecord(), Base: r.base, ResolvedNumber: number, ResolvedFormat: dataset.GetExpectedFormat(),
+		Supersede: r.supersededID, Receipt: newIdempotencyReceipt(request),
+	}
+	effect.Change.Adds = nil
+	for _, version := range change.Adds {
+		effect.Adds = append(effect.Adds, EncodeVersion(version))
+	}
+	change.summarizeVersions()
+	status := cmp.Or(c.PendingChange(change.ID), change).ToProto()
+	return Resolution{&pb.CatalogEffect{Effect: &pb.CatalogEffect_SubmitChange{SubmitChange: effect}}, status, r.work}, nil
+}
+
+// resolveRequest returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
+func (r *resolver) resolveRequest() (*Change, error) {
+	request := r.request
+	whole, defaultBase, err := r.parseContents()
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(r.selectBase(whole, defaultBase), r.selectSuperseded(whole)); err != nil {
+		return nil, err
+	}
+	var skipped omissions
+	if request.GetSkipConflicts() || request.GetRevertChange() != 0 && request.GetSkipOutdated() {
+		whole = r.omitConflicts(whole, &skipped)
+	}
+	difference, err := r.compareWithVisible(whole)
+	if pending := r.dataset.findPendingRange(whole.listKeys(), r.supersededID); pending.change != nil {
+		if err != nil || r.supersededID != 0 || !difference.isIdenticalTo(pending.change) {
+			return nil, r.newPendingConflict(pending)
+		}
+		return &Change{ID: pending.change.ID, Dataset: r.dataset, unstampedKeys: difference.change.unstampedKeys}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	change := difference.change
+	if err := cmp.Or(r.checkExpectedVersions(difference), r.checkStamps(difference)); err != nil {
+		return nil, err
+	}
+	if r.catalog.pendingChanges.Len() >= maxPendingChanges {
+		return nil, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
+	}
+	change.Priority, change.reverts = request.GetPriority(), request.GetRevertChange()
+	change.NewObjects, change.needsRows = request.GetNewObjects() || change.reverts != 0, !request.GetAllowEmpty() && change.reverts == 0
+	if err := skipped.describeIn(change); err != nil {
+		return nil, err
+	}
+	return change, r.validateAdditions(change)
+}
+
+// parseContents also returns the base that a revert has by default.
+func (r *resolver) parseContents() (parsed contents, defaultBase uint64, err error) {
+	switch request := r.request; {
+	case request.GetRevertChange() != 0:
+		return r.parseRevert()
+	case len(request.GetAdd()) == 0 && len(request.GetReplace()) == 0:
+		return parsed, 0, Errorf(Invalid, "the change has no chunk to add and no range to replace")
+	case request.GetSkipConflicts() && len(request.GetReplace()) > 0:
+		return parsed, 0, Errorf(Invalid, "skip_conflicts is not valid with replace: a skipped chunk would leave its range empty")
+	}
+	if parsed.adds, err = parseAdditions(r.dataset, r.request.GetAdd()); err == nil {
+		parsed.replace, err = parseRanges(r.request.GetReplace())
+	}
+	return parsed, 0, err
+}
+
+// difference relates requested contents to the visible chunks.
+type difference struct {
+	// change has the versions to add and to remove, and its keys.
+	change *Change
+	// matched holds the visible chunks of the requested keys.
+	matched []*Version
+	// alteredKeys are those whose contents differ, and newChunks the additions among them.
+	alteredKeys keySet
+	newChunks   []*Version
+}
+
+// compareWithVisible leaves a chunk with identical contents in place. It gives that chunk another
+// object only if the request's base has seen it, or if its object is known to be wrong.
+func (r *resolver) compareWithVisible(requested contents) (result difference, err error) {
+	if result.matched, err = r.matchVisible(requested); err != nil {
+		return result, err
+	}
+	change := &Change{Dataset: r.dataset, State: pb.ChangeState_CHANGE_STATE_PENDING, requestedKeys: requested.listKeys()}
+	isKept, hasTwin := map[*Version]bool{}, map[*Version]bool{}
+	for _, version := range requested.adds {
+		current, found := r.dataset.visible.Get(version.Start)
+		if !found || !version.hasContentsOf(current) {
+			change.Adds, result.newChunks = append(change.Adds, version), append(result.newChunks, version)
+			continue
+		}
+		hasTwin[current] = true
+		if current.Object == ObjectWrong || version.URL != current.URL && current.stamp.number <= r.base {
+			change.Adds = append(change.Adds, version.inheritDescription(current))
+		} else {
+			isKept[current] = true
+		}
+	}
+	change.Removes = slices.DeleteFunc(slices.Clone(result.matched), func(version *Version) bool { return isKept[version] })
+	result.alteredKeys = newKeySet(nil, result.newChunks, slices.DeleteFunc(slices.Clone(change.Removes), func(version *Version) bool { return hasTwin[version] }))
+
+	newer, visitCount := r.dataset.listStampsAbove(change.requestedKeys, r.base)
+	r.work += visitCount
+	newerKeys := make([]keyRange, len(newer))
+	for index, entry := range newer {
+		newerKeys[index] = entry.keyRange
+	}
+	change.unstampedKeys, result.change = joinRanges(newerKeys), change
+	return result, nil
+}
+
+// hasContentsOf compares the range, the bytes and, if both are known, the format.
+func (v *Version) hasContentsOf(other *Version) bool {
+	return v.getKeys() == other.getKeys() && v.SHA256 == other.SHA256 && v.Size == other.Size &&
+		(v.Format == other.Format || v.Format == formatUnknown || other.Format == formatUnknown)
+}
+
+// inheritDescription returns a copy that has the format and the trusted root of current, unless the request states its own.
+func (v *Version) inheritDescription(current *Version) *Version {
+	inheriting := *v
+	inheriting.Format = cmp.Or(v.Format, current.Format)
+	if !v.HasRoot() && current.HasTrustedRoot() {
+		inheriting.Root, inheriting.RootSource = current.Root, current.RootSource
+	}
+	return &inheriting
+}
+
+// matchVisible returns, in key order, the visible versions that lie in a replaced range or have the range of an addition.
+func (r *resolver) matchVisible(requested contents) (matched []*Version, err error) {
+	for _, keys := range requested.replace {
+		for version := range iterateOverlapping(&r.dataset.visible, keys) {
+			if r.work++; version.Start < keys.start || version.End > keys.end {
+				return nil, r.newBoundaryError(version, fmt.Sprintf("range %s covers only part of chunk %s (version %d) of dataset %q", keys, version.getKeys(), version.ID, r.dataset.Name))
+			}
+			matched = append(matched, version)
+		}
+	}
+	for _, added := range requested.adds {
+		for version := range iterateOverlapping(&r.dataset.visible, added.getKeys()) {
+			if len(selectOverlapping(requested.replace, version.getKeys())) > 0 {
+				continue
+			}
+			if version.getKeys() != added.getKeys() {
+				return nil, r.newBoundaryError(version, fmt.Sprintf("chunk %s overlaps chunk %s (version %d) of dataset %q: use the same range, or replace a range that covers both",
+					added.getKeys(), version.getKeys(), version.ID, r.dataset.Name))
+			}
+			matched = append(matched, version)
+		}
+	}
+	slices.SortFunc(matched, compareStarts)
+	return matched, nil
+}
+
+// isIdenticalTo reports whether the request would fail or succeed exactly as a pending change does. So another
+// URL or root makes it another request: it may correct the mistake for which that change will fail.
+func (d difference) isIdenticalTo(pending *Change) bool {
+	return slices.Equal(d.change.requestedKeys, pending.requestedKeys) && slices.Equal(d.change.Removes, pending.Removes) &&
+		slices.EqualFunc(d.change.Adds, pending.Adds, (*Version).repeatsAddition)
+}
+
+func (v *Version) repeatsAddition(pending *Version) bool {
+	omitsStatedRoot := !v.HasRoot() && pending.RootSource == pb.RootSource_ROOT_SOURCE_PUBLISHER
+	return v.hasContentsOf(pending) && trimUploadName(v.URL) == trimUploadName(pending.URL) && !pending.HasOtherRoot(v.Root[:]) && !omitsStatedRoot
+}
+
+// validateAdditions makes the checks from which identical contents are exempt.
+func (r *resolver) validateAdditions(change *Change) error {
+	request := r.request
+	for _, version := range change.Adds {
+		if r.catalog.IsCollected(version.URL) {
+			return Errorf(Conflict, "chunk %s: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.getKeys(), version.URL)
+		}
+		if version.Size == 0 && change.needsRows {
+			return Errorf(Invalid, "chunk %s is empty. Nothing was changed; to publish an empty chunk, set allow_empty (--allow-empty)", version.getKeys())
+		}
+	}
+	if change.reverts != 0 {
+		return nil
+	}
+	if err := r.dataset.resolveFormats(change.Adds, request.GetDetectedFormats()); err != nil {
+		return err
+	}
+	if request.GetAllowShrink() || len(change.Adds) == 0 || len(change.Removes) == 0 {
+		return nil
+	}
+	for _, shrinkage := range replacement.New(describeSizes(change.Adds), nil).CompareWith(describeSizes(change.Removes)) {
+		if !request.GetAllowEmpty() || !shrinkage.HasOnlyEmptyChunks() {
+			return Errorf(Conflict, "%v", shrinkage.BuildError())
+		}
+	}
+	return nil
+}
+
+func describeSizes(versions []*Version) (chunks []*pb.ChunkSpec) {
+	for _, version := range versions {
+		chunks = append(chunks, &pb.ChunkSpec{Start: version.Start, End: version.End, Size: version.Size, Sha256: hex.EncodeToString(version.SHA256[:])})
+	}
+	return chunks
+}

@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// This file treats the chunks of a request with skip_conflicts as independent requests.
+
+// omissions describes what a request leaves out.
+type omissions struct {
+	skippedCount, sharedCount int
+	firstConflict             error
+	sharedChanges             []uint64
+}
+
+// iterateGroups yields the smallest parts of the contents that can be applied alone: each
+// replaced range with its additions or, without such ranges, each addition.
+func (c contents) iterateGroups(yield func(contents) bool) {
+	for index, keys := range c.replace {
+		if !yield(contents{selectOverlapping(c.adds, keys), c.replace[index : index+1]}) {
+			return
+		}
+	}
+	for index := 0; index < len(c.adds) && len(c.replace) == 0; index++ {
+		if !yield(contents{adds: c.adds[index : index+1]}) {
+			return
+		}
+	}
+}
+
+func (c *contents) appendGroup(group contents) {
+	c.adds, c.replace = append(c.adds, group.adds...), append(c.replace, group.replace...)
+}
+
+// omitConflicts returns the groups that have no conflict, or all those of an identical pending change.
+func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
+	var remaining, withShared contents
+	for group := range whole.iterateGroups {
+		compared, err := r.compareWithVisible(group)
+		if pending := r.dataset.findPendingRange(group.listKeys(), r.supersededID); pending.change != nil {
+			if err == nil && compared.isPartOf(pending.change) {
+				withShared.appendGroup(group)
+				omitted.sharedCount, omitted.sharedChanges = omitted.sharedCount+max(len(group.adds), 1), append(omitted.sharedChanges, pending.change.ID)
+				continue
+			}
+			err = r.newPendingConflict(pending)
+		} else if err == nil {
+			err = r.checkStamps(compared)
+		}
+		if err != nil {
+			omitted.skippedCount, omitted.firstConflict = omitted.skippedCount+max(len(group.adds), 1), cmp.Or(omitted.firstConflict, err)
+			continue
+		}
+		remaining.appendGroup(group)
+		withShared.appendGroup(group)
+	}
+	slices.Sort(omitted.sharedChanges)
+	if omitted.sharedChanges = slices.Compact(omitted.sharedChanges); len(omitted.sharedChanges) == 1 {
+		if compared, err := r.compareWithVisible(withShared); err == nil && compared.isIdenticalTo(r.catalog.PendingChange(omitted.sharedChanges[0])) {
+			return withShared
+		}
+	}
+	return remaining
+}
+
+// isPartOf reports whether a pending change has the same effect on the keys of a group.
+func (d difference) isPartOf(pending *Change) bool {
+	keys := d.change.requestedKeys[0]
+	return slices.Equal(d.change.Removes, selectOverlapping(pending.Removes, keys)) &&
+		slices.EqualFunc(d.change.Adds, selectOverlapping(pending.Adds, keys), (*Version).repeatsAddition)
+}
+
+// describeIn copies the omissions to change. It refuses a revert of which nothing remains.
+func (o *omissions) describeIn(change *Change) error {
+	change.skippedCount, change.sharedCount, change.sharedChanges = uint32(o.skippedCount), uint32(o.sharedCount), slices.Clone(o.sharedChanges)
+	if o.firstConflict == nil {
+		return nil
+	}
+	if change.reverts != 0 && len(change.requestedKeys) == 0 {
+		return o.firstConflict
+	}
+	change.skipReason = strings.Replace(o.firstConflict.Error(), noEffectText, "", 1)
+	return nil
+}

@@ -1,0 +1,168 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+)
+
+// This file stores the stamp of every key. A visible chunk holds that of its keys, and a
+// deleted range that of empty ones. Any other key was never written.
+
+// stamp is the snapshot that last decided a key. change is for error messages, and zero if unknown.
+type stamp struct{ number, change uint64 }
+
+type stampedRange struct {
+	keyRange
+	stamp stamp
+}
+
+// iterateSegments splits keys at the bounds of the visible chunks. The version is nil for empty keys.
+func (d *Dataset) iterateSegments(keys keyRange) iter.Seq2[keyRange, *Version] {
+	return func(yield func(keyRange, *Version) bool) {
+		start := keys.start
+		for version := range iterateOverlapping(&d.visible, keys) {
+			if start < version.Start && !yield(keyRange{start, version.Start}, nil) || !yield(keys.intersectWith(version.getKeys()), version) {
+				return
+			}
+			start = version.End
+		}
+		if start < keys.end {
+			yield(keyRange{start, keys.end}, nil)
+		}
+	}
+}
+
+// listStampsAbove returns the parts of keys whose stamps exceed number, in key order, and how many stamps it visited.
+func (d *Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRange, visitCount int) {
+	visitStamp := func(keys keyRange, value stamp) {
+		if visitCount++; value.number > number {
+			newer = append(newer, stampedRange{keys, value})
+		}
+	}
+	for _, requested := range keys {
+		for segment, version := range d.iterateSegments(requested) {
+			if version != nil {
+				visitStamp(segment, version.stamp)
+				continue
+			}
+			for deleted := range iterateOverlapping(&d.deletedRanges, segment) {
+				visitStamp(segment.intersectWith(deleted.keyRange), deleted.stamp)
+			}
+		}
+	}
+	return newer, visitCount
+}
+
+// stampKeys stamps the requested keys of change with the current commit.
+func (c *Catalog) stampKeys(change *Change) {
+	dataset := change.Dataset
+	for _, keys := range change.requestedKeys.subtractSet(change.unstampedKeys) {
+		value := stamp{c.takeNumber(), change.ID}
+		dataset.clearDeletedRanges(keys)
+		for segment, version := range dataset.iterateSegments(keys) {
+			if version == nil {
+				dataset.deletedRanges.Set(segment.start, stampedRange{segment, value})
+			} else {
+				c.preserveVersion(version)
+				version.stamp = value
+			}
+		}
+	}
+	if dataset.deletedRanges.Len() > c.limits.deletedRanges {
+		// Merging a quarter at once amortizes the sort.
+		dataset.mergeDeletedRanges(c.limits.deletedRanges * 3 / 4)
+	}
+}
+
+func (d *Dataset) clearDeletedRanges(keys keyRange) {
+	for _, deleted := range slices.Collect(iterateOverlapping(&d.deletedRanges, keys)) {
+		d.deletedRanges.Delete(deleted.start)
+		for _, remainder := range []keyRange{{deleted.start, keys.start}, {keys.end, deleted.end}} {
+			if remainder.start < remainder.end {
+				d.deletedRanges.Set(remainder.start, stampedRange{remainder, deleted.stamp})
+			}
+		}
+	}
+}
+
+// mergeCost orders the merges of neighboring deleted ranges by the refusals that they can cause.
+type mergeCost struct {
+	class int
+	value uint64
+	// index is that of the second range.
+	index int
+}
+
+// getMergeCost prefers touching ranges, and then the oldest ones below the end of the written keys. Appends
+// need the keys above that end, so ranges there merge last: the closest first, and the lowest gap after all others.
+func (d *Dataset) getMergeCost(ranges []stampedRange, index int) mergeCost {
+	previous, next := ranges[index-1], ranges[index]
+	age := max(previous.stamp.number, next.stamp.number)
+	switch {
+	case previous.end == next.start:
+		return mergeCost{0, age, index}
+	case next.start <= d.writtenEnd:
+		return mergeCost{1, age, index}
+	case previous.start > d.writtenEnd:
+		return mergeCost{2, uint64(next.start - previous.end), index}
+	}
+	return mergeCost{3, 0, index}
+}
+
+// mergeDeletedRanges only raises stamps, so it can cause a refusal and never a lost update.
+func (d *Dataset) mergeDeletedRanges(targetCount int) {
+	ranges := d.deletedRanges.Values()
+	costs := make([]mergeCost, len(ranges)-1)
+	for index := range costs {
+		costs[index] = d.getMergeCost(ranges, index+1)
+	}
+	slices.SortFunc(costs, func(a, b mergeCost) int {
+		return cmp.Or(a.class-b.class, cmp.Compare(a.value, b.value), a.index-b.index)
+	})
+	joinsPrevious := make([]bool, len(ranges))
+	for _, cost := range costs[:len(ranges)-max(targetCount, 1)] {
+		joinsPrevious[cost.index] = true
+	}
+	var merged stampedRange
+	for index, next := range ranges {
+		if !joinsPrevious[index] {
+			merged = next
+			continue
+		}
+		// No single change decided the merged keys.
+		merged.end, merged.stamp = next.end, stamp{number: max(merged.stamp.number, next.stamp.number)}
+		d.deletedRanges.Delete(next.start)
+		d.deletedRanges.Set(merged.start, merged)
+	}
+}
+
+// truncatedHash is the start of a SHA-256. It is stored, so its inputs never change.
+type truncatedHash [16]byte
+
+func hashText(text []byte) truncatedHash {
+	digest := sha256.Sum256(text)
+	return truncatedHash(digest[:])
+}
+
+func compareHashes(a, b truncatedHash) int { return bytes.Compare(a[:], b[:]) }
+
+// hasFrozenHash reports whether a release without stamps removed a chunk with the range and bytes of version.
+func (c *Catalog) hasFrozenHash(version *Version) bool {
+	generation := version.Dataset.frozenHashGeneration
+	if generation == nil {
+		return false
+	}
+	text := []byte("chunk")
+	if *generation != 0 {
+		text = fmt.Appendf(text, " after %d", *generation)
+	}
+	text = fmt.Appendf(text, "\x00%s\x00", version.Dataset.Name)
+	text = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(version.Start)), uint64(version.End))
+	_, found := slices.BinarySearchFunc(c.frozenHashes, hashText(append(text, version.SHA256[:]...)), compareHashes)
+	return found
+}

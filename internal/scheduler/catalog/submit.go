@@ -1,0 +1,160 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file applies a resolved request. resolve.go holds the rules.
+
+func (c *Catalog) applySubmitChange(effect *pb.SubmitChange) error {
+	record := effect.GetChange()
+	dataset := c.DatasetByID(record.GetDataset())
+	if dataset == nil || dataset.deletedBy != 0 {
+		return newStaleError("its dataset has been deleted")
+	}
+	if _, found := c.history.findReceipt(effect.GetReceipt()); found {
+		return newStaleError("its idempotency key has been used")
+	}
+	change := newChange(record, dataset)
+	submit := c.addChange
+	if change.ID != 0 {
+		submit = c.joinChange
+	}
+	if err := submit(change, effect); err != nil {
+		return err
+	}
+	if effect.GetReceipt() != nil {
+		c.history.addReceipt(effect.GetReceipt(), change.ID, c.limits)
+	}
+	return c.answerWithChange(change.ID)
+}
+
+func newStaleError(reason string) error {
+	return Errorf(Stale, "the request must be resolved again: %s", reason)
+}
+
+// joinChange makes the identical pending change stamp the keys that either request would stamp.
+func (c *Catalog) joinChange(identical *Change, _ *pb.SubmitChange) error {
+	pending := c.PendingChange(identical.ID)
+	if pending == nil {
+		return newStaleError("the identical change has ended")
+	}
+	c.preserveChange(pending)
+	pending.unstampedKeys = pending.unstampedKeys.intersectWith(identical.unstampedKeys)
+	return nil
+}
+
+func (c *Catalog) addChange(change *Change, effect *pb.SubmitChange) error {
+	if err := c.checkResolution(change, effect); err != nil {
+		return err
+	}
+	if err := c.decodeVersions(change, effect); err != nil {
+		return err
+	}
+	c.lastChange++
+	change.ID, change.submittedAt = c.lastChange, c.commit.UnixMilliseconds
+	if superseded := c.PendingChange(effect.GetSupersede()); superseded != nil {
+		c.cancelChange(superseded, &pb.Change{Error: fmt.Sprintf("superseded by change %d", change.ID), SupersededBy: change.ID, CancelledBy: change.author})
+	}
+	c.linkChange(change)
+	for _, version := range change.Adds {
+		c.lastVersion++
+		version.ID = c.lastVersion
+		c.addVersion(version)
+		c.addUploadReferences(version, +1)
+	}
+	for _, version := range change.Adds {
+		c.observer.OnVersionAdded(version)
+	}
+	if !change.isUnchanged() {
+		c.observer.OnChangeUpdated(change)
+		return nil
+	}
+	c.stampKeys(change)
+	outcome := &pb.Change{State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: effect.GetResolvedNumber()}
+	if c.outcome.TakesNumber {
+		outcome.Snapshot = c.commit.Number
+	}
+	c.endChange(change, outcome)
+	return nil
+}
+
+func (c *Catalog) addVersion(version *Version) {
+	c.versions.Load(version.ID, version)
+	c.indexPendingFormat(version)
+}
+
+// checkResolution refuses an effect whose keys have been stamped or requested since its resolution.
+func (c *Catalog) checkResolution(change *Change, effect *pb.SubmitChange) error {
+	dataset := change.Dataset
+	if id := effect.GetSupersede(); id != 0 {
+		if _, err := c.requireUndecidedChange(id); err != nil {
+			return newStaleError("the change to supersede is decided or has ended")
+		}
+	}
+	if dataset.findPendingRange(change.requestedKeys, effect.GetSupersede()).change != nil {
+		return newStaleError("another change of its keys is pending")
+	}
+	sinceResolution, _ := dataset.listStampsAbove(change.unstampedKeys, effect.GetResolvedNumber())
+	sinceBase, _ := dataset.listStampsAbove(change.requestedKeys.subtractSet(change.unstampedKeys), min(effect.GetBase(), effect.GetResolvedNumber()))
+	if len(sinceResolution)+len(sinceBase) > 0 {
+		return newStaleError("its keys have been decided")
+	}
+	return nil
+}
+
+// decodeVersions sets Adds and Removes.
+func (c *Catalog) decodeVersions(change *Change, effect *pb.SubmitChange) (err error) {
+	dataset := change.Dataset
+	if change.Removes, err = c.findVersions(effect.GetChange().GetRemoves(), dataset, Visible); err != nil {
+		return newStaleError(err.Error())
+	}
+	expectedFormat := dataset.GetExpectedFormat()
+	for _, record := range effect.GetAdds() {
+		version, err := DecodeVersion(record, dataset)
+		switch {
+		case err != nil:
+			return err
+		case expectedFormat != effect.GetResolvedFormat() && version.Format != expectedFormat:
+			return newStaleError("the format of its dataset has changed")
+		case c.IsCollected(version.URL):
+			return newStaleError("an object has been collected")
+		}
+		change.Adds = append(change.Adds, version)
+	}
+	return change.checkVersions()
+}
+
+func (c *Catalog) findVersions(ids []uint64, dataset *Dataset, phase Phase) ([]*Version, error) {
+	versions := make([]*Version, len(ids))
+	for index, id := range ids {
+		if versions[index] = c.Version(id); versions[index] == nil || versions[index].Phase != phase || versions[index].Dataset != dataset {
+			return nil, fmt.Errorf("dataset %q has no %s version %d", dataset.Name, phase, id)
+		}
+	}
+	return versions, nil
+}
+
+// checkVersions verifies that a pending change holds the keys of its versions, and that
+// its publication leaves the visible chunks disjoint.
+func (c *Change) checkVersions() error {
+	for _, versions := range [][]*Version{c.Adds, c.Removes} {
+		for index, version := range versions {
+			if version.Start >= version.End || index > 0 && versions[index-1].End > version.Start {
+				return Errorf(Invalid, "chunk %s of the change is empty, or does not follow its predecessor", version.getKeys())
+			}
+		}
+	}
+	if outside := newKeySet(nil, c.Adds, c.Removes).subtractSet(c.requestedKeys); len(outside) > 0 {
+		return Errorf(Invalid, "the change alters the keys %s, which it has not requested", outside[0])
+	}
+	for _, version := range c.Adds {
+		if !slices.Equal(slices.Collect(c.Dataset.IterateVisibleVersions(version.Start, version.End)), selectOverlapping(c.Removes, version.getKeys())) {
+			return Errorf(Invalid, "chunk %s overlaps a visible chunk that the change does not remove", version.getKeys())
+		}
+	}
+	return nil
+}
