@@ -41,8 +41,8 @@ type fenceState struct {
 	isResponseInTransit    bool
 	reportAges             [workerCount]uint8
 
-	// These hold the workers that have the new epoch in memory, have it on disk, and have sent their inventories.
-	informed, stored, reported workerSet
+	// These hold the workers that know the new epoch, and those that have sent their inventories.
+	informed, reported workerSet
 
 	isWaiting   bool
 	waitedTicks uint8
@@ -98,10 +98,8 @@ func (m fenceModel) visitSuccessors(current fenceState, visit func(string, fence
 		name, bit := fmt.Sprint("worker ", worker), workerSet(1<<worker)
 		isInformed := current.informed&bit != 0
 		step(name+" reports to the leader", !isInformed, func(s *fenceState) { s.reportAges[worker] = 0 })
-		step(name+" learns the epoch", current.isSealed, func(s *fenceState) { s.informed |= bit })
-		step(name+" stores the epoch, and sends its inventory", isInformed, func(s *fenceState) { s.stored, s.reported = s.stored|bit, s.reported|bit })
-		step(name+" sends its inventory", isInformed && m.omission == omitStoredEpoch, func(s *fenceState) { s.reported |= bit })
-		step(name+" restarts", current.stored&bit == 0, func(s *fenceState) { s.informed &^= bit })
+		step(name+" learns the epoch, and sends its inventory", current.isSealed, func(s *fenceState) { s.informed, s.reported = s.informed|bit, s.reported|bit })
+		step(name+" restarts", m.omission == omitStoredEpoch, func(s *fenceState) { s.informed &^= bit })
 	}
 }
 

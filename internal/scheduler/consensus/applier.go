@@ -14,7 +14,8 @@ import (
 
 // applier adapts the StateMachine to raft.FSM. Raft calls it from one goroutine.
 type applier struct {
-	node *Node
+	node    *Node
+	machine StateMachine
 	// historyID is the data of the first kindBeginPeriod entry. It tells this log from
 	// that of an earlier bootstrap, which has the same positions but other entries.
 	historyID atomic.Pointer[string]
@@ -64,10 +65,9 @@ func (a *applier) Apply(entry *raft.Log) any {
 }
 
 func (a *applier) execute(kind entryKind, entry *raft.Log) (any, error) {
-	machine := a.node.config.StateMachine
 	switch kind {
 	case kindCommand:
-		return machine.Apply(entry.Term, entry.Data), nil
+		return a.machine.Apply(entry.Term, entry.Data), nil
 	case kindBarrier:
 	case kindBeginPeriod:
 		a.restoreParts = nil
@@ -77,7 +77,7 @@ func (a *applier) execute(kind entryKind, entry *raft.Log) (any, error) {
 	case kindRestoreCommit:
 		parts := a.restoreParts
 		a.restoreParts = nil
-		return nil, machine.Restore(&parts)
+		return nil, a.machine.Restore(&parts)
 	case kindRestoreAbort:
 		a.restoreParts = nil
 	default:
@@ -91,7 +91,7 @@ func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
 	if len(a.restoreParts) > 0 || a.hasFailed.Load() {
 		return nil, errRestoreInProgress
 	}
-	snapshot, err := a.node.config.StateMachine.Snapshot()
+	snapshot, err := a.machine.Snapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (a *applier) readSnapshot(reader *bufio.Reader) error {
 		return err
 	}
 	a.adoptHistoryID(historyID)
-	return a.node.config.StateMachine.Restore(reader)
+	return a.machine.Restore(reader)
 }
 
 func readSnapshotHeader(reader *bufio.Reader) (historyID string, err error) {

@@ -1,6 +1,6 @@
 // Package consensus replicates a deterministic state machine on exactly three
-// nodes with hashicorp/raft, and keeps it safe when one node restarts with an
-// empty or an old disk. docs/recovery-rule.md states the rule.
+// nodes with hashicorp/raft, and keeps it safe when nodes restart with
+// empty or old disks. docs/recovery-rule.md states the rule.
 //
 // The caller must:
 //  1. call Open, and mount Node.Handler at PathPrefix behind authentication;
@@ -97,6 +97,12 @@ type Config struct {
 	FetchDigest func(ctx context.Context, name string) (uint64, error)
 	// OnStoredCommand is optional. Open calls it with each command after the checkpoint, committed or not.
 	OnStoredCommand func(term uint64, data []byte)
+	// ReadSeal returns nil if there is no archive, and may itself be nil for that. Otherwise a majority
+	// without proof of its disks elects no leader, and one member calls Recover, which must seal the archive.
+	ReadSeal func(ctx context.Context) (*Seal, error)
+	Recover  func(ctx context.Context, recovery *Recovery) error
+	// FoundedHistoryID is that of the SealedError that stopped the previous Node, if any.
+	FoundedHistoryID string
 	// Dial returns a connection to address on which the named peer is
 	// authenticated. The connection must speak HTTP/1.1: do not offer h2 in ALPN.
 	Dial func(ctx context.Context, name, address string) (net.Conn, error)
@@ -121,9 +127,6 @@ type Config struct {
 	SnapshotByteCount int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
-
-	// measureClockOffset replaces the function of that name in tests.
-	measureClockOffset func() time.Duration
 }
 
 func (c *Config) validate() error {

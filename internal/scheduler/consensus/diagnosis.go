@@ -16,18 +16,18 @@ func (n *Node) DescribeProblem() string {
 		return "its state differs from another scheduler's, and none confirms it: " + n.describeRemedy()
 	case latency > n.getTimeouts().minDisk:
 		return "its disk is slow or failing: " + diskDescription
+	case loadString(&n.archive.problem) != "":
+		return "it has no leader, and cannot recover from the archive: " + loadString(&n.archive.problem)
 	case n.hasPeersOfTwoHistories():
 		return "the data directories of the other two schedulers belong to different clusters: empty the outdated one"
 	case !isClosed(n.recovery.answered):
-		return "it is recovering, and waits for both other schedulers, because " + string(n.recovery.getEvidence())
+		return "it is recovering, and waits for both other schedulers or a recovery from the archive, because " + string(n.recovery.getEvidence())
 	case !isClosed(n.recovery.ready):
 		return "it is recovering, and waits for a commit"
 	case n.isAwaitingComparison():
 		return "it is recovering, and compares its state with that of the leader, which runs an earlier release"
 	case n.isStalled():
 		return "it is blocked or overloaded, and applies no commits"
-	case n.mayBeReverted():
-		return "it takes no part in elections, because " + errClockStepped.Error()
 	}
 	return ""
 }
@@ -43,8 +43,6 @@ func (n *Node) describeRemedy() string {
 		return fmt.Sprintf("repair the disk of %s, or move its data directory to another disk", n.config.Name)
 	case n.isStalled():
 		return "restart " + n.config.Name
-	case n.mayBeReverted():
-		return fmt.Sprintf("restart %s, unless its machine was reverted to a snapshot", n.config.Name)
 	case needsProof && !n.recovery.getEvidence().showsLostData():
 		return fmt.Sprintf("if %s last served from this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
 	}
@@ -56,11 +54,7 @@ func DiagnoseOutage(members []Member) (cause, remedy string) {
 	var causes, remedies []string
 	// A vouched scheduler needs a peer that can start without the third.
 	isVouchingFutile := slices.ContainsFunc(members, func(member Member) bool { return member.needsBothPeers })
-	missingLogCount := 0
 	for _, member := range members {
-		if member.State == StateUnreachable || member.needsBothPeers {
-			missingLogCount++
-		}
 		if member.Problem != "" {
 			causes = append(causes, member.Name+": "+member.Problem)
 		}
@@ -73,9 +67,5 @@ func DiagnoseOutage(members []Member) (cause, remedy string) {
 		causes = append(causes, "all three schedulers run, but none has completed an election and a commit")
 		remedies = append(remedies, "check the network between the schedulers in both directions, and their CPU load")
 	}
-	remedy = strings.Join(remedies, "; or ")
-	if missingLogCount > 1 {
-		remedy += ". Replacing a second disk can lose the newest acknowledged changes"
-	}
-	return strings.Join(causes, "; "), remedy
+	return strings.Join(causes, "; "), strings.Join(remedies, "; or ")
 }

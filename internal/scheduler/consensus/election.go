@@ -93,7 +93,7 @@ func (n *Node) answerPreVote(request *raft.RequestPreVoteRequest) *raft.RequestP
 	isEligible := request.Term >= term && !last.isBefore(n.store.getLastPosition()) && n.recovery.allowsCandidate(last)
 	n.election.mutex.Lock()
 	defer n.election.mutex.Unlock()
-	isGranted := isEligible && !n.hasDiskFailed.Load() && !n.mayBeReverted() && n.needsElection()
+	isGranted := isEligible && !n.hasDiskFailed.Load() && n.needsElection()
 	if isGranted && string(request.ID) < n.config.Name {
 		n.election.yieldedAt = time.Now()
 	}

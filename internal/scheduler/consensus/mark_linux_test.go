@@ -75,25 +75,9 @@ func TestOldDiskIsBehindItsMark(t *testing.T) {
 		}
 		cause, remedy := DiagnoseOutage(c.processes[lagging].ListMembers(t.Context()))
 		require.Contains(t, cause, string(evidenceOld))
-		require.Equal(t, "start or reconnect "+holder.name+", or replace it by one with an empty data directory. Replacing a second disk can lose the newest acknowledged changes", remedy)
+		require.Equal(t, "start or reconnect "+holder.name+", or replace it by one with an empty data directory", remedy)
 		c.start(holder.name)
 		c.requireCommands("first", "second")
-	})
-}
-
-func TestCommitsMayBeLostOnlyAfterTwoUnprovenStarts(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		leader, _, _ := c.startAllWithMarks()
-		require.False(t, leader.MayHaveLostCommits())
-		for rebootCount := range len(testNames) + 1 {
-			for _, name := range testNames[:rebootCount] {
-				c.reboot(name)
-			}
-			c.stop(testNames[:2]...)
-			c.start(testNames[:max(rebootCount, 2)]...)
-			time.Sleep(settleTime)
-			require.Equal(t, rebootCount >= 2, c.waitForLeader(testNames...).MayHaveLostCommits(), rebootCount)
-		}
 	})
 }
 

@@ -49,7 +49,7 @@ type Node struct {
 	awaitsComparison atomic.Bool
 	election         electionState
 	calls            callMonitor
-	jointRecoveries  jointRecoveries
+	archive          archiveState
 	// abandonedTerm is the latest term in which this node gave up leadership.
 	abandonedTerm atomic.Uint64
 	// unreachableLeader is nil unless the last probe failed; see connectivity.go.
@@ -68,9 +68,6 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
-	}
-	if config.measureClockOffset == nil {
-		config.measureClockOffset = measureClockOffset
 	}
 	n := &Node{
 		config:      config,
@@ -95,6 +92,9 @@ func Open(config Config) (*Node, error) {
 	n.transport = newTransport(n)
 	differingLeader := n.agreement.differingLeader
 	n.goroutines.Go(func() { n.watchOlderLeader(differingLeader) })
+	if n.archive.isAbsent.Store(config.ReadSeal == nil); config.ReadSeal != nil {
+		n.goroutines.Go(n.watchArchive)
+	}
 	for _, peer := range n.peers {
 		n.goroutines.Go(func() { n.pollPeer(peer) })
 	}
@@ -125,13 +125,13 @@ func (n *Node) load() (err error) {
 			return err
 		}
 	}
-	n.applier = &applier{node: n}
+	n.applier = &applier{node: n, machine: n.config.StateMachine}
 	n.applier.historyID.Store(new(string))
 	if err := errors.Join(n.store.loadJSON(keyHistoryID, n.applier.historyID.Load()), n.store.loadJSON(keyDifferingLeader, &n.agreement.differingLeader)); err != nil {
 		return err
 	}
 	n.agreement.differingIndex = n.store.getLastPosition().Index
-	n.recovery, err = newRecovery(n.config.Name, n.applier.getHistoryID(), n.store)
+	n.recovery, err = newRecovery(&n.config, n.applier.getHistoryID(), n.store)
 	n.store.disk.isRetrying = true
 	return err
 }

@@ -21,8 +21,6 @@ type peer struct {
 	connections *connectionSet
 	// commandVersion is the one that the peer last announced.
 	commandVersion atomic.Uint32
-	// clockOffset is this node's at the start of the last answered query; see revert.go.
-	clockOffset atomic.Int64
 	// supersededIncarnations is guarded by the mutex of the mark.
 	supersededIncarnations map[string]bool
 
@@ -55,7 +53,6 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 
 		supersededIncarnations: map[string]bool{},
 	}
-	p.clockOffset.Store(int64(n.config.measureClockOffset()))
 	return p, nil
 }
 
@@ -63,10 +60,8 @@ func newPeer(n *Node, name, configuredAddress string) (*peer, error) {
 // a failure frees the RPCs that are blocked on a dead connection.
 func (n *Node) pollPeer(p *peer) {
 	var lastWarning time.Time
-	var logEnd logEndSample
 	for {
 		address, sent, startedAt := p.addresses.getActive(), n.recovery.getIncarnation(), time.Now()
-		clockOffset := n.config.measureClockOffset()
 		status, err := n.queryPeer(n.ctx, p, address)
 		if n.ctx.Err() != nil {
 			return
@@ -77,7 +72,6 @@ func (n *Node) pollPeer(p *peer) {
 				n.logger.Info("scheduler is reachable", "peer", p.name, "address", address)
 			}
 			n.handleAnswer(p, address, sent, status)
-			logEnd = n.acceptClockSteps(logEnd, clockOffset, status)
 		} else {
 			if wasReachable || time.Since(lastWarning) >= n.getTimeouts().rpc {
 				n.logger.Warn("scheduler is unreachable", "peer", p.name, "address", address, "error", err)
@@ -88,8 +82,7 @@ func (n *Node) pollPeer(p *peer) {
 			p.client.CloseIdleConnections()
 		}
 		interval := n.getTimeouts().election
-		// The end of a peer's recovery can change MayHaveLostCommits, which the next failover reads.
-		if !isClosed(n.recovery.ready) || err == nil && status.State == StateRecovering {
+		if !isClosed(n.recovery.ready) {
 			interval = n.getTimeouts().retry
 		}
 		if !ctxtime.Sleep(n.ctx, interval) {
@@ -105,7 +98,7 @@ func (n *Node) handleAnswer(p *peer, address string, sent incarnation, status *n
 	}
 	n.recordPeerDigest(status)
 	if !n.hasPeersOfTwoHistories() {
-		n.recovery.recordAnswer(sent, status)
+		n.recovery.recordAnswer(sent, status, n.archive.isAbsent.Load())
 	}
 	if err := p.addresses.recordSuccess(address, status.Address); err != nil {
 		n.fail(fmt.Errorf("save the address of %q: %w", p.name, err))

@@ -3,11 +3,7 @@ package consensus
 import (
 	"crypto/rand"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
-
-	"github.com/hashicorp/raft"
 )
 
 // diskEvidence is what a starting node knows about its disk. The text is shown to the operator.
@@ -57,16 +53,17 @@ type incarnation struct {
 type recovery struct {
 	name string
 	mark *markFile
+	// firstPosition keeps the empty logs of a sealed history from being elected.
+	firstPosition position
 	// answered is closed once Raft may start; ready, once an entry after readyAfter is applied.
 	answered, ready chan struct{}
 
 	mutex       sync.Mutex
 	evidence    diskEvidence
 	incarnation incarnation
-	// hasProof means that the disk has lost nothing: a peer confirmed the mark, or an administrator vouched.
+	// hasProof means that the disk has lost nothing: a peer confirmed the mark, an administrator
+	// vouched, or the history began during this process.
 	hasProof bool
-	// isMarkConfirmed is the first kind of proof, which cannot be mistaken.
-	isMarkConfirmed bool
 	// positions holds the lowest position that each peer has reported. Any one
 	// answer is sufficient for safety, and a higher one may name entries that the
 	// peer has since lost, which no candidate could ever match.
@@ -74,30 +71,26 @@ type recovery struct {
 	// highestTerm is constant once answered is closed.
 	highestTerm uint64
 	readyAfter  position
-	// firstAnswers holds each peer's first answer to this process.
-	firstAnswers map[string]*nodeStatus
-	// hasInheritedCommits is the result of hasLogOfServingPeers at the end of the recovery.
-	hasInheritedCommits bool
 }
 
-func newRecovery(name, historyID string, s *store) (*recovery, error) {
+func newRecovery(config *Config, historyID string, s *store) (*recovery, error) {
 	term, last, stored := s.getTerm(), s.getLastPosition(), s.mark.load(historyID)
 	isIncomplete, err := s.hasLostData()
 	if err != nil {
 		return nil, err
 	}
 	r := &recovery{
-		name:        name,
-		mark:        s.mark,
-		answered:    make(chan struct{}),
-		ready:       make(chan struct{}),
-		evidence:    judgeDisk(historyID, stored, term, last, isIncomplete),
-		incarnation: incarnation{ID: rand.Text()},
-		positions:   map[string]position{},
-		highestTerm: max(term, last.Term),
-		readyAfter:  last,
-
-		firstAnswers: map[string]*nodeStatus{},
+		name:          config.Name,
+		firstPosition: getFirstPosition(historyID),
+		hasProof:      historyID != "" && historyID == config.FoundedHistoryID,
+		mark:          s.mark,
+		answered:      make(chan struct{}),
+		ready:         make(chan struct{}),
+		evidence:      judgeDisk(historyID, stored, term, last, isIncomplete),
+		incarnation:   incarnation{ID: rand.Text()},
+		positions:     map[string]position{},
+		highestTerm:   max(term, last.Term),
+		readyAfter:    last,
 	}
 	if r.evidence != evidenceMark {
 		s.mark.deactivate(s.mark.listPaths(historyID)...)
@@ -131,57 +124,21 @@ func (r *recovery) isDiskProven() bool {
 	return r.hasProof
 }
 
-// mayHaveLostEntries is false after a confirmed mark, after catching up with two serving peers,
-// and at the bootstrap, when all logs had only the membership entry.
-func (r *recovery) mayHaveLostEntries() bool {
+// recordAnswer handles the answer to a query that announced the incarnation sent. Two nodes
+// without proof may have lost the same commit, so they rely on each other only if lacksArchive.
+func (r *recovery) recordAnswer(sent incarnation, answer *nodeStatus, lacksArchive bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isBootstrap := isClosed(r.answered) && r.readyAfter.Index <= 1
-	return !r.isMarkConfirmed && !r.hasInheritedCommits && !isBootstrap
-}
-
-func (r *recovery) listFirstAnswers() []*nodeStatus {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Collect(maps.Values(r.firstAnswers))
-}
-
-// hasLogOfServingPeers reports whether both peers served before this process started, and the log up to applied
-// continues the later of their logs. Every earlier commit is in that one, so it does not matter what this disk had lost.
-func (n *Node) hasLogOfServingPeers(applied position) bool {
-	var last position
-	answers := n.recovery.listFirstAnswers()
-	for _, answer := range answers {
-		// A peer that has recovered together with this process may have lost the same commits.
-		if !answer.State.isServing() || slices.Contains(answer.FirstPeerProcessIDs, n.processID) {
-			return false
-		}
-		last = maxPosition(last, answer.Last)
-	}
-	if len(answers) < memberCount-1 || last.Index > applied.Index {
-		return false
-	}
-	var entry raft.Log
-	return last.Term == applied.Term || n.store.GetLog(last.Index, &entry) == nil && entry.Term == last.Term
-}
-
-func (r *recovery) setInheritedCommits(hasInherited bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.hasInheritedCommits = hasInherited
-}
-
-// recordAnswer handles the answer to a query that announced the incarnation sent.
-func (r *recovery) recordAnswer(sent incarnation, answer *nodeStatus) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.firstAnswers[answer.Name] == nil && !isClosed(r.ready) {
-		r.firstAnswers[answer.Name] = answer
-	}
 	if sent.ID != r.incarnation.ID {
 		return
 	}
+	if r.incarnation.IsUnconfirmed && answer.confirmsIncarnation(r.name, sent.ID) {
+		r.incarnation.IsUnconfirmed, r.hasProof = false, true
+	}
 	previous, hasAnswered := r.positions[answer.Name]
+	if !r.hasProof && !answer.isComplete() && !lacksArchive {
+		return
+	}
 	if !hasAnswered || answer.Last.isBefore(previous) {
 		r.positions[answer.Name] = answer.Last
 	}
@@ -192,9 +149,6 @@ func (r *recovery) recordAnswer(sent incarnation, answer *nodeStatus) {
 		return
 	}
 	r.highestTerm = max(r.highestTerm, answer.Term, answer.Last.Term)
-	if r.incarnation.IsUnconfirmed && answer.confirmsIncarnation(r.name, sent.ID) {
-		r.incarnation.IsUnconfirmed, r.hasProof, r.isMarkConfirmed = false, true, true
-	}
 	haveBothAnswered := len(r.positions) == memberCount-1
 	switch {
 	case haveBothAnswered && r.incarnation.IsUnconfirmed:
@@ -226,6 +180,9 @@ func (r *recovery) recordVouch() {
 func (r *recovery) allowsCandidate(last position) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if last.isBefore(r.firstPosition) {
+		return false
+	}
 	if r.hasProof {
 		return true
 	}
@@ -264,7 +221,6 @@ func (n *Node) recordApplied(applied position) {
 		n.fail(fmt.Errorf("create the recovery mark: %w", err))
 		return
 	}
-	n.recovery.setInheritedCommits(n.hasLogOfServingPeers(applied))
 	n.awaitsComparison.Store(n.findOlderLeader() != nil)
 	close(n.recovery.ready)
 }
@@ -275,21 +231,16 @@ func (n *Node) recordIncarnation(p *peer, announced incarnation) error {
 	if announced.IsUnconfirmed || announced.ID == known[p.name] {
 		return nil
 	}
-	var isReplaced bool
-	err := n.store.mark.update(func(content *mark) {
+	return n.store.mark.update(func(content *mark) {
 		if p.supersededIncarnations[announced.ID] {
 			return // The message was delayed.
 		}
 		previous := content.PeerIncarnations[p.name]
 		if previous != "" && previous != announced.ID {
-			p.supersededIncarnations[previous], isReplaced = true, true
+			p.supersededIncarnations[previous] = true
 		}
 		content.PeerIncarnations[p.name] = announced.ID
 	})
-	if isReplaced && isClosed(n.recovery.ready) {
-		n.jointRecoveries.recordRecovery(p, n.store.getLastPosition())
-	}
-	return err
 }
 
 func isClosed(channel <-chan struct{}) bool {

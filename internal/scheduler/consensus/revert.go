@@ -4,16 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 )
 
 // This file notices a machine that was reverted to a snapshot of its memory. That restores
-// the process, the mark and the disk together, so only a peer or the wall clock can tell.
+// the process, the mark and the disk together, so only a peer can tell.
+// If none does, the next leader finds the forgotten records in the archive.
 
 // ErrReverted stops a node that has forgotten votes or entries. After the next Open, it recovers as from an old disk.
 var ErrReverted = errors.New("the machine was reverted to an earlier state")
-
-var errClockStepped = errors.New("the wall clock has stepped forward, and not both other schedulers have answered since")
 
 // observation is the newest state in which a peer has answered.
 type observation struct {
@@ -72,46 +70,4 @@ func (n *Node) checkReverts(sent incarnation, previous observation, answer *node
 	}
 	mark.recordObservation(previous, answer)
 	return nil
-}
-
-var processStartedAt = time.Now()
-
-// measureClockOffset returns the wall time that the monotonic clock has omitted, as it does in a suspended or reverted machine.
-func measureClockOffset() time.Duration {
-	now := time.Now()
-	// Round removes the monotonic reading.
-	return now.Round(0).Sub(processStartedAt.Round(0)) - now.Sub(processStartedAt)
-}
-
-// mayBeReverted reports whether a peer that could reveal a revert has not answered since a step of the wall clock.
-func (n *Node) mayBeReverted() bool {
-	for _, p := range n.peers {
-		if n.config.measureClockOffset()-time.Duration(p.clockOffset.Load()) > n.getTimeouts().minDisk {
-			return true
-		}
-	}
-	return false
-}
-
-// logEndSample is the end of the leader's log at a time after clockOffset was measured.
-type logEndSample struct {
-	last        position
-	clockOffset time.Duration
-}
-
-// acceptClockSteps accepts the steps before previous once its leader has committed a later entry. That leader's
-// log has then prevailed over any that a revert has hidden, so abstention protects nothing. It returns the next sample.
-func (n *Node) acceptClockSteps(previous logEndSample, clockOffset time.Duration, answer *nodeStatus) logEndSample {
-	if previous.last.Term == n.store.getTerm() && n.applier.appliedIndex.Load() > previous.last.Index {
-		for _, p := range n.peers {
-			p.clockOffset.Store(max(p.clockOffset.Load(), int64(previous.clockOffset)))
-		}
-	}
-	switch {
-	case answer.State == StateLeader:
-		return logEndSample{answer.Last, clockOffset}
-	case n.getState() == StateLeader:
-		return logEndSample{n.store.getLastPosition(), clockOffset}
-	}
-	return previous
 }

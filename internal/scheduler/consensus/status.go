@@ -71,11 +71,16 @@ type nodeStatus struct {
 	HistoryID string `json:"history_id"`
 	// IsDiskComplete means that the process is known to have every committed entry that its name had stored.
 	IsDiskComplete bool `json:"is_disk_complete"`
-	// FirstPeerProcessIDs names the processes that first answered during this one's recovery.
-	FirstPeerProcessIDs []string `json:"first_peer_process_ids,omitempty"`
+	// These are for seal.go.
+	HasLeader            bool   `json:"has_leader,omitempty"`
+	Nominee              string `json:"nominee,omitempty"`
+	IsRecoveryAuthorized bool   `json:"is_recovery_authorized,omitempty"`
 	// UnreachableLeader names the leader if only the other follower accepts this node's connections.
 	UnreachableLeader string `json:"unreachable_leader,omitempty"`
 }
+
+// isComplete also covers a release that serves without setting IsDiskComplete.
+func (s *nodeStatus) isComplete() bool { return s.IsDiskComplete || s.State.isServing() }
 
 // confirmsIncarnation reports whether id is the latest incarnation of name. A node that may
 // have lost data confirms nothing, because its last position would not cover every commit.
@@ -96,10 +101,9 @@ func (n *Node) buildStatus() *nodeStatus {
 		status.Digest = n.agreement.getNewestDigest()
 	}
 	status.HistoryID = n.applier.getHistoryID()
-	status.IsDiskComplete = !n.recovery.mayHaveLostEntries()
-	for _, answer := range n.recovery.listFirstAnswers() {
-		status.FirstPeerProcessIDs = append(status.FirstPeerProcessIDs, answer.ProcessID)
-	}
+	status.IsDiskComplete = n.recovery.isDiskProven() || isClosed(n.recovery.ready)
+	leader, _ := n.GetLeader()
+	status.HasLeader, status.Nominee, status.IsRecoveryAuthorized = leader != "", loadString(&n.archive.nominee), n.archive.isAuthorized.Load()
 	if leader := n.unreachableLeader.Load(); leader != nil {
 		status.UnreachableLeader = leader.name
 	}
@@ -185,15 +189,6 @@ func (n *Node) GetCommonCommandVersion() uint32 {
 	return version
 }
 
-// MayHaveLostCommits reports whether two members may have started with empty or old disks, without a query.
-func (n *Node) MayHaveLostCommits() bool {
-	statuses := []*nodeStatus{n.buildStatus()}
-	for _, p := range n.peers {
-		statuses = append(statuses, p.getStatus())
-	}
-	return len(slices.DeleteFunc(statuses, func(status *nodeStatus) bool { return status != nil && status.IsDiskComplete })) > 1
-}
-
 func (n *Node) getState() MemberState {
 	instance := n.raft.Load()
 	switch {
@@ -213,7 +208,7 @@ func (n *Node) getState() MemberState {
 func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.getTimeouts().query)
 	defer cancel()
-	sent, observed, clockOffset := n.recovery.getIncarnation(), n.store.mark.getObservation(p.name), n.config.measureClockOffset()
+	sent, observed := n.recovery.getIncarnation(), n.store.mark.getObservation(p.name)
 	request, err := n.buildRequest(ctx, address, statusPath)
 	if err != nil {
 		return nil, err
@@ -236,7 +231,6 @@ func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeSta
 	if err := n.checkReverts(sent, observed, &status); err != nil {
 		return nil, err
 	}
-	p.clockOffset.Store(int64(clockOffset))
 	p.commandVersion.Store(status.CommandVersion)
 	return &status, nil
 }

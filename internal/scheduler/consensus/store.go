@@ -48,11 +48,14 @@ func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.L
 		return nil, err
 	}
 	s := &store{directory: config.Directory, members: members, lock: lock, disk: disk, mark: mark, snapshotDamaged: newSignal(), onCommand: config.OnStoredCommand}
-	err = convertPanic(func() error { return s.openDatabase(filepath.Join(config.Directory, logFileName)) })
+	next, err := s.moveHistoryFiles()
+	if err == nil {
+		err = convertPanic(func() error { return s.openDatabase(filepath.Join(config.Directory, logFileName)) })
+	}
 	if err != nil {
 		return nil, errors.Join(describeCorruption(err), lock.Unlock())
 	}
-	err = convertPanic(func() error { return s.load(logger) })
+	err = convertPanic(func() error { return s.load(next, logger) })
 	if err != nil {
 		return nil, errors.Join(describeCorruption(err), s.Close())
 	}
@@ -72,7 +75,12 @@ func (s *store) openDatabase(path string) (err error) {
 	return err
 }
 
-func (s *store) load(logger hclog.Logger) error {
+func (s *store) load(next *nextHistory, logger hclog.Logger) error {
+	if next != nil {
+		if err := s.finishHistoryChange(next); err != nil {
+			return err
+		}
+	}
 	if err := s.loadTerm(); err != nil {
 		return err
 	}

@@ -64,8 +64,6 @@ func (t *transport) checkCandidacy(last position) error {
 		return errDiskFailed
 	case t.node.election.isDeclining():
 		return errDeclinesLeadership
-	case t.node.mayBeReverted():
-		return errClockStepped
 	case !t.node.recovery.allowsCandidate(last):
 		return errLogTooShort
 	}

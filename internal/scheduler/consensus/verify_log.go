@@ -46,7 +46,8 @@ func (s *store) verifyLog() error {
 	if lastTerm := max(previous.Term, snapshot.Term); lastTerm > max(s.term, 1) {
 		return fmt.Errorf("the log ends in term %d, expected at most the stored term %d", lastTerm, s.term)
 	}
-	if storedHistoryID != "" && storedHistoryID != historyID {
+	awaitsFirstCheckpoint := getHistoryEpoch(storedHistoryID) > 0 && max(last, snapshot.Index) < sealPosition.Index
+	if storedHistoryID != "" && !awaitsFirstCheckpoint && storedHistoryID != historyID {
 		return fmt.Errorf("the stored history ID is %q, but that of the checkpoint and the log is %q", storedHistoryID, historyID)
 	}
 	return nil

@@ -1,0 +1,202 @@
+package consensus
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+)
+
+// This file starts a new Raft history when no majority can prove that it has every commit.
+// The archive orders the histories, so a recovery is safe at any time: the rules here only
+// avoid needless ones.
+
+const sealedHistoryFormat = "epoch-%d-%s"
+
+// Seal is the start of the archive's newest history. It is the zero value before the first recovery.
+type Seal struct {
+	HistoryID string
+	// FounderIDs names the processes that ran before the history existed, and so have forgotten nothing of it.
+	FounderIDs []string
+}
+
+// SealedError stops a node whose history is superseded. The next Open sets its log aside.
+type SealedError struct {
+	HistoryID string
+	// FoundedHistoryID is the value of that field of Config for the next Open, and for no later one.
+	FoundedHistoryID string
+}
+
+func (e *SealedError) Error() string { return "a recovery has started the history " + e.HistoryID }
+
+// getHistoryEpoch returns zero for a history that no seal has started.
+func getHistoryEpoch(historyID string) (epoch uint64) {
+	_, _ = fmt.Sscanf(historyID, sealedHistoryFormat, &epoch, new(string))
+	return epoch
+}
+
+// Recovery is the input of a function that seals the archive.
+type Recovery struct {
+	node *Node
+	// Addresses maps each reachable member to its advertised address, and FounderIDs is for Seal.
+	Addresses  map[string]string
+	FounderIDs []string
+	// IsAuthorized means that one of those members has had a call of AuthorizeRecovery.
+	IsAuthorized bool
+}
+
+// IsSuperseded reports whether this node has yet to join historyID.
+func (r *Recovery) IsSuperseded(historyID string) bool { return r.node.isSuperseded(historyID) }
+
+// StageHistory stores the first state of a new history, which this node adopts once the archive has its seal.
+func (r *Recovery) StageHistory(epoch uint64, first Snapshot) (historyID string, err error) {
+	historyID = fmt.Sprintf(sealedHistoryFormat, epoch, rand.Text())
+	return historyID, r.node.store.stageHistory(historyID, first)
+}
+
+// archiveState is what a node knows of the archive.
+type archiveState struct {
+	// mutex serializes the calls of Config.ReadSeal and the recoveries.
+	mutex sync.Mutex
+	// isAbsent means that the store has just answered that it has no archive.
+	isAbsent atomic.Bool
+	// expectsSeal makes a node read the seal although it has a leader.
+	expectsSeal  atomic.Bool
+	isAuthorized atomic.Bool
+	// nominee is the member that should recover, and problem the last failure. Both may be nil.
+	nominee, problem atomic.Pointer[string]
+}
+
+func loadString(pointer *atomic.Pointer[string]) string {
+	if value := pointer.Load(); value != nil {
+		return *value
+	}
+	return ""
+}
+
+func (n *Node) isSuperseded(historyID string) bool {
+	return getHistoryEpoch(historyID) > getHistoryEpoch(n.applier.getHistoryID())
+}
+
+// AuthorizeRecovery sets Recovery.IsAuthorized, until this node has a leader.
+func (n *Node) AuthorizeRecovery() { n.archive.isAuthorized.Store(true) }
+
+// Recover calls seal, which is like Config.Recover, whether or not the members have a leader.
+func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery) error) error {
+	n.archive.mutex.Lock()
+	defer n.archive.mutex.Unlock()
+	if err := n.ctx.Err(); err != nil {
+		return err
+	}
+	// The outcome of a failed write is unknown.
+	defer n.archive.expectsSeal.Store(true)
+	recovery := &Recovery{node: n, Addresses: map[string]string{}}
+	for _, status := range n.listWorkingMembers() {
+		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
+		recovery.IsAuthorized = recovery.IsAuthorized || status.IsRecoveryAuthorized
+	}
+	if len(recovery.FounderIDs) <= memberCount/2 {
+		return errors.New("a recovery needs two schedulers with working disks")
+	}
+	return seal(ctx, recovery)
+}
+
+// listWorkingMembers returns this node and the peers that answered their last poll, unless their disks have failed.
+func (n *Node) listWorkingMembers() []*nodeStatus {
+	statuses := []*nodeStatus{n.buildStatus()}
+	for _, p := range n.peers {
+		statuses = append(statuses, p.getStatus())
+	}
+	return slices.DeleteFunc(statuses, func(status *nodeStatus) bool { return status == nil || status.State == StateDiskFailed })
+}
+
+// selectNominee returns the member with the newest disk, or "" if statuses need no recovery or are no majority.
+func selectNominee(statuses []*nodeStatus) string {
+	var newest *nodeStatus
+	completeCount, hasElectableLog := 0, false
+	for _, status := range statuses {
+		if status.HasLeader {
+			return ""
+		}
+		if status.isComplete() {
+			completeCount, hasElectableLog = completeCount+1, hasElectableLog || !status.Last.isBefore(getFirstPosition(status.HistoryID))
+		}
+		if newest == nil || newest.Last.isBefore(status.Last) || newest.Last == status.Last && status.Name < newest.Name {
+			newest = status
+		}
+	}
+	if len(statuses) <= memberCount/2 || completeCount > memberCount/2 && hasElectableLog {
+		return ""
+	}
+	return newest.Name
+}
+
+// watchArchive follows seals, and recovers once this node is the nominee of a majority.
+func (n *Node) watchArchive() {
+	neededSince := time.Now()
+	for ok := true; ok; ok = ctxtime.Sleep(n.ctx, minElectionTimeout) {
+		if leader, _ := n.GetLeader(); leader != "" && !n.archive.expectsSeal.Load() {
+			n.archive.isAuthorized.Store(false)
+			n.archive.nominee.Store(nil)
+			n.archive.problem.Store(nil)
+			neededSince = time.Now()
+			continue
+		}
+		err := n.followSeal()
+		n.recordArchiveProblem(err)
+		statuses := n.listWorkingMembers()
+		nominee, delay := selectNominee(statuses), n.getTimeouts().dial
+		if len(statuses) == memberCount {
+			// No further member can supply a proof.
+			delay = n.getTimeouts().query
+		}
+		if err != nil || nominee == "" || n.archive.isAbsent.Load() {
+			neededSince = time.Now()
+		}
+		if time.Since(neededSince) < delay {
+			nominee = ""
+		}
+		n.archive.nominee.Store(&nominee)
+		hasSupport := func(status *nodeStatus) bool { return status.Name != nominee && status.Nominee == nominee }
+		if nominee == n.config.Name && slices.ContainsFunc(statuses, hasSupport) {
+			n.recordArchiveProblem(n.Recover(n.ctx, n.config.Recover))
+			neededSince = time.Now()
+		}
+	}
+}
+
+func (n *Node) recordArchiveProblem(err error) {
+	if err != nil && n.ctx.Err() == nil && loadString(&n.archive.problem) != err.Error() {
+		n.archive.problem.Store(new(err.Error()))
+		n.logger.Warn("cannot recover from the archive", "error", err)
+	}
+}
+
+// followSeal stops this node if the archive has a newer history.
+func (n *Node) followSeal() error {
+	n.archive.mutex.Lock()
+	defer n.archive.mutex.Unlock()
+	seal, err := n.config.ReadSeal(n.ctx)
+	if n.archive.isAbsent.Store(seal == nil && err == nil); err != nil {
+		return err
+	}
+	if seal == nil || !n.isSuperseded(seal.HistoryID) {
+		n.archive.expectsSeal.Store(false)
+		return nil
+	}
+	if err := n.store.commitHistory(seal.HistoryID); err != nil {
+		return fmt.Errorf("join the history %s: %w", seal.HistoryID, err)
+	}
+	sealed := &SealedError{HistoryID: seal.HistoryID}
+	if slices.Contains(seal.FounderIDs, n.processID) {
+		sealed.FoundedHistoryID = seal.HistoryID
+	}
+	n.fail(sealed)
+	return sealed
+}
