@@ -161,7 +161,7 @@ func TestPublisherWaitsUntilTheDiscardedChangesAreRepeated(t *testing.T) {
 	require.Contains(t, w.runFailingCommand("chunk delete events --range 0:100 --timeout 3s --config %s", config), "resume deletions")
 	assert.Contains(t, w.runCommand("status"), "publishers are paused")
 	w.runCommand("resume deletions")
-	w.runCommand("chunk delete events --range 0:100 --wait --config %s", config)
+	w.runCommand("chunk delete events --range 0:100 --wait --force --config %s", config)
 	assert.NotContains(t, w.runCommand("status"), "publishers are paused")
 }
 

@@ -78,7 +78,7 @@ func TestExampleEngineAnswersThroughAGateway(t *testing.T) {
 	w.putChunk(100, 200, 7)
 	assert.Equal(t, fmt.Sprintf(expected, 35), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
 	w.writeFile("rows.jsonl", "\ufeff"+buildRows(100, 200, 8))
-	w.runCommand("chunk put events rows.jsonl --range 100:200 --wait")
+	w.runCommand("chunk put events rows.jsonl --range 100:200 --force --wait")
 	assert.Equal(t, fmt.Sprintf(expected, 40), requireResponse(t, "POST", url, `{"field":"revision"}`, 200))
 	assert.Contains(t, requireResponse(t, "POST", url, `{"field":"price"}`, 400), "missing or not an integer")
 	assert.Contains(t, requireResponse(t, "POST", url, `{`, 400), "invalid query")
@@ -96,7 +96,7 @@ func TestExampleGatewayCountsRowsWithFailover(t *testing.T) {
 	dev := w.startWithRows(2, 2, "cycle=100ms")
 	// The last row has no line end.
 	w.writeFile("rows.jsonl", strings.TrimSpace(buildRows(100, 150, 0)))
-	w.runCommand("chunk put events rows.jsonl --range 100:200 --wait")
+	w.runCommand("chunk put events rows.jsonl --range 100:200 --force --wait")
 	token := w.runCommand("token create --dir cluster/pki --role gateway --name custom-1")
 	w.environment = append(w.environment, "CHUNKSCHED_JOIN="+strings.TrimSpace(token))
 	url := w.startExample("gateway") + "/count/"
@@ -197,7 +197,7 @@ func TestParquetExamplesPrintExactRowsOrFail(t *testing.T) {
 func TestExampleDuckDBReadsExactlyARangeOfOverAThousandChunks(t *testing.T) {
 	c := startPythonCluster(t, "aiohttp, duckdb, fsspec, pyarrow.parquet")
 	c.writeFile("manifest.csv", c.runScript("e2e/testdata/write_parquet_chunks.py", c.originURL, c.objectDirectory, "1100"))
-	c.runCommand("chunk import events manifest.csv --atomic --wait")
+	c.runCommand("chunk import events manifest.csv --atomic --force --wait")
 	rows := c.runScript("examples/duckdb/read_range.py", c.gatewayURL+"/v1/datasets/events", "--from", "3", "--to", "2197")
 	assert.Equal(t, buildRows(3, 2197, 0), rows)
 }

@@ -133,7 +133,7 @@ func TestReopeningLosesNothing(t *testing.T) {
 		// This change is acknowledged, but may not be visible when the cluster stops.
 		end := 200 + 100*round
 		w.writeFile("rows.jsonl", buildRows(end-100, end, 0))
-		change := runJSONCommand[struct{ ID uint64 }](w, "chunk put events rows.jsonl --range %d:%d", end-100, end)
+		change := runJSONCommand[struct{ ID uint64 }](w, "chunk put events rows.jsonl --range %d:%d --force", end-100, end)
 		snapshot := w.getStatus().Snapshot
 		dev.stop(t, signal)
 		assert.Contains(t, w.runFailingCommand("status"), "no cluster to connect to")

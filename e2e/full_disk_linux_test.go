@@ -34,7 +34,7 @@ func TestWorkerSurvivesAFullFileSystem(t *testing.T) {
 	fillerPath := filepath.Join(mountPoint, "filler")
 	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, fileSystemSize), 0o600), syscall.ENOSPC)
 	w.writeFile("rows.jsonl", buildRows(0, 100, 1))
-	change := runJSONCommand[struct{ ID uint64 }](w, "chunk put events rows.jsonl --range 0:100")
+	change := runJSONCommand[struct{ ID uint64 }](w, "chunk put events rows.jsonl --range 0:100 --force")
 	waitUntil(t, "the worker logs the full disk", func() bool {
 		output, _ := os.ReadFile(started.outputPath)
 		return strings.Contains(string(output), "the disk is full")

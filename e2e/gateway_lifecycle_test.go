@@ -59,7 +59,7 @@ func TestChangeFeedListsCorrectionsAndDeletions(t *testing.T) {
 	w.putChunk(200, 300, 0)
 	since := w.putRows(100, 0)
 	w.putChunk(0, 100, 1)
-	w.runCommand("chunk delete events --range 200:300 --wait")
+	w.runCommand("chunk delete events --range 200:300 --force --wait")
 
 	url := gateway.URL + "/v1/datasets/events/changes?"
 	var feed struct {

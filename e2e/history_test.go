@@ -36,10 +36,11 @@ func TestRevertMovesNoBytesAndAppearsInTheHistory(t *testing.T) {
 		return sum
 	}
 	downloadedBytes := sumDownloads()
-	assert.Contains(t, w.runFailingCommand("change revert 2"), "later changes (3) overlap")
-	w.runCommand("change revert 3 --wait")
+	assert.Contains(t, w.runConflictingCommand("change revert 2"), "keys 0:100")
+	reverted := runJSONCommand[struct{ Snapshot uint64 }](w, "change revert 3 --wait")
 	w.runCommand("leader transfer")
-	w.runCommand("change revert 2 --wait")
+	w.runConflictingCommand("change revert 2")
+	w.runCommand("change revert 2 --based-on %d --wait", reverted.Snapshot)
 	requireRevision(t, dev.listNodes("gateway")[0], 0)
 	assert.Equal(t, downloadedBytes, sumDownloads())
 
@@ -79,7 +80,7 @@ func TestMissingObjectFailsAChangeWhoseBytesWorkersHold(t *testing.T) {
 	held := w.listChunks()[0]
 	w.writeFile("manifest.csv", fmt.Sprintf("start,end,url,size,sha256\n0,100,%s/missing.jsonl,%d,%s\n", dev.listNodes("origin")[0].URL, held.Size, held.SHA256))
 	for _, dataset := range []string{"copy", "events"} {
-		assert.Contains(t, w.runFailingCommand("chunk import %s manifest.csv --wait", dataset), "failed")
+		assert.Contains(t, w.runFailingCommand("chunk import %s manifest.csv --force --wait", dataset), "failed")
 	}
 	assert.Equal(t, held.Version, w.listChunks()[0].Version)
 }

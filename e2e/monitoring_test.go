@@ -116,7 +116,7 @@ func TestLeaderLogsFailedChangesAndSettings(t *testing.T) {
 	w.runCommand("dataset create events")
 	w.runCommand("pause rebalance")
 	w.writeFile("manifest.csv", "start,end,url,size,sha256\n0,1,"+dev.listNodes("origin")[0].URL+"/missing,10,"+strings.Repeat("a", 64)+"\n")
-	_, _, err := w.tryCommand("chunk import events manifest.csv --wait")
+	_, _, err := w.tryCommand("chunk import events manifest.csv --force --wait")
 	require.Error(t, err)
 	for _, pattern := range []string{
 		`msg="worker status changed" worker=worker-2 .* connected=true`,

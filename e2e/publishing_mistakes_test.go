@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
@@ -22,7 +21,7 @@ func TestMistakenFilesDoNotReplaceRows(t *testing.T) {
 	w.putRows(100, 0)
 	const page = "<html>502 Bad Gateway</html>\n"
 	compressed := formattest.CompressGzip(t, buildRows(0, 100, 1))
-	assert.Contains(t, w.runFailingCommand("chunk put events - --range 0:100 --wait"), "--allow-empty")
+	assert.Contains(t, w.runFailingCommand("chunk put events - --range 0:100 --force --wait"), "--allow-empty")
 	for name, test := range map[string]struct{ content, putError, importError string }{
 		"empty.jsonl":  {"", "--allow-empty", "--allow-empty"},
 		"page":         {page, "has the format jsonl", "line 1"},
@@ -37,11 +36,11 @@ func TestMistakenFilesDoNotReplaceRows(t *testing.T) {
 	w.writeFile("a.jsonl.gz", compressed)
 	w.writeFile("a.zst", formattest.CompressZstd(buildRows(0, 100, 2)))
 	for arguments, expected := range map[string]string{"a.jsonl.gz": buildRows(0, 100, 1), "a.zst": buildRows(0, 100, 2), "- --allow-empty": ""} {
-		w.runCommand("chunk put events %s --range 0:100 --wait", arguments)
+		w.runCommand("chunk put events %s --range 0:100 --force --wait", arguments)
 		assert.Equal(t, expected, w.runCommand("query events"), arguments)
 	}
 	w.writeFile("data.bin", "binary")
-	w.runCommand("chunk put events data.bin --range 0:100 --format opaque --allow-shrink --wait")
+	w.runCommand("chunk put events data.bin --range 0:100 --format opaque --allow-shrink --force --wait")
 	assert.Equal(t, len("binary"), w.listChunks()[0].Size)
 }
 
@@ -49,8 +48,8 @@ func TestMistakenFilesDoNotReplaceRows(t *testing.T) {
 func (w workspace) requireRefusedFile(dev *devCluster, name, content, putError, importError string) {
 	w.writeFile(name, content)
 	w.writeFile("manifest.csv", manifestHeader+w.storeObject(dev, name, 0, 100, content))
-	require.Contains(w.t, w.runFailingCommand("chunk put events %s --range 0:100 --wait", name), putError, name)
-	require.Contains(w.t, w.runFailingCommand("chunk import events manifest.csv --allow-shrink --wait"), importError, name)
+	require.Contains(w.t, w.runFailingCommand("chunk put events %s --range 0:100 --force --wait", name), putError, name)
+	require.Contains(w.t, w.runFailingCommand("chunk import events manifest.csv --allow-shrink --force --wait"), importError, name)
 }
 
 func TestIncompleteInputDoesNotReplaceRows(t *testing.T) {
@@ -67,41 +66,25 @@ func TestIncompleteInputDoesNotReplaceRows(t *testing.T) {
 		"import events cut.csv":                   "only 230 B would replace all 2.4 kB of the keys 0:100",
 		"import events first.csv --replace 0:200": "the keys 100:200 would be removed",
 	} {
-		assert.Contains(t, w.runFailingCommand("chunk %s --wait", command), expected)
+		assert.Contains(t, w.runFailingCommand("chunk %s --force --wait", command), expected)
 	}
 	require.Equal(t, buildRows(0, 200, 0), w.runCommand("query events"))
 
-	w.runCommand("chunk import events cut.csv --allow-shrink --wait")
-	w.runCommand("chunk import events first.csv --replace 0:200 --allow-shrink --wait")
-	assert.Contains(t, w.runCommand("chunk import events cut.csv --wait"), "skipped", "a rerun replaces nothing")
+	w.runCommand("chunk import events cut.csv --allow-shrink --force --wait")
+	w.runCommand("chunk import events first.csv --replace 0:200 --allow-shrink --force --wait")
+	assert.Contains(t, w.runCommand("chunk import events cut.csv --skip-conflicts --wait"), "skips 1 chunk", "a rerun replaces nothing")
 	assert.Equal(t, buildRows(0, 100, 2)+buildRows(200, 300, 1), w.runCommand("query events --allow-gaps"))
-
-	w.runCommand("dataset create pending --replicas 1")
-	w.runCommand("pause downloads")
-	w.writeFile("rows.jsonl", buildRows(0, 100, 3))
-	w.runCommand("chunk put pending rows.jsonl --range 0:100")
-	assert.Contains(t, w.runFailingCommand("chunk put pending cut.jsonl --range 0:100"), "--allow-shrink")
-	w.runCommand("chunk put pending cut.jsonl --range 0:100 --allow-shrink")
 }
 
-func TestSizeCheckUsesTheSizeOfEachPendingChunk(t *testing.T) {
+func TestTruncatedFileDoesNotReplaceAPendingChunk(t *testing.T) {
 	w := newWorkspace(t)
-	dev := w.startDev("--workers", "1", "--gateways", "1")
+	w.startDev("--workers", "1", "--gateways", "1")
 	w.runCommand("dataset create events --replicas 1")
 	w.runCommand("pause downloads")
-	w.writeFile("uneven.csv", manifestHeader+w.storeObject(dev, "sparse", 0, 10000, buildRows(0, 10, 0))+w.storeObject(dev, "dense", 10000, 10100, buildRows(10000, 10100, 0)))
-	w.runCommand("chunk import events uneven.csv --atomic")
-	w.writeFile("rows.jsonl", buildRows(10000, 10002, 1))
-	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 10000:10100"), "--allow-shrink")
-	w.writeFile("rows.jsonl", buildRows(0, 10, 1))
-	w.runCommand("chunk put events rows.jsonl --range 0:10000")
-
-	rows := buildRows(20000, 20100, 0)
-	record := w.storeObject(dev, "missized", 20000, 20100, rows)
-	for _, size := range []int{10 * len(rows), len(rows)} {
-		w.writeFile("sized.csv", manifestHeader+strings.Replace(record, fmt.Sprintf(",%d,", len(rows)), fmt.Sprintf(",%d,", size), 1))
-		w.runCommand("chunk import events sized.csv")
-	}
+	w.writeFile("rows.jsonl", buildRows(0, 100, 0))
+	w.runCommand("chunk put events rows.jsonl --range 0:100")
+	w.writeFile("cut.jsonl", buildRows(0, 10, 1))
+	w.runConflictingCommand("chunk put events cut.jsonl --range 0:100 --force")
 }
 
 func TestRefusedPutHasNoEffectOnLaterCommands(t *testing.T) {
@@ -110,10 +93,10 @@ func TestRefusedPutHasNoEffectOnLaterCommands(t *testing.T) {
 	w.runCommand("dataset create events --replicas 1")
 	w.putChunk(0, 100, 0)
 	w.writeFile("small.jsonl", buildRows(0, 10, 1))
-	assert.Contains(t, w.runFailingCommand("chunk put events small.jsonl --range 0:100"), "--allow-shrink")
-	assert.Contains(t, w.runFailingCommand("chunk put events small.jsonl --range 0:100 --expect 0"), "expected to replace")
-	w.runCommand("chunk delete events --range 0:100 --wait")
-	w.runCommand("chunk put events small.jsonl --range 0:100 --wait")
+	assert.Contains(t, w.runFailingCommand("chunk put events small.jsonl --range 0:100 --force"), "--allow-shrink")
+	assert.Contains(t, w.runConflictingCommand("chunk put events small.jsonl --range 0:100 --expect 0"), "expected to replace")
+	w.runCommand("chunk delete events --range 0:100 --force --wait")
+	w.runCommand("chunk put events small.jsonl --range 0:100 --force --wait")
 	assert.Equal(t, buildRows(0, 10, 1), w.runCommand("query events"))
 }
 
@@ -154,7 +137,7 @@ func TestReleasedClientShrinksAChunkOnlyWithForce(t *testing.T) {
 		release := w.withRelease(commit)
 		w.runCommand("dataset create events-%s --replicas 1", commit)
 		release.runCommand("chunk put events-%s whole.jsonl --range 0:100 --wait", commit)
-		release.runCommand("chunk put events-%s corrected.jsonl --range 0:100 --wait", commit)
+		release.runCommand("chunk put events-%s corrected.jsonl --range 0:100 --force --wait", commit)
 		assert.Contains(t, release.runFailingCommand("chunk put events-%s truncated.jsonl --range 0:100", commit), "--force in an earlier release")
 		release.runCommand("chunk put events-%s truncated.jsonl --range 0:100 --force --wait", commit)
 	}
@@ -195,7 +178,7 @@ func TestQueryWithoutBoundsReadsEveryRowOrReportsAGap(t *testing.T) {
 	assert.Equal(t, buildRows(-10, 20, 0), string(rows))
 	assert.Equal(t, buildRows(5, 20, 0), w.runCommand("query events --from 5"))
 
-	w.runCommand("chunk delete events --range 0:10 --wait")
+	w.runCommand("chunk delete events --range 0:10 --force --wait")
 	_, _, err = cluster.ReadRows(t.Context(), client.Query{Dataset: "events"})
 	assert.ErrorContains(t, err, "[0, 10)")
 	assert.Contains(t, w.runFailingCommand("query events"), "[0, 10)")

@@ -24,7 +24,7 @@ func TestPublishedPatchesCoverEditsGrowthMergesAndSplits(t *testing.T) {
 	}
 	putContent := func(content, arguments string) result {
 		w.writeFile("new.jsonl", content)
-		return runJSONCommand[result](w, "chunk put events new.jsonl --wait %s", arguments)
+		return runJSONCommand[result](w, "chunk put events new.jsonl --force --wait %s", arguments)
 	}
 	requirePatched := func(content, arguments string) result {
 		put := putContent(content, arguments)
@@ -59,12 +59,12 @@ func TestPublishedPatchesCoverEditsGrowthMergesAndSplits(t *testing.T) {
 		require.NoError(t, json.NewEncoder(&manifest).Encode(record))
 	}
 	w.writeFile("split.jsonl", manifest.String())
-	w.runCommand("chunk import events split.jsonl --replace 0:9000 --wait")
+	w.runCommand("chunk import events split.jsonl --replace 0:9000 --wait --force")
 	assert.Len(t, w.listChunks(), 2)
 	assert.True(t, buildVersion(9000, 3) == w.runCommand("query events"))
 
 	w.writeFile("edit.jsonl", buildVersion(4500, 4))
-	assert.Regexp(t, `its patch has \d+ ?B, 0\.\d+% of the file`, w.runCommand("chunk put events edit.jsonl --range 0:4500 --wait"))
+	assert.Regexp(t, `its patch has \d+ ?B, 0\.\d+% of the file`, w.runCommand("chunk put events edit.jsonl --range 0:4500 --force --wait"))
 	assert.Contains(t, putContent(formattest.BuildRandomRows(0, 4500, 5), "--range 0:4500").NoPatchReason, "less than 20%")
 }
 

@@ -59,17 +59,17 @@ func TestBadChangesAreExplainedAndLeaveTheDataAlone(t *testing.T) {
 		{"put events outside.jsonl --range 0:100", "outside.jsonl: line 3: key 100 is outside"},
 		{"import events outside.csv --allow-shrink", "line 3: key 100 is outside"},
 		{"put events text.jsonl --range 0:100", "text.jsonl: line 1"},
-		{"put events good.jsonl --range 0:100 --expect 999", "expected to replace versions [999]"},
 	} {
-		assert.Contains(t, w.runFailingCommand("chunk %s --wait", test.command), test.expected)
+		assert.Contains(t, w.runFailingCommand("chunk %s --force --wait", test.command), test.expected)
 		requireUnchanged(test.command)
 	}
+	assert.Contains(t, w.runConflictingCommand("chunk put events good.jsonl --range 0:100 --expect 999"), "expected to replace versions [999]")
 
 	type change struct {
 		ID            uint64
 		WaitingReason string `json:"waiting_reason"`
 	}
-	id := runJSONCommand[change](w, "chunk put events large.bin --range 0:100 --format opaque").ID
+	id := runJSONCommand[change](w, "chunk put events large.bin --range 0:100 --format opaque --force").ID
 	waitUntil(t, "the change has its waiting reason", func() bool {
 		return strings.Contains(runJSONCommand[change](w, "change status %d", id).WaitingReason, "does not fit")
 	})
@@ -80,7 +80,7 @@ func TestBadChangesAreExplainedAndLeaveTheDataAlone(t *testing.T) {
 	assert.Contains(t, w.runFailingCommand("change status %d --wait", id), "was cancelled")
 	requireUnchanged("a cancelled change")
 
-	w.runCommand("chunk put events good.jsonl --range 0:100 --expect %d --wait", version)
+	w.runCommand("chunk put events good.jsonl --range 0:100 --expect %d --force --wait", version)
 	assert.Equal(t, correction, w.runCommand("query events --from 0 --to 100"))
 }
 
@@ -109,12 +109,12 @@ func TestPipelineCanRerunAndRepartition(t *testing.T) {
 	assert.Equal(t, buildRows(0, 200, 0), w.runCommand("query events --from 0 --to 200 --config %s", config))
 
 	w.writeFile("merged.jsonl", buildRows(0, 100, 1))
-	const merge = "chunk put events merged.jsonl --range 0:100 --replace 0:100 --idempotency-key merge --wait"
+	merge := "chunk put events merged.jsonl --range 0:100 --replace 0:100 --idempotency-key merge --wait --based-on " + w.getBase()
 	first := runPublisher(merge)
 	assert.Equal(t, 10, first.RemovedCount)
 	w.putRows(100, 2)
 	assert.Equal(t, first, runPublisher(merge), "a stale job must not overwrite a newer correction")
-	assert.Equal(t, 5, runPublisher("chunk delete events --range 150:200 --wait").RemovedCount)
+	assert.Equal(t, 5, runPublisher("chunk delete events --range 150:200 --force --wait").RemovedCount)
 	assert.Equal(t, buildRows(0, 100, 2)+buildRows(100, 150, 0), w.runCommand("query events --from 0 --to 150"))
 	assert.Contains(t, w.runFailingCommand("query events --from 0 --to 200"), "[150, 200)")
 

@@ -120,7 +120,7 @@ func TestClusterOnS3(t *testing.T) {
 		content := make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
 		w.writeFile("chunk.bin", string(content))
-		w.runCommand("chunk put events chunk.bin --format opaque --range 0:100 --allow-shrink --wait")
+		w.runCommand("chunk put events chunk.bin --format opaque --range 0:100 --force --allow-shrink --wait")
 		published := w.listChunks()[0]
 		require.True(t, strings.HasPrefix(published.URL, "s3://archive/chunks/events/"), published.URL)
 		served := requireResponse(t, "GET", listChunkURLs(t, gateway)[0], "", 200)
@@ -223,7 +223,7 @@ func TestSchedulersWithoutS3PermissionsBlockNothing(t *testing.T) {
 	for revision, name := range names {
 		deniedReader.Store(name)
 		w.writeFile("rows.jsonl", buildRows(0, 100, revision))
-		w.runCommand("chunk put events rows.jsonl --range 0:100 --no-patch --wait")
+		w.runCommand("chunk put events rows.jsonl --range 0:100 --force --no-patch --wait")
 		requireRevision(t, gateway, revision)
 	}
 	assert.NotContains(t, w.runCommand("status"), "faulty")

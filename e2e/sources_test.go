@@ -40,7 +40,7 @@ func TestUnreachableWorkerCountsTowardNoFloor(t *testing.T) {
 	assert.Regexp(t, "worker-1 .*unreachable", w.runCommand("node list"))
 	waitUntil(t, "the chunk is below its floor", func() bool { return w.getStatus().ChunksBelowFloor == 1 })
 	w.writeFile("rows.jsonl", buildRows(0, 100, 1))
-	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100 --wait --timeout 3s"), "stays submitted")
+	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100 --force --wait --timeout 3s"), "stays submitted")
 	assert.Equal(t, []string{buildRows(0, 100, 0)}, readCopies(worker))
 	requireRevision(t, dev.getNode("gateway-1"), 0)
 
@@ -56,7 +56,7 @@ func TestRepeatedPutRecoversFromAWrongObject(t *testing.T) {
 	w.runCommand("dataset create events --replicas 1")
 	w.runCommand("pause downloads")
 	w.writeFile("rows.jsonl", buildRows(0, 100, 0))
-	w.runCommand("chunk put events rows.jsonl --range 0:100")
+	w.runCommand("chunk put events rows.jsonl --range 0:100 --force")
 	objects := filepath.Join(dev.getNode("origin").DataDirectory, "objects", "events")
 	damageFile(t, filepath.Join(objects, "*"))
 	w.runCommand("resume downloads")

@@ -66,7 +66,7 @@ func TestHungFileOperationDelaysNoOtherWorker(t *testing.T) {
 	pipePath := filepath.Join(hung.DataDirectory, "resume", strconv.Itoa(w.listChunks()[0].Version+1))
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o600))
 	w.writeFile("rows.jsonl", buildRows(0, 100, 1))
-	w.runCommand("chunk put events rows.jsonl --range 0:100")
+	w.runCommand("chunk put events rows.jsonl --range 0:100 --force")
 	w.waitUntilStatusNames("has not returned")
 	requireRevision(t, dev.getNode("gateway-1"), 0)
 

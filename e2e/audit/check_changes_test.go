@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 )
 
@@ -30,7 +29,6 @@ type checker struct {
 
 type effectiveChange struct {
 	*submission
-	// snapshot is the change's own, or that of its successor.
 	snapshot uint64
 }
 
@@ -82,7 +80,7 @@ func (c *checker) checkChanges() {
 			}
 		}
 		if s.IsReplace && len(s.Adds) > 0 {
-			c.checkRule("valid change", !s.IsRefused, "submission %d replaces a whole group with new bytes, and was refused", tag)
+			c.checkRule("valid change", !s.IsRefused || c.hasConflict(s), "submission %d replaces a whole group without a conflict, and was refused", tag)
 		}
 		c.checkRule("valid change", s.Final.SkippedCount == 0, "submission %d has new bytes, and ended as %+v", tag, s.Final)
 		if s.Final.ID == 0 {
@@ -92,7 +90,7 @@ func (c *checker) checkChanges() {
 		c.checkRule("refusal", !s.IsRefused || s.IsAmbiguous, "submission %d was refused, and became change %d", tag, s.Final.ID)
 		c.checkRule("cancellation", !s.IsCancelled || s.Final.State == stateCancelled, "cancelled submission %d ended as %+v", tag, s.Final)
 		c.checkRule("wrong hash", !s.HasWrongHash || s.Final.State != stateVisible, "submission %d has a wrong hash, and is visible", tag)
-		c.checkRule("failure", s.Final.State != stateFailed || s.HasWrongHash || strings.Contains(s.Final.Error, "depends on"), "valid submission %d ended as %+v", tag, s.Final)
+		c.checkRule("failure", s.Final.State != stateFailed || s.HasWrongHash, "valid submission %d ended as %+v", tag, s.Final)
 		c.checkRule("P8 once", byID[s.Final.ID] == nil, "two submissions have change ID %d", s.Final.ID)
 		byID[s.Final.ID] = s
 	}
@@ -106,12 +104,8 @@ func (c *checker) checkChanges() {
 		c.checkRule("P8 once", byID[id] != nil, "change %d belongs to no idempotency key", id)
 	}
 	for _, s := range byID {
-		last := s
-		for last != nil && last.Final.State == stateSuperseded {
-			last = byID[last.Final.SupersededBy]
-		}
-		if last != nil && last.Final.State == stateVisible {
-			c.effective = append(c.effective, effectiveChange{s, last.Final.Snapshot})
+		if s.Final.State == stateVisible {
+			c.effective = append(c.effective, effectiveChange{s, s.Final.Snapshot})
 		}
 	}
 	slices.SortFunc(c.effective, func(a, b effectiveChange) int { return cmp.Compare(a.Final.ID, b.Final.ID) })
@@ -119,9 +113,24 @@ func (c *checker) checkChanges() {
 		for _, earlier := range c.effective[:index] {
 			if len(earlier.Adds) > 0 && earlier.From < later.To && later.From < earlier.To {
 				c.checkRule("change order", earlier.snapshot <= later.snapshot, "change %d became visible before change %d", later.Final.ID, earlier.Final.ID)
+				hasEffect := later.Final.AddedCount+later.Final.RemovedCount > 0
+				c.checkRule("P12 base", earlier.snapshot <= later.Base || !hasEffect, "change %d undid change %d, which its base lacks", later.Final.ID, earlier.Final.ID)
 			}
 		}
 	}
+}
+
+// hasConflict reports whether another change of the keys was decided after the base of refused, or may have been pending.
+func (c *checker) hasConflict(refused *submission) bool {
+	return slices.ContainsFunc(c.Submissions, func(other *submission) bool {
+		if other.Final.ID != 0 && other.Final.ID == refused.Supersedes {
+			// Only a pending change that is not yet decided can be superseded.
+			return true
+		}
+		overlaps := other != refused && other.From < refused.To && refused.From < other.To && other.Wait.Start <= refused.AnsweredAt
+		mayHaveBeenPending := other.Final.State == stateFailed && (other.FailedAt == 0 || other.FailedAt >= refused.Wait.Start)
+		return overlaps && (other.Final.Snapshot > refused.Base || mayHaveBeenPending)
+	})
 }
 
 // getCatalog returns the chunks that a snapshot must show, in key order.

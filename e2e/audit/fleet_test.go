@@ -127,7 +127,7 @@ func (c *cluster) forbidDownloadsAndDeletions(ctx context.Context) {
 }
 
 // correctWithPausedSchedulers makes the CLI repeat requests that may still be committed: it pauses
-// the followers, and then the leader. Only the CLI's own idempotency key identifies such a request.
+// the followers, and then the leader. Only the CLI's call ID identifies such a request.
 func (c *cluster) correctWithPausedSchedulers() {
 	countChanges := func() int {
 		var page struct{ Changes []changeStatus }

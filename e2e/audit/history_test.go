@@ -65,16 +65,17 @@ type changeStatus struct {
 }
 
 const (
-	statePending, stateVisible      = "CHANGE_STATE_PENDING", "CHANGE_STATE_VISIBLE"
-	stateSuperseded, stateCancelled = "CHANGE_STATE_SUPERSEDED", "CHANGE_STATE_CANCELLED"
-	stateFailed                     = "CHANGE_STATE_FAILED"
+	statePending, stateVisible  = "CHANGE_STATE_PENDING", "CHANGE_STATE_VISIBLE"
+	stateFailed, stateCancelled = "CHANGE_STATE_FAILED", "CHANGE_STATE_CANCELLED"
 )
 
 // submission is one idempotency key, with all of its attempts.
 type submission struct {
 	// From and To bound the keys that it replaces.
-	From, To                int64
-	Adds                    []chunk
+	From, To int64
+	Adds     []chunk
+	// Base is the snapshot that the publisher read first, and Supersedes the change that it cancels.
+	Base, Supersedes        uint64
 	IsReplace, HasWrongHash bool
 	// IsAmbiguous means that an attempt had no definite answer.
 	IsAmbiguous, IsRefused, IsCancelled bool
@@ -86,6 +87,8 @@ type submission struct {
 	// Wait runs from the first attempt until the change was served in ServedSnapshot.
 	Wait           interval
 	ServedSnapshot uint64
+	// AnsweredAt follows the last attempt, and FailedAt the change's failure, if that was observed.
+	AnsweredAt, FailedAt time.Duration
 }
 
 // rerun repeats submissions that have been visible, without their idempotency keys.

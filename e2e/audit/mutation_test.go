@@ -38,12 +38,17 @@ var mutations = map[string]func(h *history){
 	},
 	"P8 acknowledged": func(h *history) { h.Submissions[0].Final = changeStatus{} },
 	"P8 once":         func(h *history) { h.ChangeIDs = append(h.ChangeIDs, 1<<30) },
-	"rerun":           func(h *history) { h.Reruns[0].Answer.RemovedCount = 1 },
-	"valid change":    func(h *history) { h.Submissions[0].IsRefused = true },
-	"framing":         func(h *history) { findRead(h, readRows).FramingError = "unexpected bytes" },
-	"min_snapshot":    func(h *history) { findRead(h, readRows).MinSnapshot = 1 << 60 },
-	"restore epoch":   func(h *history) { h.RestoredSnapshots[1] = h.RestoredSnapshots[0] },
-	"stale header":    func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale = 1, false },
+	"P12 base": func(h *history) {
+		for _, s := range h.Submissions {
+			s.Base = 0
+		}
+	},
+	"rerun":         func(h *history) { h.Reruns[0].Answer.RemovedCount = 1 },
+	"valid change":  func(h *history) { h.Submissions[0].IsRefused = true },
+	"framing":       func(h *history) { findRead(h, readRows).FramingError = "unexpected bytes" },
+	"min_snapshot":  func(h *history) { findRead(h, readRows).MinSnapshot = 1 << 60 },
+	"restore epoch": func(h *history) { h.RestoredSnapshots[1] = h.RestoredSnapshots[0] },
+	"stale header":  func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale = 1, false },
 	"wait": func(h *history) {
 		// The gateway has just reported the snapshot of the last sample, and the next one is said to be served.
 		r, last := findRead(h, readRows), h.Samples[len(h.Samples)-1]

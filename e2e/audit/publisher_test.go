@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -42,15 +43,18 @@ func (c *cluster) prepareChange(s *submission, ends ...int64) publication {
 	request := object{"dataset": "events", "idempotencyKey": fmt.Sprint("key-", tag), "add": adds}
 	if s.IsReplace {
 		request["replace"] = []object{{"start": s.From, "end": s.To}}
-		request["force"] = len(s.Adds) == 0 // A later deletion of the same range is no rerun.
 	}
 	if !s.IsReplace {
-		request["skipOutdated"] = tag%2 == 0 // New bytes are never outdated.
+		request["skipOutdated"] = tag%2 == 0 // An earlier release's client sets it.
 	}
 	return c.addPublication(s, request)
 }
 
+// addPublication bases the request on the current snapshot.
 func (c *cluster) addPublication(s *submission, request object) publication {
+	var current clusterStatus
+	c.callUntilAnswered("GetSnapshot", object{}, &current)
+	s.Base, request["basedOn"] = current.Snapshot, current.Snapshot
 	p := publication{s, request}
 	c.updateHistory(func(*history) { c.publications = append(c.publications, p) })
 	return p
@@ -82,6 +86,7 @@ func (c *cluster) submitChange(p publication, firstTimeout time.Duration) uint64
 		p.IsAmbiguous = p.IsAmbiguous || !p.IsRefused
 		return p.IsRefused
 	})
+	p.AnsweredAt = c.getTime()
 	return response.Change.ID
 }
 
@@ -95,8 +100,11 @@ func (c *cluster) waitWithAPI(ctx context.Context, p publication, id uint64) uin
 		}
 		status := response.Change
 		p.Answers = append(p.Answers, status)
-		if status.Served || status.State != statePending && status.State != stateVisible {
+		if status.Served {
 			return status.Snapshot
+		} else if status.State == stateFailed || status.State == stateCancelled {
+			p.FailedAt = c.getTime()
+			return 0
 		}
 	}
 	return 0
@@ -134,12 +142,13 @@ func (c *cluster) runPublisher(ctx context.Context, random *rand.Rand) {
 			p.IsCancelled = c.callUntilAnswered("CancelChange", object{"id": id}, &changeResponse{})
 			continue
 		case 1:
-			// An immediate successor supersedes the change, or depends on it.
-			c.submitChange(c.prepareGroup(random, from/groupKeys*groupKeys, false), time.Second)
+			successor := c.prepareGroup(random, from/groupKeys*groupKeys, false)
+			successor.Supersedes, successor.request["supersede"] = id, id
+			c.submitChange(successor, time.Second)
 		case 2:
 			wait = c.waitWithCLI
 		}
-		// The timeout lets changes queue up behind one that waits for disk space.
+		// The timeout lets the publisher continue while a change waits for disk space.
 		waitCtx, cancel := context.WithTimeout(ctx, 3*heartbeatInterval)
 		c.recordServed(p, wait(waitCtx, p, id))
 		cancel()
@@ -169,6 +178,9 @@ func (c *cluster) resolveChanges() {
 		var response changeResponse
 		c.callUntilAnswered("SubmitChange", object{"change": p.request, "dryRun": true}, &response)
 		p.Final = response.Change
+		if p.Final.State == stateFailed {
+			p.FailedAt = cmp.Or(p.FailedAt, c.getTime())
+		}
 		if p.Final.ID != 0 {
 			p.Answers = append(p.Answers, p.Final)
 		}

@@ -17,13 +17,13 @@ import (
 // rerunPriority tells the changes of reruns from those of submissions.
 const rerunPriority = "CHANGE_PRIORITY_BULK"
 
-// sendRerun repeats a request once, as plain JSON and without its key, and reports whether it was answered.
-func (c *cluster) sendRerun(original object, skipsOutdated bool) bool {
-	request := object{"dataset": "events", "add": original["add"], "priority": rerunPriority}
+// sendRerun repeats a request once, as plain JSON, with its base and without its key, and reports whether it was answered.
+func (c *cluster) sendRerun(original object, skipsConflicts bool) bool {
+	request := object{"dataset": "events", "add": original["add"], "basedOn": original["basedOn"], "priority": rerunPriority}
 	if replace, isReplace := original["replace"]; isReplace {
 		request["replace"] = replace
 	} else {
-		request["skipOutdated"] = skipsOutdated
+		request["skipConflicts"] = skipsConflicts
 	}
 	var response changeResponse
 	status := c.callAPI("SubmitChange", object{"change": request}, &response, 3*time.Second)
@@ -78,8 +78,8 @@ func (c *cluster) rerunChanges(outdated publication) {
 	}
 	c.checkError(os.WriteFile(filepath.Join(c.directory, "manifest.jsonl"), manifest, 0o644))
 	c.waitUntil("the import is answered", func() bool {
-		_, err := c.tryCommand(c.ctx, "chunk import events manifest.jsonl --priority bulk")
-		if err == nil || strings.Contains(err.Error(), "nothing was imported, because every chunk was skipped") {
+		_, err := c.tryCommand(c.ctx, "chunk import events manifest.jsonl --priority bulk --skip-conflicts")
+		if err == nil {
 			return true
 		}
 		c.t.Logf("the repeated import failed: %v", err)
@@ -97,21 +97,21 @@ func appendManifestLine(manifest []byte, added object) []byte {
 // revertFirstGroup replaces the first group, and then returns deliberately to its initial chunks.
 func (c *cluster) revertFirstGroup(random *rand.Rand) {
 	c.submitChange(c.prepareGroup(random, 0, false), time.Second)
+	c.resolveChanges()
 	initial := c.publications[0]
 	revert, request := &submission{From: initial.From, To: initial.To, Adds: initial.Adds, IsReplace: true}, maps.Clone(initial.request)
-	request["idempotencyKey"], request["force"] = "revert", true
+	request["idempotencyKey"] = "revert"
 	c.updateHistory(func(h *history) { h.Submissions = append(h.Submissions, revert) })
 	c.submitChange(c.addPublication(revert, request), time.Second)
 }
 
-// compactLogs sends large requests that are refused after their commit, until each
-// scheduler has a checkpoint. The records of reruns then outlive their log entries.
+// compactLogs commits large refusals until each scheduler has a checkpoint. The stamps then outlive their log entries.
 func (c *cluster) compactLogs() {
 	added := maps.Clone(c.publications[0].request["add"].([]object)[0])
-	added["url"] = fmt.Sprint(c.origin.URL, "/", strings.Repeat("padding/", 240), "object")
-	request := object{"change": object{"dataset": "events", "add": slices.Repeat([]object{added}, 4500)}}
+	added["url"] = fmt.Sprint("https://origin.invalid/", strings.Repeat("padding/", 120), "object")
+	changes := slices.Repeat([]object{{"dataset": "events", "add": []object{added}}}, 9000)
 	c.waitUntil("every scheduler has compacted its log", func() bool {
-		c.callAPI("SubmitChange", request, &changeResponse{}, waitTimeout)
+		c.callAPI("SubmitChanges", object{"changes": changes, "callId": time.Now().String()}, &struct{}{}, waitTimeout)
 		return !slices.ContainsFunc(c.schedulers, func(scheduler *node) bool {
 			checkpoints, _ := filepath.Glob(filepath.Join(scheduler.DataDirectory, "snapshots", "*[0-9]", "meta.json"))
 			return len(checkpoints) == 0

@@ -159,7 +159,7 @@ func (c *checker) checkChanges(changes []event) {
 		c.require("P11 change ends", e.At-change.StartedAt <= maxChangeDuration, e)
 		if change.ID != 0 && change.ID>>epochShift == finalEpoch {
 			status := unacknowledged[change.ID]
-			hasSucceeded := status.State == "visible" || status.State == "superseded"
+			hasSucceeded := status.State == "visible"
 			c.require("P4 P8 change survives", hasSucceeded && status.Snapshot == change.Snapshot, status, e)
 			delete(unacknowledged, change.ID)
 		}

@@ -82,7 +82,8 @@ func (r *run) callCluster(ctx context.Context, result any, input []byte, argumen
 	const maxAttempts = 8
 	arguments = append(arguments, "--json", "--config", r.getClusterPath("client.yaml"))
 	binary := r.Binary
-	if r.OldBinary != "" && r.getTime() < r.UpgradeEnd && rand.IntN(2) == 0 {
+	if r.OldBinary != "" && r.getTime() < r.UpgradeEnd {
+		// The new client publishes only through upgraded schedulers.
 		binary = r.OldBinary
 	}
 	for attempt := 1; ; attempt++ {
@@ -153,7 +154,7 @@ func (p *publisher) makeChange(ctx context.Context) error {
 		}
 	case "put-former":
 		*next = p.previous
-		status, err = p.putChunk(ctx, *next, 0, "--wait", "--force")
+		status, err = p.putChunk(ctx, *next, 0, "--wait")
 	default:
 		earlier, status, err = p.correctChunk(ctx, change)
 	}
@@ -161,9 +162,6 @@ func (p *publisher) makeChange(ctx context.Context) error {
 		return err
 	}
 	for _, other := range earlier {
-		var outcome changeStatus
-		p.recordFailure("status of a burst", p.callCluster(ctx, &outcome, nil, "change", "status", fmt.Sprint(other.ID)))
-		other.Snapshot = outcome.Snapshot
 		p.writeEvent(event{Change: other})
 	}
 	change.ID, change.Snapshot = status.ID, status.Snapshot
@@ -175,7 +173,7 @@ func (p *publisher) makeChange(ctx context.Context) error {
 	return nil
 }
 
-// correctChunk updates change.Contents. A burst first submits changes of the same chunk without waiting.
+// correctChunk updates change.Contents. A burst first publishes three more changes of the same chunk, without a pause.
 func (p *publisher) correctChunk(ctx context.Context, change *changeEvent) (earlier []*changeEvent, status changeStatus, err error) {
 	next, flags := &change.Contents, []string{"--wait"}
 	index := p.random.IntN(len(next.Bounds))
@@ -194,12 +192,12 @@ func (p *publisher) correctChunk(ctx context.Context, change *changeEvent) (earl
 	}
 	for change.Kind == "burst" && len(earlier) < 3 {
 		editSegment()
-		status, err = p.putChunk(ctx, *next, index)
+		status, err = p.putChunk(ctx, *next, index, "--wait")
 		if err != nil {
 			return nil, status, err
 		}
 		p.current = *next
-		earlier = append(earlier, &changeEvent{Kind: "unawaited", Dataset: p.dataset, StartedAt: change.StartedAt, ID: status.ID, Contents: *next})
+		earlier = append(earlier, &changeEvent{Kind: "burst step", Dataset: p.dataset, StartedAt: change.StartedAt, ID: status.ID, Snapshot: status.Snapshot, Contents: *next})
 	}
 	editSegment()
 	if change.Kind == "rewrite" {
@@ -210,11 +208,12 @@ func (p *publisher) correctChunk(ctx context.Context, change *changeEvent) (earl
 }
 
 // putChunk sometimes kills a first attempt, so that the second must be recognized by its idempotency key.
+// --force suits the only writer of a dataset, and the client of every release has it.
 func (p *publisher) putChunk(ctx context.Context, next contents, index int, flags ...string) (status changeStatus, err error) {
 	p.revision++
 	start, end := next.getChunkRange(index)
 	rows, key := next.generateRows(p.dataset, start, end), fmt.Sprint(p.dataset, "-", p.revision)
-	arguments := append([]string{"chunk", "put", p.dataset, "-", "--range", fmt.Sprintf("%d:%d", start, end), "--idempotency-key", key}, flags...)
+	arguments := append([]string{"chunk", "put", p.dataset, "-", "--range", fmt.Sprintf("%d:%d", start, end), "--idempotency-key", key, "--force"}, flags...)
 	if p.random.IntN(4) == 0 {
 		attemptCtx, cancel := context.WithTimeout(ctx, time.Duration(p.random.IntN(500))*time.Millisecond)
 		_ = p.callCluster(attemptCtx, new(any), rows, arguments...) // Its outcome is meant to be unknown.

@@ -27,7 +27,7 @@ def publish_revision(revision: int) -> None:
         keys = range(start, end)
         manifest += write_chunk(ORIGIN_URL, ORIGIN_DIRECTORY, keys, revision)
     Path("manifest.csv").write_text(manifest)
-    command = f"chunk import events manifest.csv --replace 0:{KEY_COUNT} --wait"
+    command = f"chunk import events manifest.csv --replace 0:{KEY_COUNT} --force --wait"
     subprocess.run([BINARY, *command.split()], check=True, stdout=sys.stderr)
 
 
