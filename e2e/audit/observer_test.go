@@ -7,9 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 type nodeList struct {
@@ -74,19 +77,34 @@ func (c *cluster) runSampler(ctx context.Context) {
 }
 
 func getVersionPath(worker *node, subdirectory string, version uint64) string {
-	return filepath.Join(worker.DataDirectory, subdirectory, strconv.FormatUint(version, 10))
+	return workerfiles.FindPath(worker.DataDirectory, subdirectory, version)
 }
 
 // listFiles returns the size of each version's file. A missing directory is empty.
 func (c *cluster) listFiles(worker *node, subdirectory string) map[uint64]int64 {
 	sizes := map[uint64]int64{}
+	if subdirectory == "chunks" {
+		paths, err := workerfiles.ListChunkPaths(worker.DataDirectory)
+		c.checkError(err)
+		for version, path := range paths {
+			if info, err := os.Lstat(path); err == nil {
+				sizes[version] = info.Size()
+			}
+		}
+		return sizes
+	}
 	entries, err := os.ReadDir(filepath.Join(worker.DataDirectory, subdirectory))
 	if !errors.Is(err, os.ErrNotExist) {
 		c.checkError(err)
 	}
 	for _, entry := range entries {
-		version, parseErr := strconv.ParseUint(entry.Name(), 10, 64)
-		if info, err := entry.Info(); err == nil && parseErr == nil {
+		version, parseErr := strconv.ParseUint(strings.TrimSuffix(entry.Name(), ".metadata.tmp"), 10, 64)
+		if parseErr != nil {
+			continue
+		}
+		// A download is unfinished until its metadata is renamed.
+		sizes[version] += 0
+		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == "" {
 			sizes[version] = info.Size()
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,6 +15,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 // process is a node on this machine. One goroutine starts it and injects its faults.
@@ -222,7 +223,11 @@ func (p *process) removeCopies() error {
 	}
 	removedDirectory := p.directory + ".removed"
 	time.AfterFunc(watchDelay, func() { p.recordFailure(p.Name, os.RemoveAll(removedDirectory)) })
-	return os.Rename(filepath.Join(p.directory, "chunks"), removedDirectory)
+	err := os.MkdirAll(filepath.Join(removedDirectory, "metadata"), 0o755)
+	for _, path := range p.listFiles("metadata/*") {
+		err = errors.Join(err, os.WriteFile(filepath.Join(removedDirectory, "metadata", filepath.Base(path)), nil, 0o644))
+	}
+	return errors.Join(err, os.Rename(filepath.Join(p.directory, "chunks"), filepath.Join(removedDirectory, "chunks")))
 }
 
 func (p *process) injectSystemCalls(ctx context.Context, calls, effect string) error {
@@ -272,9 +277,8 @@ func (p *process) watchFiles(ctx context.Context) {
 			continue
 		}
 		current, diskBytes := map[string]bool{}, int64(0)
-		for _, path := range paths {
-			name := filepath.Base(path)
-			current[name] = known[name] || p.recordFile(path)
+		for name, path := range paths {
+			current[name] = known[name] || p.recordFile(name, path)
 		}
 		for name, isRecorded := range known {
 			if isRecorded && !current[name] {
@@ -300,21 +304,36 @@ func (p *process) watchFiles(ctx context.Context) {
 	}
 }
 
-func (p *process) listChunkFiles(ctx context.Context) ([]string, error) {
+// listChunkFiles returns the paths of a worker's copies by version, or of an origin's objects by name.
+func (p *process) listChunkFiles(ctx context.Context) (paths map[string]string, err error) {
+	paths = map[string]string{}
+	objectPaths := p.listFiles("objects/*/*")
 	if p.s3 != nil {
-		return p.listS3Objects(ctx)
+		objectPaths, err = p.listS3Objects(ctx)
 	}
-	return slices.Concat(p.listFiles("chunks/[0-9]*"), p.listFiles("../"+p.Name+".removed/[0-9]*"), p.listFiles("objects/*/*")), nil
+	for _, path := range objectPaths {
+		paths[filepath.Base(path)] = path
+	}
+	for _, directory := range []string{p.directory + ".removed", p.directory} {
+		chunkPaths, listErr := workerfiles.ListChunkPaths(directory)
+		err = errors.Join(err, listErr)
+		for version, path := range chunkPaths {
+			if _, err := os.Lstat(path); err == nil {
+				paths[strconv.FormatUint(version, 10)] = path
+			}
+		}
+	}
+	return paths, err
 }
 
-func (p *process) recordFile(path string) bool {
+func (p *process) recordFile(name, path string) bool {
 	readFile := os.ReadFile
 	if p.s3 != nil {
 		readFile = p.readS3Object
 	}
 	data, err := readFile(path)
 	if err == nil {
-		p.writeEvent(event{File: &fileEvent{p.Name, filepath.Base(path), computeSHA256(data)}})
+		p.writeEvent(event{File: &fileEvent{p.Name, name, computeSHA256(data)}})
 	}
 	return err == nil
 }

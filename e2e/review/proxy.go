@@ -17,6 +17,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 const (
@@ -121,7 +123,8 @@ func (p *process) forgeRequest(kind string, request *http.Request) (prefix []byt
 	case "forge-span":
 		// A valid proof of the last line feed, without the row that would show an empty answer to be complete.
 		path, isRows := strings.CutSuffix(request.URL.Path, "/rows-proof")
-		info, err := os.Stat(filepath.Join(p.directory, "chunks", filepath.Base(path)))
+		version, _ := strconv.ParseUint(filepath.Base(path), 10, 64)
+		info, err := os.Stat(workerfiles.FindPath(p.directory, "chunks", version))
 		if !isRows || err != nil {
 			return nil
 		}

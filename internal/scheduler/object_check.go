@@ -135,6 +135,12 @@ func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
 		report.State = catalog.ObjectPresent
+		if check.DetectsFormat && object.Size > 0 {
+			prefix, err := format.ReadPrefix(object)
+			report.Format = format.Detect(prefix)
+			return err
+		}
+		report.Format = format.Detect(nil)
 		return object.CopyRange(io.Discard, 0, min(object.Size, 1))
 	}
 	progress := writerFunc(func(data []byte) (int, error) {

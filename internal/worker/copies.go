@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -47,7 +48,7 @@ func (w *worker) inspectCopies() {
 }
 
 func (w *worker) describeCopy(held chunkstore.Copy) workercore.Copy {
-	return workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version), SharedInode: w.store.GetSharedInode(held.Version)}
+	return workercore.Copy{Version: held.Version, Size: held.Size, SHA256: w.store.GetSHA256(held.Version)}
 }
 
 // reportUnreadable returns true if the copy has outlasted every query that could need it.
@@ -75,7 +76,7 @@ func (w *worker) discardReplaceableCopies(unreadable []chunkstore.Verdict) {
 		var isBlockingRepair bool
 		w.runEvent(func(time.Duration) {
 			status := w.core.GetStatus()
-			isBlockingRepair = verdict.Size > status.Spec.Capacity-status.UsedBytes && !errors.Is(verdict.Err, fs.ErrNotExist)
+			isBlockingRepair = nodeprotocol.GetCopyCharge(status.Spec, verdict.Size) > status.Spec.Capacity-status.UsedBytes && !errors.Is(verdict.Err, fs.ErrNotExist)
 		})
 		if w.store.CheckInodes(verdict.Version) != nil || !w.fetcher.isReplaceable(ctx, verdict.Copy, isBlockingRepair) {
 			continue

@@ -9,7 +9,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // Defaults of Config. The pass over 200 GB takes about two days.
@@ -37,20 +36,12 @@ func (w *worker) Verify(request workercore.VerifyRequest) {
 	w.startFileTask(func() {
 		err := w.createCopy(t, request)
 		fault, message := w.classifyVerification(request, err)
-		var root *pb.CopyRoot
-		if err == nil && request.NeedsRoot {
-			// After an error here, the core asks again.
-			root, _ = w.store.ComputeRoot(w.ctx, request.Version)
-		}
 		if errors.Is(err, chunkstore.ErrCorrupt) {
 			for _, base := range request.Bases {
 				w.reportCorruption(base, err)
 			}
 		}
 		w.runEvent(func(now time.Duration) {
-			if root != nil {
-				w.core.RootComputed(root, now)
-			}
 			if err != nil && !w.store.HasCopy(request.Version) {
 				// The failure may have followed the deletion of an unreadable copy.
 				w.core.CopyCorrupted(request.Version, now)
@@ -82,7 +73,7 @@ func (w *worker) createCopy(t *transfer, request workercore.VerifyRequest) error
 	case workercore.VerifyAdopted:
 		return w.adoptFile(request.Version, request.Order)
 	case workercore.VerifyLink:
-		return w.runBuild(w.store.LinkCopy, request, nil)
+		return w.runBuild(w.store.ShareCopy, request, nil)
 	case workercore.VerifyPatch:
 		return w.applyPatch(t, request)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"lukechampine.com/blake3"
 
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
@@ -195,7 +196,7 @@ func (w *testWorker) waitUntilAbsent(version uint64) {
 }
 
 func (w *testWorker) getPath(subdirectory string, version uint64) string {
-	return filepath.Join(w.config.DataDirectory, subdirectory, strconv.FormatUint(version, 10))
+	return workerfiles.FindPath(w.config.DataDirectory, subdirectory, version)
 }
 
 func (w *testWorker) newRequest(version uint64) *http.Request {

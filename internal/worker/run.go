@@ -69,11 +69,6 @@ type Config struct {
 	SoftwareVersion string
 	// Logger may be nil, for slog.Default.
 	Logger *slog.Logger
-
-	// relinkTimeout, if not zero, replaces defaultRelinkTimeout.
-	relinkTimeout time.Duration
-	// relinkDelay, if not zero, replaces defaultRelinkDelay.
-	relinkDelay time.Duration
 }
 
 func (c Config) getLimits() Limits {
@@ -132,9 +127,6 @@ func Run(ctx context.Context, config Config) error {
 // noSpaceRetryInterval is fixed, because a worker that has not joined has no settings.
 const noSpaceRetryInterval = 2 * time.Second
 
-// defaultRelinkTimeout is far below the default repair_delay, because the worker neither serves nor reports meanwhile.
-const defaultRelinkTimeout = 15 * time.Second
-
 func openAndRun(ctx context.Context, config Config) error {
 	// The store's lock comes first, so that a second process changes nothing.
 	store, err := chunkstore.Open(config.DataDirectory)
@@ -145,12 +137,6 @@ func openAndRun(ctx context.Context, config Config) error {
 	for _, err := range store.ListDiscarded() {
 		config.Logger.Error("discarded a corrupt copy", "error", err)
 	}
-	relinkCtx, cancel := context.WithTimeout(ctx, cmp.Or(config.relinkTimeout, defaultRelinkTimeout))
-	defer cancel()
-	if err := store.RelinkCopies(relinkCtx, func(_, _ uint64) {}); err != nil {
-		config.Logger.Warn("copies of equal bytes remain separate files", "error", err)
-	}
-	hasRelinkTimedOut := relinkCtx.Err() != nil
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return err
@@ -164,7 +150,7 @@ func openAndRun(ctx context.Context, config Config) error {
 		Directory: filepath.Join(config.DataDirectory, credentialsDirectory),
 	})
 	if err == nil {
-		err = runWorker(ctx, config, store, credentials, listener, hasRelinkTimedOut)
+		err = runWorker(ctx, config, store, credentials, listener)
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -172,7 +158,7 @@ func openAndRun(ctx context.Context, config Config) error {
 	return err
 }
 
-func runWorker(ctx context.Context, config Config, store *chunkstore.Store, credentials *pki.Credentials, listener net.Listener, hasRelinkTimedOut bool) error {
+func runWorker(ctx context.Context, config Config, store *chunkstore.Store, credentials *pki.Credentials, listener net.Listener) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	group, ctx := errgroup.WithContext(ctx)
@@ -212,9 +198,6 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	w.startTask(w.inspectCopies)
 	w.startTask(w.saveStateChanges)
 	w.startTask(w.buildMissingTrees)
-	if hasRelinkTimedOut {
-		w.startTask(w.resumeRelinking)
-	}
 	if w.adopter != nil {
 		w.startTask(w.offerLocalFiles)
 	}

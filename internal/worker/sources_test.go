@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"lukechampine.com/blake3"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/patch"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
@@ -169,9 +168,8 @@ func TestCopiesWithoutTreesGetThemWithoutDownload(t *testing.T) {
 	w.stop()
 	f.takeRequests()
 	require.NoError(t, os.RemoveAll(filepath.Join(w.config.DataDirectory, "trees")))
-	f.scheduler.setEntry("alpha", &pb.AssignmentEntry{Version: 1, State: stateListed, NeedsRoot: true})
-	report := w.startProcess().waitForReport(func(report *pb.WorkerReport) bool { return len(report.Roots) == 1 })
-	assert.Equal(t, blake3.Sum256(data), [32]byte(report.Roots[0].Root))
+	w.startProcess().waitForStatus(func(status *Status) bool { return status.InContact })
+	w.requireServes(1, data)
 	w.waitUntil(func() bool { _, err := os.Stat(w.getPath("trees", 2)); return err == nil })
 	assert.Empty(t, f.takeRequests())
 }

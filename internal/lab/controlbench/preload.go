@@ -117,7 +117,7 @@ func (p *preloader) buildVersionRecord(version uint64, chunk scenario.Chunk) (*p
 	p.describeChunk(chunk, spec)
 	record := &pb.VersionRecord{
 		Id: version, Dataset: dataset.Name, Start: chunk.Start, End: chunk.End, Size: chunk.Size, Url: spec.Url, Sha256: hash[:],
-		Root: generateRoot(version), Format: spec.Format, Phase: uint32(catalog.Visible), VisibleFrom: getCommitNumber(version),
+		Root: hash[:], Format: spec.Format, Phase: uint32(catalog.Visible), VisibleFrom: getCommitNumber(version),
 	}
 	holders := p.placer.PlaceChunk(chunk)
 	for _, holder := range holders {

@@ -71,21 +71,7 @@ func (w *worker) Fetch(request workercore.FetchRequest) {
 
 func (w *worker) CancelFetch(uint64) {}
 
-func (w *worker) ComputeRoot(version uint64) {
-	root := &pb.CopyRoot{Version: version, Root: generateRoot(version), Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}
-	w.completions = append(w.completions, func(now time.Duration) { w.logic.RootComputed(root, now) })
-}
-
-// generateRoot is the same on every worker.
-func generateRoot(version uint64) []byte {
-	root := hashObject(^version)
-	return root[:]
-}
-
 func (w *worker) Verify(request workercore.VerifyRequest) {
-	if request.NeedsRoot {
-		w.ComputeRoot(request.Version)
-	}
 	w.completions = append(w.completions, func(now time.Duration) { w.logic.VerifyFinished(request.Version, workercore.FaultNone, "", now) })
 }
 

@@ -90,7 +90,7 @@ func (c *checker) checkWireBytes(host *workerHost, byteCount int64) {
 
 // checkDiskUse is called at each possible peak of a disk.
 func (c *checker) checkDiskUse(host *workerHost) {
-	usedBytes, capacity := host.disk.countOccupiedBytes(), host.Class.Capacity
+	usedBytes, capacity := host.disk.usedBytes, host.Class.Capacity
 	host.audit.peakDiskBytes = max(host.audit.peakDiskBytes, usedBytes)
 	c.s.recorder.ObserveDiskUse(float64(usedBytes) / float64(capacity))
 	if usedBytes > capacity {
@@ -141,35 +141,12 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 	}
 }
 
-// sumRequiredBytes returns the disk space that the worker's records need. Files count once only if they
-// share an inode. An order without a file needs none if it may be linked from a complete copy.
+// sumRequiredBytes returns the disk space that the worker's records need: one file for each content.
 func (c *checker) sumRequiredBytes(host *workerHost) (byteCount int64) {
-	// isLinkable has an entry for each content that is counted.
-	countedInodes, isLinkable := map[file]bool{}, map[uint32]bool{}
-	var destroyedIDs, orderedIDs []uint64
+	isCounted := map[uint32]bool{}
 	for id := range host.audit.records {
-		content, exists := host.disk.files[id]
-		_, isAssigned := host.audit.needsObjectRead[id]
-		switch version, inode := c.getVersion(id), (file{object: content.object, inode: content.inode}); {
-		case !exists && isAssigned:
-			orderedIDs = append(orderedIDs, id)
-		case !exists || content.isCorrupt && !isAssigned:
-			destroyedIDs = append(destroyedIDs, id)
-		case content.inode == 0 || !countedInodes[inode]:
-			byteCount, countedInodes[inode] = byteCount+version.size, true
-			isLinkable[version.content] = isLinkable[version.content] || content.state != filePartial
-		}
-	}
-	// The scheduler has yet to learn that these copies are deleted, lost or damaged.
-	for _, id := range destroyedIDs {
-		version := c.getVersion(id)
-		if _, isCounted := isLinkable[version.content]; !isCounted {
-			byteCount, isLinkable[version.content] = byteCount+version.size, true
-		}
-	}
-	for _, id := range orderedIDs {
-		if version := c.getVersion(id); host.audit.needsObjectRead[id] || !isLinkable[version.content] {
-			byteCount += version.size
+		if version := c.getVersion(id); !isCounted[version.content] {
+			byteCount, isCounted[version.content] = byteCount+version.size, true
 		}
 	}
 	return byteCount

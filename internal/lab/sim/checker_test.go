@@ -79,22 +79,14 @@ func TestServingAnOlderSnapshotViolatesP2(t *testing.T) {
 	assert.Equal(t, 1, *s.recorder.Finish(0, s.now).Violations["P2"])
 }
 
-func TestP7DiscountsOnlyHardLinks(t *testing.T) {
-	c := &checker{changeTracker: changeTracker{firstIDs: []uint64{1}, versions: [][]submittedVersion{{{size: 10}, {size: 10}}}}}
-	separate, linked := file{state: fileComplete}, file{state: fileComplete, inode: 1}
-	for name, test := range map[string]struct {
-		files           map[uint64]file
-		needsObjectRead map[uint64]bool
-		expectedBytes   int64
-	}{
-		"one inode":             {map[uint64]file{1: linked, 2: linked}, nil, 10},
-		"two files":             {map[uint64]file{1: separate, 2: separate}, nil, 20},
-		"ordered link":          {map[uint64]file{1: separate}, map[uint64]bool{2: false}, 10},
-		"ordered download":      {map[uint64]file{1: separate}, map[uint64]bool{2: true}, 20},
-		"running download":      {map[uint64]file{1: separate, 2: {state: filePartial}}, map[uint64]bool{2: false}, 20},
-		"orders without a base": {nil, map[uint64]bool{1: false, 2: false}, 20},
-	} {
-		audit := workerAudit{records: map[uint64]struct{}{1: {}, 2: {}}, needsObjectRead: test.needsObjectRead}
-		assert.Equal(t, test.expectedBytes, c.sumRequiredBytes(&workerHost{disk: disk{files: test.files}, audit: audit}), name)
-	}
+func TestP7DiscountsOnlyCompleteCopiesOfOneContent(t *testing.T) {
+	c := &checker{changeTracker: changeTracker{firstIDs: []uint64{1}, versions: [][]submittedVersion{{{size: 10}, {size: 10}, {size: 10, content: 1}}}}}
+	assert.EqualValues(t, 20, c.sumRequiredBytes(&workerHost{audit: workerAudit{records: map[uint64]struct{}{1: {}, 2: {}, 3: {}}}}))
+	var d disk
+	complete := file{size: 10, state: fileComplete}
+	assert.EqualValues(t, 10, d.addReferences(complete, 1))
+	assert.EqualValues(t, 0, d.addReferences(complete, 1))
+	assert.EqualValues(t, 10, d.addReferences(file{size: 10, state: filePartial}, 1), "a download has a file of its own")
+	assert.EqualValues(t, 0, d.addReferences(complete, -1))
+	assert.EqualValues(t, -10, d.addReferences(complete, -1))
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 )
@@ -24,8 +23,6 @@ type file struct {
 	object    uint32
 	state     fileState
 	isCorrupt bool
-	// inode is zero unless the file is or was shared by hard links.
-	inode uint16
 }
 
 func (f file) isIntact() bool { return f.state == fileComplete && !f.isCorrupt }
@@ -35,12 +32,12 @@ type disk struct {
 	diskFaults
 	files map[uint64]file
 	// scratch holds, by version, the bytes of a download that a crash discards.
-	scratch map[uint64]scratchFile
-	// usedBytes counts each hard link in full.
+	scratch   map[uint64]scratchFile
 	usedBytes int64
-	lastInode uint16
-	clusterID string
-	number    uint64
+	// referenceCounts holds the number of versions that use the file of each object.
+	referenceCounts map[uint32]int32
+	clusterID       string
+	number          uint64
 	// undoLog holds the former content of each file that changed recently, oldest first.
 	undoLog []undoRecord
 }
@@ -77,36 +74,24 @@ func (h *workerHost) writeFile(version uint64, content file) {
 	} else {
 		d.files[version] = content
 	}
-	h.addUsedBytes(content.size - previous.size)
+	h.addUsedBytes(d.addReferences(previous, -1) + d.addReferences(content, 1))
 }
 
-// shareFile returns the content of a hard link to the version's file.
-func (d *disk) shareFile(version uint64) file {
-	content := d.files[version]
-	if content.isIntact() && content.inode == 0 {
-		d.lastInode = d.lastInode%math.MaxUint16 + 1
-		content.inode = d.lastInode
-		d.files[version] = content
+// addReferences returns the resulting change of usedBytes. Complete copies of one object share a file.
+func (d *disk) addReferences(content file, count int32) int64 {
+	if content.state == fileAbsent || content.state == filePartial {
+		return int64(count) * content.size
 	}
-	return content
-}
-
-// countOccupiedBytes is usedBytes with each inode counted once.
-func (d *disk) countOccupiedBytes() int64 {
-	occupiedBytes := d.usedBytes
-	if d.lastInode == 0 {
-		return occupiedBytes
+	if d.referenceCounts == nil {
+		d.referenceCounts = map[uint32]int32{}
 	}
-	isCounted := map[file]bool{}
-	for _, content := range d.files {
-		key := file{size: content.size, object: content.object, inode: content.inode}
-		if isCounted[key] {
-			occupiedBytes -= content.size
-		} else if content.inode != 0 {
-			isCounted[key] = true
-		}
+	previousCount := d.referenceCounts[content.object]
+	if d.referenceCounts[content.object] += count; previousCount+count == 0 {
+		delete(d.referenceCounts, content.object)
+	} else if previousCount > 0 {
+		return 0
 	}
-	return occupiedBytes
+	return int64(count) * content.size
 }
 
 func (h *workerHost) addUsedBytes(byteCount int64) {
@@ -166,9 +151,9 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 			h.s.checker.recordLostCopy(h, version, true)
 		}
 	}
-	h.disk.files, h.disk.usedBytes, h.disk.undoLog = files, 0, nil
+	h.disk.files, h.disk.usedBytes, h.disk.undoLog, h.disk.referenceCounts = files, 0, nil, nil
 	for version, content := range files {
-		h.disk.usedBytes += content.size
+		h.disk.usedBytes += h.disk.addReferences(content, 1)
 		if content.state == fileComplete && content.isCorrupt {
 			// An inventory reads no chunk, so only a later read finds the damage.
 			h.s.checker.recordLostCopy(h, version, false)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -113,13 +114,18 @@ func (s *simulation) corruptReplicas(event scenario.Event) {
 		return slices.DeleteFunc(s.recorder.ListVersions(worker), func(version uint64) bool { return !s.workers[worker].disk.files[version].isIntact() })
 	}
 	for _, replica := range scenario.SelectReplicas(event, s.fleet.SelectWorkers(event, s.catalog, fleetObserver{s}), listIntactVersions) {
-		host, version := s.workers[replica.Worker], replica.Version
-		content := host.disk.files[version]
-		content.isCorrupt = true
-		host.writeFile(version, content)
-		s.checker.recordLostCopy(host, version, false)
-		s.checker.reportLostCopies(host)
-		host.process.scheduleScrub(version)
+		host := s.workers[replica.Worker]
+		intact := host.disk.files[replica.Version]
+		damaged := intact
+		damaged.isCorrupt = true
+		for _, version := range slices.Sorted(maps.Keys(host.disk.files)) {
+			if host.disk.files[version] == intact {
+				host.writeFile(version, damaged)
+				s.checker.recordLostCopy(host, version, false)
+				s.checker.reportLostCopies(host)
+				host.process.scheduleScrub(version)
+			}
+		}
 	}
 }
 

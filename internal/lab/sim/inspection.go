@@ -73,7 +73,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 	case !exists:
 		result.State, result.Error = catalog.ObjectWrong, "the origin answered 404"
 	case !check.ReadsContents:
-		result.State = catalog.ObjectPresent
+		result.State, result.Format = catalog.ObjectPresent, pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
 	case formatDigest(object) != check.Spec.Sha256:
 		result.State, result.Error, result.ContentsWrong = catalog.ObjectWrong, errWrongHash.Error(), true
 	default:

@@ -66,7 +66,7 @@ type Options struct {
 	// MaxMessageDelay adds a uniform random delay to each message. Streams and the
 	// log stay in order.
 	MaxMessageDelay time.Duration
-	// OmitsRoots submits changes as `chunk import` does, so that workers compute the roots.
+	// OmitsRoots submits changes as `chunk import` does, without blake3, so that the leader computes the roots.
 	OmitsRoots bool
 	// Progress is called periodically during the measured period and the settling.
 	Progress func(elapsed, total time.Duration)

@@ -118,7 +118,7 @@ func (p *preloader) placeBatch(batch *preloadBatch) error {
 		for _, holder := range holders {
 			host := p.s.workers[holder]
 			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Content), state: fileComplete}
-			host.disk.usedBytes += chunk.Size
+			host.disk.usedBytes += host.disk.addReferences(host.disk.files[version], 1)
 			batch.holders = append(batch.holders, host)
 		}
 	}

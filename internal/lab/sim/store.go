@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file has the file operations of a worker process.
@@ -72,9 +71,6 @@ func (p *workerProcess) finishVerify(request workercore.VerifyRequest) {
 		p.worker.VerifyFinished(version, fault, err.Error(), p.readClock())
 		return
 	}
-	if request.NeedsRoot {
-		p.reportRoot(version)
-	}
 	p.worker.VerifyFinished(version, workercore.FaultNone, "", p.readClock())
 }
 
@@ -86,7 +82,7 @@ func (p *workerProcess) completeFile(request workercore.VerifyRequest) error {
 	isValid := content.state == filePartial && !content.isCorrupt
 	switch {
 	case request.Method == workercore.VerifyLink:
-		content = host.disk.shareFile(request.Bases[0])
+		content = host.disk.files[request.Bases[0]]
 		isValid = content.isIntact()
 	case request.Method == workercore.VerifyPatch:
 		content, isValid = file{size: chunk.Size, object: orderedObject}, host.canApplyPatch(request)
@@ -111,25 +107,6 @@ func (h *workerHost) canApplyPatch(request workercore.VerifyRequest) bool {
 		return base.isIntact() && formatDigest(base.object) == digest
 	})
 	return hasBases && h.disk.scratch[request.Version].patchBytes == patch.Size
-}
-
-func (p *workerProcess) ComputeRoot(version uint64) {
-	readTime := convertSeconds(float64(p.host.disk.files[version].size) / p.host.getDiskReadRate())
-	p.runWhenReadable(readTime, func() { p.reportRoot(version) })
-}
-
-// reportRoot gives the core the root of a copy. Forging workers do not collude, so
-// each invents another.
-func (p *workerProcess) reportRoot(version uint64) {
-	content, isIntact := p.readFile(version)
-	if !isIntact {
-		return
-	}
-	if p.host.isForging() {
-		content.object = forgedObject + uint32(p.host.Index)
-	}
-	root := &pb.CopyRoot{Version: version, Root: encodeRoot(content.object), Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}
-	p.worker.RootComputed(root, p.readClock())
 }
 
 func (p *workerProcess) Delete(version uint64, cause workercore.DeleteCause) {

@@ -93,7 +93,7 @@ func (h *workerHost) start() {
 	for version, content := range h.disk.files {
 		switch content.state {
 		case fileComplete:
-			config.Copies = append(config.Copies, workercore.Copy{Version: version, Size: content.size, SHA256: formatDigest(content.object), SharedInode: uint64(content.inode)})
+			config.Copies = append(config.Copies, workercore.Copy{Version: version, Size: content.size, SHA256: formatDigest(content.object)})
 			if content.isCorrupt {
 				corrupt = append(corrupt, version)
 			}

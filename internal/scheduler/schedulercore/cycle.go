@@ -55,7 +55,6 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	l.addWorkerOperations(step)
 	if l.state.HasVersion2() {
 		l.advanceUpgrade(step)
-		l.addRootOperations(step)
 		l.addObjectOperations(step)
 		l.addQuarantineOperations(step)
 	}
@@ -98,12 +97,6 @@ func (l *leader) isUrgentOperation(operation *pb.Operation) bool {
 func (l *leader) isUrgentReport(worker *placement.Worker, report *pb.WorkerReport) bool {
 	for _, failure := range report.GetFailures() {
 		if l.findDownload(worker, failure.GetVersion()) != nil {
-			return true
-		}
-	}
-	for _, root := range report.GetRoots() {
-		version := l.state.Version(root.GetVersion())
-		if l.isAwaitingPublication(version) && l.state.NeedsRoot(version) {
 			return true
 		}
 	}

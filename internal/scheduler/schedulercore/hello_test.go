@@ -89,7 +89,7 @@ func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T)
 	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "publish a chunk")
 	h.runFor(time.Minute) // The operator stops the refused workers, as the error instructs.
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	h.refuseForeignWorkers(10)
 	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
 	assert.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
@@ -98,7 +98,7 @@ func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T)
 func TestPublicationDoesNotHideAGatewayOfTheLostCluster(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
 	assert.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
 	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now), "stop the gateway")
@@ -112,7 +112,7 @@ func TestPublicationDoesNotHideAGatewayOfTheLostCluster(t *testing.T) {
 func TestUnusedNodesOfAnEmptyClusterJoinTheReturnedOne(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	hello := newForeignHello(true)
 	require.NoError(t, h.core.OpenWorkerStream(0, "worker", "worker", hello, h.now))
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "restarted", hello, h.now))
@@ -133,7 +133,7 @@ func TestOneForeignGatewayStopsChangesButOneWorkerDoesNot(t *testing.T) {
 func TestLeftoverGatewayDoesNotExcludeTheClustersOwnGateway(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
 	hello := newHello(0)
 	hello.ClusterId = "cluster"
@@ -145,7 +145,7 @@ func TestLeftoverGatewayDoesNotExcludeTheClustersOwnGateway(t *testing.T) {
 func TestLeftoverGatewayDoesNotStopAClusterWithASilentGateway(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	h.reportFromGateway(gatewayStream, "gateway", 0)
 	h.runFor(time.Minute)
 	require.Empty(t, h.machine.State().Gateways())
@@ -165,7 +165,7 @@ func TestPendingChangeIsNotPublishedWhileNodesAwaitARestore(t *testing.T) {
 			h := newHarness(t, 3)
 			h.submitChunkWithRoot(3, nil, trueRoot)
 			refuseNodes(h)
-			h.completeChunk(trueRoot, trueRoot, trueRoot)
+			h.completeChunk()
 			for range 30 {
 				refuseNodes(h)
 				h.runFor(2 * time.Second)

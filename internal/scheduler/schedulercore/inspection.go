@@ -31,6 +31,8 @@ type ObjectCheck struct {
 	StoredChunk
 	// ReadsContents also requests the object's hash, root and format.
 	ReadsContents bool
+	// DetectsFormat requests the format that the first bytes show.
+	DetectsFormat bool
 	// ValidatesFormat requests every check that a worker makes. NeedsRows is as in its order.
 	ValidatesFormat, NeedsRows bool
 	// IsBackground means that the version is visible, so that no change waits for the check.
@@ -73,4 +75,9 @@ type AuditResult struct {
 	// Version and Err describe the read that ended an audit which did not pass.
 	Version uint64
 	Err     error
+}
+
+// isCompleteCopy accepts nil.
+func isCompleteCopy(replica *placement.Replica) bool {
+	return replica != nil && (replica.State == placement.Confirmed || replica.State == placement.Listed || replica.State == placement.Retired)
 }

@@ -24,7 +24,6 @@ type leader struct {
 	collector *planner.Collector
 	workers   workerTable
 	gateways  gatewayTable
-	roots     rootTable
 	objects   objectTable
 	faults    faultTable
 	// sources holds the schedulers that forward reports, this one included.
@@ -69,7 +68,6 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l := &leader{
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
-		roots:             rootTable{tallies: map[*placement.Version]*rootTally{}},
 		objects:           objectTable{tasks: map[*placement.Version]*objectTask{}},
 		upgrade:           upgradeTimers{stageStartedAt: resumeTimer(core.timers.GetUpgradeMilliseconds(), now)},
 		intervalStartedAt: now, intervalNumber: current.Number(),
@@ -90,7 +88,6 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		l.observeQuarantine(worker)
 	}
 	for version := range current.UnsettledVersions() {
-		l.observeRoot(version)
 		l.observeObject(version)
 	}
 	return l
@@ -177,7 +174,6 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		}
 	}
 	for _, version := range commit.Versions {
-		l.observeRoot(version)
 		l.observeObject(version)
 	}
 	for _, change := range commit.Changes {

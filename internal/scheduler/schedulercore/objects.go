@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -51,6 +50,9 @@ const minRefusalCycles = 30
 // minInconclusiveCycles replaces it if the host has no visible object, which would tell a missing one from an outage.
 const minInconclusiveCycles = 1800
 
+// minRefusedOperators must have been refused by the origin before the leader checks a pending object.
+const minRefusedOperators = 2
+
 // runningChecks holds the checks that the driver has not answered.
 type runningChecks struct {
 	byVersion map[uint64]checkKind
@@ -70,8 +72,6 @@ type objectTask struct {
 	version  *placement.Version
 	isDirty  bool
 	isQueued [checkNothing]bool
-	// isRootRequested means that the holders cannot supply the root.
-	isRootRequested bool
 	// isReportedWrong means that a worker has found a visible version's object missing or
 	// wrong, since the last check.
 	isReportedWrong bool
@@ -104,11 +104,6 @@ func (t *objectTable) markDirty(task *objectTask) {
 	}
 }
 
-func (t *objectTable) hasVerifiedReport(version *placement.Version) bool {
-	task := t.tasks[version]
-	return task != nil && task.report != nil && task.report.GetState() == catalog.ObjectVerified
-}
-
 // popTask alternates between the ends of a queue, so that a large import neither
 // delays a later correction nor starves.
 func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
@@ -124,16 +119,8 @@ func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
 
 // observeObject follows every change of a version.
 func (l *leader) observeObject(version *placement.Version) {
-	if l.objects.tasks[version] != nil || version.IsLive() && version.Object != catalog.ObjectVerified {
+	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object != catalog.ObjectVerified || l.state.NeedsRoot(version)) {
 		l.objects.markDirty(l.objects.getTask(version))
-	}
-}
-
-func (l *leader) requestRoot(version *placement.Version) {
-	if version.IsLive() {
-		task := l.objects.getTask(version)
-		task.isRootRequested = true
-		l.objects.markDirty(task)
 	}
 }
 
@@ -180,19 +167,19 @@ func (t *objectTable) recordRefusal(version *placement.Version, operator string)
 
 func (t *objectTask) isWidelyRefused() bool {
 	operatorCount := t.version.CountOperators(func(*placement.Replica) bool { return true })
-	return len(t.refusedOperators) >= min(max(operatorCount, 1), minAgreeingOperators) && t.version.CountEligible(placement.Confirmed) == 0
+	return len(t.refusedOperators) >= min(max(operatorCount, 1), minRefusedOperators) && t.version.CountEligible(placement.Confirmed) == 0
 }
 
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
-	needsRoot := task.isRootRequested && l.state.NeedsRoot(version)
-	needsContents := version.Phase == catalog.Pending && (needsRoot || l.state.NeedsObjectHash(version))
+	needsRoot := l.state.NeedsRoot(version)
+	needsContents := version.Phase == catalog.Pending && (!version.HasRoot() || l.state.NeedsObjectHash(version))
 	switch {
 	case needsContents && version.Change.IsBulk():
 		return checkBulkContents
 	case needsContents:
 		return checkPendingContents
-	case version.Phase == catalog.Pending && (version.AwaitsObjectCheck() || task.isWidelyRefused()):
+	case version.Phase == catalog.Pending && (needsRoot || version.AwaitsObjectCheck() || task.isWidelyRefused()):
 		return checkSize
 	case version.Phase == catalog.Visible && (needsRoot || task.isReportedWrong || version.Object == catalog.ObjectWrong),
 		version.Phase == catalog.Visible && task.isAwaited && version.Object != catalog.ObjectVerified:
@@ -237,9 +224,8 @@ func (l *leader) addObjectResult(step *planner.Step, version *placement.Version,
 	if hasFalseRoot {
 		step.Add(&pb.Operation{Kind: placement.OpReplaceRoot, Version: version.ID, Root: report.GetRoot()})
 	}
-	// During an upgrade, an unrequested root could make a version unreadable that only outdated workers hold.
-	needsRoot := result == catalog.ObjectVerified && l.state.NeedsRoot(version) && (version.Phase == catalog.Pending || l.objects.tasks[version].isRootRequested)
-	if needsRoot && !l.addRoot(step, version, proof.Root(report.GetRoot()), report.GetFormat(), result) {
+	needsRoot := l.state.NeedsRoot(version) && (result == catalog.ObjectVerified || result == catalog.ObjectPresent && version.HasRoot())
+	if needsRoot && !l.addRoot(step, version, report) {
 		return true
 	}
 	switch {
@@ -258,6 +244,19 @@ func (l *leader) addObjectResult(step *planner.Step, version *placement.Version,
 	return version.IsLive() && (needsRoot || hasFalseRoot)
 }
 
+// addRoot sets the root and the format of version. It returns false if the call has to be repeated in a later cycle.
+func (l *leader) addRoot(step *planner.Step, version *placement.Version, report *pb.ObjectReport) bool {
+	if report.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && l.state.FindUndetectedFirstVersion(version) != nil {
+		return false
+	}
+	root := report.GetRoot()
+	if report.GetState() == catalog.ObjectPresent {
+		root = slices.Clone(version.Root[:])
+	}
+	step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: root, Format: report.GetFormat()})
+	return true
+}
+
 func (l *leader) startObjectChecks() {
 	t, running := &l.objects, &l.core.runningChecks
 	for kind := range checkNothing {
@@ -271,7 +270,8 @@ func (l *leader) startObjectChecks() {
 			running.byVersion[task.version.ID] = kind
 			running.counts[kind]++
 			l.core.output.CheckObject(ObjectCheck{
-				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, IsBackground: task.version.Phase == catalog.Visible,
+				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, DetectsFormat: l.state.NeedsRoot(task.version),
+				IsBackground:    task.version.Phase == catalog.Visible,
 				ValidatesFormat: task.version.Object == catalog.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			})

@@ -47,7 +47,7 @@ func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 			}
 		}
 		h.runFor(5 * time.Second)
-		h.completeChunk(trueRoot, trueRoot, trueRoot, trueRoot)
+		h.completeChunk()
 		h.runFor(time.Second)
 		require.Equal(t, catalog.Pending, h.getVersion().Phase, "isOffered=%t", isOffered)
 		assert.False(t, h.answerCheck(catalog.ObjectPresent, "").ReadsContents)
@@ -75,7 +75,7 @@ func TestAdoptionDuringAnUpgradeWaitsForItsCheck(t *testing.T) {
 		worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
 	}
 	h.runFor(5 * time.Second)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	h.runFor(5 * time.Second)
 	require.Contains(t, h.getChange().GetWaitingReason(), "every scheduler is upgraded")
 	commandVersion = placement.CommandVersion
@@ -111,7 +111,7 @@ func TestCheckOfAPatchedObjectSuppliesItsRoot(t *testing.T) {
 	h.submitChunk(1, testPatch)
 	h.answerCheck(catalog.ObjectVerified, "")
 	h.runFor(3 * time.Second)
-	h.completeChunk(trueRoot)
+	h.completeChunk()
 	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
 	assert.Empty(t, h.checks)
 }
@@ -119,7 +119,7 @@ func TestCheckOfAPatchedObjectSuppliesItsRoot(t *testing.T) {
 func TestObjectThatARepairHasAvoidedIsChecked(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	h.workers[0].findings.SuspectObjects = []uint64{1, 99}
 	h.runFor(3 * time.Second)
 	require.Len(t, h.checks, 1)
@@ -143,7 +143,7 @@ func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
 	h := newHarnessAtVersion(t, 0, &commandVersion)
 	h.addWorkers(3, false)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	if holder := h.workers[0]; holderAdopts {
 		holder.session, holder.incarnation, holder.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
 	}
@@ -177,7 +177,7 @@ func TestFinishedCheckIsNotRepeatedBeforeItsReportArrives(t *testing.T) {
 	h.runFor(time.Second)
 	require.Len(t, h.checks, slotCount)
 	// The confirmations queue the version again, while its check runs.
-	h.completeChunk(trueRoot, trueRoot)
+	h.completeChunk()
 	h.runFor(2 * time.Second)
 	h.core.ObjectChecked(&pb.ObjectReport{Version: 1, State: catalog.ObjectVerified, Root: trueRoot, Format: jsonLines}, h.now)
 	h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 99, Sequence: 1}}, h.now)

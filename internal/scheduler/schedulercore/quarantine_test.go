@@ -16,7 +16,7 @@ import (
 func newServingHarness(t *testing.T) *harness {
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	for _, worker := range h.workers {
 		worker.findings.Reset()
 	}

@@ -19,7 +19,7 @@ func TestCopiesThatReturnAfterALossAreListedAgain(t *testing.T) {
 	for _, lostCount := range []int{1, 3} {
 		h := newHarness(t, 3)
 		h.submitChunkWithRoot(3, nil, trueRoot)
-		h.completeChunk(trueRoot, trueRoot, trueRoot)
+		h.completeChunk()
 		for _, worker := range h.workers[:lostCount] {
 			worker.findings.Reset()
 			worker.findings.Absent = []uint64{1}

@@ -3,7 +3,6 @@ package schedulercore_test
 import (
 	"bytes"
 	"encoding/hex"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -26,11 +24,16 @@ var trueRoot, falseRoot = bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 3
 
 // submitChunk submits version 1, and runs until it is assigned.
 func (h *harness) submitChunk(floor uint32, patch *pb.Patch) {
-	h.submitChunkWithRoot(floor, patch, nil)
+	h.submitSpec(floor, &pb.ChunkSpec{Patch: patch, Root: hex.EncodeToString(trueRoot), Format: jsonLines})
 }
 
+// submitChunkWithRoot names no format.
 func (h *harness) submitChunkWithRoot(floor uint32, patch *pb.Patch, root []byte) {
-	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 10, Sha256: strings.Repeat("a", 64), Patch: patch, Root: hex.EncodeToString(root)}
+	h.submitSpec(floor, &pb.ChunkSpec{Patch: patch, Root: hex.EncodeToString(root)})
+}
+
+func (h *harness) submitSpec(floor uint32, chunk *pb.ChunkSpec) {
+	chunk.End, chunk.Url, chunk.Size, chunk.Sha256 = 1, "http://origin.test/1", 10, strings.Repeat("a", 64)
 	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: floor}}})
 	h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
 	h.runFor(50 * time.Millisecond)
@@ -39,13 +42,10 @@ func (h *harness) submitChunkWithRoot(floor uint32, patch *pb.Patch, root []byte
 
 func (h *harness) getVersion() *placement.Version { return h.machine.State().Version(1) }
 
-// completeChunk makes each worker report version 1 at once, with its element of roots, which may be nil.
-func (h *harness) completeChunk(roots ...[]byte) {
-	for index, root := range roots {
-		h.workers[index].findings.Complete = []uint64{1}
-		if root != nil {
-			h.workers[index].findings.Roots = []*pb.CopyRoot{{Version: 1, Root: root, Format: jsonLines}}
-		}
+// completeChunk makes each worker report version 1 at once.
+func (h *harness) completeChunk() {
+	for _, worker := range h.workers {
+		worker.findings.Complete = []uint64{1}
 	}
 	h.sendReports()
 	h.runFor(100 * time.Millisecond)
@@ -62,53 +62,33 @@ func (h *harness) answerCheck(result pb.ObjectState, message string) schedulerco
 	return check
 }
 
-func TestAgreedFormatIsCommittedWithTheConfirmations(t *testing.T) {
+func TestFormatOfAChunkWithARootNeedsOnlyItsFirstBytes(t *testing.T) {
 	h := newHarness(t, 3)
-	require.True(t, h.getStatus().GetProofsRequired())
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	number := h.machine.State().Number()
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
-	assert.Equal(t, number+1, h.getVersion().VisibleFrom)
+	check := h.answerCheck(catalog.ObjectPresent, "")
+	assert.True(t, check.DetectsFormat && !check.ReadsContents)
+	h.completeChunk()
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
 	assert.Equal(t, jsonLines, h.getVersion().Format)
 	assert.Empty(t, h.checks)
 }
 
-func TestOriginDecidesARootWithoutAgreement(t *testing.T) {
-	for name, roots := range map[string][][]byte{
-		"a majority lies": {falseRoot, falseRoot, trueRoot},
-		"one votes":       {falseRoot, nil, nil},
-		"two vote":        {falseRoot, falseRoot, nil},
-		"floor of two":    {falseRoot, falseRoot},
-		"none votes":      {nil, nil, nil},
-		"floor of one":    {trueRoot},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, len(roots))
-			h.submitChunk(uint32(len(roots)), nil)
-			h.completeChunk(roots...)
-			assert.Equal(t, roots[0] != nil, len(h.checks) == 1, "the first vote must start the check")
-			h.restartFromCheckpoint()
-			h.runFor(4 * time.Second)
-			require.Equal(t, catalog.Pending, h.getVersion().Phase)
+func TestOnlyTheOriginSuppliesAMissingRoot(t *testing.T) {
+	for _, isMigrating := range []string{"false", "true"} {
+		h := newHarness(t, 3)
+		h.submitChunkWithRoot(3, nil, nil)
+		require.Len(t, h.checks, 1, "the hash must overlap with the downloads")
+		h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"migrating": isMigrating}}}})
+		h.completeChunk()
+		h.restartFromCheckpoint()
+		h.runFor(time.Minute)
+		require.Equal(t, catalog.Pending, h.getVersion().Phase)
 
-			h.core.BecomeLeader(1, h.now)
-			assert.True(t, h.answerCheck(catalog.ObjectVerified, "").ReadsContents)
-			assert.Equal(t, trueRoot, h.getVersion().Root[:])
-			h.runFor(2 * time.Second)
-			for index, root := range roots {
-				assert.Equal(t, bytes.Equal(root, falseRoot), h.getRecord(index).IsQuarantined(), "worker %d", index)
-			}
-		})
+		assert.True(t, h.answerCheck(catalog.ObjectVerified, "").ReadsContents)
+		h.runFor(2 * time.Second)
+		assert.Equal(t, trueRoot, h.getVersion().Root[:])
+		assert.Equal(t, catalog.Visible, h.getVersion().Phase)
 	}
-}
-
-func TestCopyWithAFalseRootDoesNotCountForPublication(t *testing.T) {
-	h := newHarness(t, 3)
-	h.submitChunk(3, nil)
-	h.completeChunk(trueRoot, trueRoot, falseRoot)
-	h.answerCheck(catalog.ObjectVerified, "")
-	assert.Contains(t, h.getRecord(2).QuarantineReason, "false root")
-	assert.Equal(t, catalog.Pending, h.getVersion().Phase)
 }
 
 var testPatch = &pb.Patch{BaseSha256: []string{strings.Repeat("b", 64)}, Url: "http://origin.test/patch", Size: 1}
@@ -117,7 +97,7 @@ func newPatchedHarness(t *testing.T) *harness {
 	h := newHarness(t, 2)
 	h.submitChunk(2, testPatch)
 	require.Len(t, h.checks, 1, "the check must overlap with the build")
-	h.completeChunk(trueRoot, trueRoot)
+	h.completeChunk()
 	return h
 }
 
@@ -127,23 +107,12 @@ func (h *harness) getChange() *pb.Change {
 	return change
 }
 
-func TestColludingFloorSetsNoFalseRoot(t *testing.T) {
-	h := newHarness(t, 3)
-	h.submitChunk(3, nil)
-	h.completeChunk(falseRoot, falseRoot, falseRoot)
-	h.runFor(time.Minute)
-	require.Equal(t, catalog.Pending, h.getVersion().Phase)
-	h.answerChecksFor(time.Minute, catalog.ObjectVerified, "")
-	assert.Equal(t, trueRoot, h.getVersion().Root[:])
-	assert.True(t, h.getRecord(0).IsQuarantined())
-}
-
 // migrateWithFalseRoot runs until the object's size is checked.
 func migrateWithFalseRoot(t *testing.T) *harness {
 	h := newHarness(t, 3)
-	h.submitChunk(3, nil)
+	h.submitChunkWithRoot(3, nil, falseRoot)
 	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"migrating": "true"}}}})
-	h.completeChunk(falseRoot, falseRoot, falseRoot)
+	h.completeChunk()
 	h.runFor(2 * time.Second)
 	h.answerCheck(catalog.ObjectPresent, "")
 	h.runFor(2 * time.Second)
@@ -161,47 +130,10 @@ func TestBackgroundHashReplacesAFalseRoot(t *testing.T) {
 	assert.Equal(t, catalog.ObjectVerified, h.getVersion().Object)
 }
 
-func TestMigrationPublishesNoFalseRoot(t *testing.T) {
-	testenv.ExpectFailure(t, "the visible version has the false root")
-	version := migrateWithFalseRoot(t).getVersion()
-	assert.False(t, version.Phase == catalog.Visible && version.HasOtherRoot(trueRoot), "the visible version has the false root")
-}
-
-func TestLargeImportDoesNotWaitForEveryHash(t *testing.T) {
-	const versionCount, awaitedCount = 12, 8
-	h := newHarness(t, 3)
-	for _, worker := range h.workers {
-		worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Capacity: 1e12, DownloadBudget: 1e10}
-	}
-	h.runFor(5 * time.Second)
-	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: 3}}})
-	for key := range int64(versionCount) {
-		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: fmt.Sprint("http://origin.test/", key), Size: 500e6, Sha256: fmt.Sprintf("%064x", key)}
-		h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
-	}
-	h.runFor(2 * time.Second)
-	for id := uint64(1); id <= versionCount; id++ {
-		for _, worker := range h.workers {
-			worker.findings.Complete = append(worker.findings.Complete, id)
-			worker.findings.Roots = append(worker.findings.Roots, &pb.CopyRoot{Version: id, Root: trueRoot, Format: jsonLines})
-		}
-	}
-	h.runFor(4 * time.Second)
-	for _, check := range h.checks {
-		if !check.ReadsContents {
-			h.core.ObjectChecked(&pb.ObjectReport{Version: check.Version, State: catalog.ObjectPresent}, h.now)
-		}
-	}
-	h.checks = nil
-	h.runFor(3 * time.Second)
-	assert.Len(t, h.checks, versionCount-awaitedCount, "each voted root must be checked")
-	assert.EqualValues(t, versionCount-awaitedCount, h.getVersion().Dataset.VisibleChunks)
-}
-
 func TestFencedCycleDoesNotRepeatTheHashForARoot(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunk(3, nil)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.submitChunkWithRoot(3, nil, nil)
+	h.completeChunk()
 	h.isPartitioned = true
 	h.answerCheck(catalog.ObjectVerified, "")
 	require.NotEmpty(t, h.proposals)

@@ -56,9 +56,6 @@ func (l *leader) advanceUpgrade(step *planner.Step) {
 	hasTimedOut := step.Now-l.upgrade.stageStartedAt >= upgradeDelays*l.settings.RepairDelay
 	if l.state.AreProofsRequired() {
 		l.upgrade.nextReviewAt = step.Now + l.settings.RepairDelay
-		if hasTimedOut {
-			l.requestMissingRoots()
-		}
 		return
 	}
 	l.upgrade.nextReviewAt = step.Now + l.settings.HeartbeatInterval
@@ -149,7 +146,6 @@ func isNeededForReads(worker *placement.Worker) bool {
 // observeProofsRequired starts the second stage.
 func (l *leader) observeProofsRequired(now time.Duration) {
 	l.upgrade.stageStartedAt = now
-	l.observePendingRoots()
 	for worker := range l.state.Workers() {
 		l.observeQuarantine(worker)
 	}
@@ -160,22 +156,4 @@ func countVersionsWithoutRoot(current *placement.State) (count int64) {
 		count += dataset.ChunksWithoutRoot
 	}
 	return count
-}
-
-// requestMissingRoots skips a version that only outdated workers hold, which a root would make unreadable.
-func (l *leader) requestMissingRoots() {
-	if len(l.objects.queues[checkVisibleContents]) >= maxRootRequests || countVersionsWithoutRoot(l.state) == 0 {
-		return
-	}
-	requestCount := 0
-	for version := range l.state.Versions() {
-		isMissing := version.Phase == catalog.Visible && !version.HasRoot()
-		if task := l.objects.tasks[version]; isMissing && (task == nil || !task.isRootRequested) && version.CountEligible(placement.Listed) > 0 {
-			l.requestRoot(version)
-			requestCount++
-		}
-		if requestCount == maxRootRequests {
-			return
-		}
-	}
 }

@@ -18,7 +18,7 @@ func newUpgradedHarness(t *testing.T) *harness {
 	commandVersion := uint32(1)
 	h := newHarnessAtVersion(t, 3, &commandVersion)
 	h.submitChunk(3, nil)
-	h.completeChunk(nil, nil, nil)
+	h.completeChunk()
 	commandVersion = placement.CommandVersion
 	h.runFor(5 * time.Second)
 	h.answerCheck(catalog.ObjectVerified, "")
@@ -42,7 +42,7 @@ func TestProofsAreRequiredOnceTheFleetHasUpgraded(t *testing.T) {
 	h.restartWorker(2, false)
 	assert.True(t, h.getStatus().GetProofsRequired())
 
-	h.completeChunk(trueRoot, trueRoot)
+	h.completeChunk()
 	h.runFor(time.Second)
 	assert.Zero(t, h.getStatus().GetVersionsWithoutRoot())
 	h.runFor(time.Second)
@@ -115,7 +115,7 @@ func TestLeaderValidatesWhatOutdatedWorkersConfirm(t *testing.T) {
 	h := newHarnessAtVersion(t, 3, new(uint32(1)))
 	h.apply(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Barrier{Barrier: &pb.Barrier{}}})
 	h.submitChunk(3, nil)
-	h.completeChunk(nil, nil, nil)
+	h.completeChunk()
 	h.runFor(5 * time.Second)
 	require.Equal(t, catalog.Pending, h.getVersion().Phase)
 	check := h.answerCheck(catalog.ObjectVerified, "")
@@ -145,7 +145,7 @@ func TestRestoreOfAnEarlierBackupChecksItsObjects(t *testing.T) {
 	h := newHarnessAtVersion(t, 0, &commandVersion)
 	h.addWorkers(3, false)
 	h.submitChunkWithRoot(3, nil, trueRoot)
-	h.completeChunk(trueRoot, trueRoot, trueRoot)
+	h.completeChunk()
 	backup := h.encodeBackup()
 	commandVersion = placement.CommandVersion
 	h.runFor(5 * time.Second)

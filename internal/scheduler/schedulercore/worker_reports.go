@@ -57,7 +57,6 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		tracker.report = report
 		t.markChanged(tracker)
 	}
-	l.receiveRoots(worker, report.GetRoots())
 	l.receiveDownloadFailures(worker, report.GetFailures())
 	l.receiveSuspectObjects(worker, report.GetSuspectObjects())
 	l.receiveWorkerFaults(tracker, report)

@@ -1,12 +1,10 @@
 package schedulercore
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -90,12 +88,10 @@ func truncateReportMessages(report *pb.WorkerReport) {
 
 func validateWorkerReport(report *pb.WorkerReport) error {
 	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()),
-		len(report.GetRoots()), len(report.GetPeerFaults()), len(report.GetSuspectObjects()))
+		len(report.GetPeerFaults()), len(report.GetSuspectObjects()))
 	switch {
 	case longest > nodeprotocol.MaxReportEntries:
 		return catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)
-	case slices.ContainsFunc(report.GetRoots(), func(root *pb.CopyRoot) bool { return len(root.GetRoot()) != len(proof.Root{}) }):
-		return catalog.Errorf(catalog.Invalid, "a root of the report does not have %d bytes", len(proof.Root{}))
 	case proto.Size(report.GetSpec()) > maxSpecSize:
 		return catalog.Errorf(catalog.Invalid, "the spec has %d bytes, expected at most %d", proto.Size(report.GetSpec()), maxSpecSize)
 	case proto.Size(report) > maxReportSize:

@@ -160,7 +160,7 @@ func (a *Adopter) Adopt(ctx context.Context, version uint64, order *pb.DownloadO
 			err = a.store.DeletePartial(version)
 		}
 		if err == nil {
-			err = a.store.publishCopy(metadata, tree, func() error { return syncOriginal(file.path) }, func(path string) error { return os.Symlink(file.path, path) })
+			err = a.store.publishLink(metadata, tree, file.path)
 		}
 		return err == nil, err
 	}
@@ -248,6 +248,21 @@ func (s *Store) openDigested(ctx context.Context, path string, digest *digest) (
 		return nil, err
 	}
 	return file, nil
+}
+
+// publishLink makes a symbolic link to target the chunk of a complete copy.
+func (s *Store) publishLink(metadata *metadata, tree []byte, target string) error {
+	// The name of a partial file would let a later download write to target.
+	path := s.getPath(partialDirectory, metadata.Version) + ".link" + temporarySuffix
+	removeLink := func() error { return s.TrackOperation(func() error { return removeIfExists(path) }) }
+	err := errors.Join(removeLink(), classifyError(s.TrackOperation(func() error { return os.Symlink(target, path) })))
+	if err == nil {
+		err = s.publishCopy(metadata, tree, path, func() error { return syncOriginal(target) })
+	}
+	if err != nil {
+		return errors.Join(err, removeLink())
+	}
+	return nil
 }
 
 // syncOriginal flushes a file that may have been copied into place moments ago.

@@ -37,15 +37,15 @@ func (s *Store) CreatePatchFile(version uint64) (ScratchFile, error) {
 	return file, nil
 }
 
-// Build describes a copy to make from other copies, by a patch or a link.
+// Build describes a copy to make from other copies, by a patch or by sharing a file.
 type Build struct {
 	Version uint64
 	Order   *pb.DownloadOrder
-	// Patch is nil for a link.
+	// Patch is nil for ShareCopy.
 	Patch io.ReaderAt
-	// Bases holds the copy to link, or one for each hash that the order's patch names.
+	// Bases holds the copy to share, or one for each hash that the order's patch names.
 	Bases []uint64
-	// OnProgress receives the total number of bytes written or, for a link, read.
+	// OnProgress receives the total number of bytes written or, for ShareCopy, read.
 	OnProgress func(byteCount int64)
 }
 

@@ -53,7 +53,7 @@ func TestFailedBuildLeavesNothing(t *testing.T) {
 		"damaged patch":   func(_ *Store, _ *Build, encoded []byte) { encoded[len(encoded)/2] ^= 0xff },
 		"another output":  func(_ *Store, build *Build, _ []byte) { build.Order.Chunk.Sha256 = describeChunk(base).Sha256 },
 		"another base":    func(_ *Store, build *Build, _ []byte) { build.Order.Chunk.Patch.BaseSha256[0] = "00" },
-		"damaged base":    func(store *Store, _ *Build, _ []byte) { flipBit(t, store.getPath(chunksDirectory, 1), 100_000) },
+		"damaged base":    func(store *Store, _ *Build, _ []byte) { flipBit(t, findPath(store, chunksDirectory, 1), 100_000) },
 	} {
 		store := openStore(t, t.TempDir())
 		putCopy(t, store, 1, base)
@@ -96,8 +96,8 @@ func TestDamagedBaseIsNotLinked(t *testing.T) {
 		putCopy(t, store, 1, data)
 		// This leaves the base's files open.
 		requireProvable(t, store, 1, data)
-		damage(store.getPath(chunksDirectory, 1))
-		assert.ErrorIs(t, store.LinkCopy(t.Context(), newLink(newOrder(describeChunk(data)))), ErrCorrupt, name)
+		damage(findPath(store, chunksDirectory, 1))
+		assert.ErrorIs(t, store.ShareCopy(t.Context(), newLink(newOrder(describeChunk(data)))), ErrCorrupt, name)
 		assert.True(t, store.IsCorrupt(1), name)
 		assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, store), name)
 	}
@@ -111,10 +111,10 @@ func TestLinkSharesFileAndOutlivesBase(t *testing.T) {
 		store, order := openStore(t, t.TempDir()), newOrder(describeChunk(data))
 		order.Chunk.Format = declared
 		putCopy(t, store, 1, data)
-		require.NoError(t, store.LinkCopy(t.Context(), newLink(order)))
-		base, err := os.Stat(store.getPath(chunksDirectory, 1))
+		require.NoError(t, store.ShareCopy(t.Context(), newLink(order)))
+		base, err := os.Stat(findPath(store, chunksDirectory, 1))
 		require.NoError(t, err)
-		linked, err := os.Stat(store.getPath(chunksDirectory, 2))
+		linked, err := os.Stat(findPath(store, chunksDirectory, 2))
 		require.NoError(t, err)
 		assert.True(t, os.SameFile(base, linked))
 		require.NoError(t, store.Delete(t.Context(), 1))
@@ -135,7 +135,7 @@ func TestLinkIsCheckedAgainstItsOwnOrder(t *testing.T) {
 	} {
 		order := newOrder(describeChunk(data))
 		edit(order)
-		assert.ErrorIs(t, store.LinkCopy(t.Context(), newLink(order)), ErrInvalidObject, name)
+		assert.ErrorIs(t, store.ShareCopy(t.Context(), newLink(order)), ErrInvalidObject, name)
 	}
 }
 
@@ -149,7 +149,7 @@ func TestChunkWithoutRowsIsInvalidIfOrderNeedsRows(t *testing.T) {
 		build, _ := newBuild(t, data, data)
 		build.Order.NeedsRows = true
 		_, adoptErr := adopter.Adopt(t.Context(), build.Version, build.Order)
-		for _, err := range []error{adoptErr, store.BuildCopy(t.Context(), build), store.LinkCopy(t.Context(), build)} {
+		for _, err := range []error{adoptErr, store.BuildCopy(t.Context(), build), store.ShareCopy(t.Context(), build)} {
 			assert.ErrorIs(t, err, ErrInvalidObject)
 			assert.ErrorContains(t, err, "--allow-empty")
 		}

@@ -35,7 +35,7 @@ func TestDamagedCopyReturnsNoBadByte(t *testing.T) {
 			putCopy(t, store, 1, data)
 			requireCopy(t, store, 1, data)
 
-			damage(store.getPath(chunksDirectory, 1))
+			damage(findPath(store, chunksDirectory, 1))
 			prefix, err := readCopy(store, 1)
 			require.ErrorIs(t, err, ErrCorrupt)
 			assert.NotErrorIs(t, err, io.EOF)
@@ -79,16 +79,16 @@ func TestEveryDamageToMetadataIsDetected(t *testing.T) {
 func TestInventoryDiscardsOnlyCorruptCopies(t *testing.T) {
 	store, data := openStore(t, t.TempDir()), generateRows(20_000)
 	for version := range uint64(5) {
-		putCopy(t, store, version, data)
+		putCopy(t, store, version, generateDistinctRows(20_000, version))
 	}
-	require.NoError(t, os.Truncate(store.getPath(chunksDirectory, 1), 100))
-	require.NoError(t, os.Remove(store.getPath(metadataDirectory, 2)))
-	flipBit(t, store.getPath(metadataDirectory, 3), 16)
-	flipBit(t, store.getPath(metadataDirectory, 4), headerSize)
+	require.NoError(t, os.Truncate(findPath(store, chunksDirectory, 1), 100))
+	require.NoError(t, os.Remove(findPath(store, metadataDirectory, 2)))
+	flipBit(t, findPath(store, metadataDirectory, 3), 16)
+	flipBit(t, findPath(store, metadataDirectory, 4), headerSize)
 	require.NoError(t, os.WriteFile(filepath.Join(store.directory, chunksDirectory, "notes"), nil, fileMode))
 
 	store = reopenStore(t, store)
-	assert.Len(t, store.ListDiscarded(), 3)
+	assert.Len(t, store.ListDiscarded(), 2, "without its metadata, version 2 is a leftover")
 	assert.Equal(t, []string{"chunks/0", "chunks/4", "chunks/notes", "metadata/0", "metadata/4", "trees/0", "trees/4"}, listFiles(t, store))
 	requireCopy(t, store, 0, data)
 	_, err := store.Pin(4)
@@ -100,12 +100,12 @@ func TestScrubFindsDamageBehindOpenFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, data := openStore(t, t.TempDir()), generateRows(400_000)
 		for version := range uint64(4) {
-			putCopy(t, store, version, data)
-			requireCopy(t, store, version, data)
+			putCopy(t, store, version, generateDistinctRows(400_000, version))
+			requireCopy(t, store, version, generateDistinctRows(400_000, version))
 		}
-		flipBit(t, store.getPath(chunksDirectory, 1), len(data)-1)
-		flipBit(t, store.getPath(metadataDirectory, 2), headerSize)
-		require.NoError(t, os.Remove(store.getPath(chunksDirectory, 3)))
+		flipBit(t, findPath(store, chunksDirectory, 1), len(data)-1)
+		flipBit(t, findPath(store, metadataDirectory, 2), headerSize)
+		require.NoError(t, os.Remove(findPath(store, chunksDirectory, 3)))
 		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Minute)
 		defer cancel()
 		var found []uint64

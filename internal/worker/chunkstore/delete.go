@@ -2,13 +2,12 @@ package chunkstore
 
 import (
 	"context"
-	"errors"
 )
 
 // Delete durably deletes the complete copy of version, if there is one. It
 // refuses new pins at once, and waits for the existing ones. After an error the
-// copy stays unreadable, and Delete can be called again. Of an adopted file it
-// deletes only the link.
+// copy stays unreadable, and Delete can be called again. The bytes stay while another copy
+// has them. Of an adopted file it deletes only the link.
 func (s *Store) Delete(ctx context.Context, version uint64) error {
 	entry := s.beginDelete(version)
 	if entry == nil {
@@ -28,7 +27,7 @@ func (s *Store) Delete(ctx context.Context, version uint64) error {
 		// A concurrent call has finished, and the paths may hold a newer copy.
 		return nil
 	}
-	err := s.removeFiles(version)
+	err := s.removeFiles(entry)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
@@ -57,11 +56,9 @@ func (s *Store) beginDelete(version uint64) *entry {
 	return entry
 }
 
-func (s *Store) removeFiles(version uint64) error {
-	if err := s.removeDurably(chunksDirectory, version); err != nil {
+func (s *Store) removeFiles(entry *entry) error {
+	if err := s.removeDurably(entry.metadataPath); err != nil {
 		return err
 	}
-	return s.TrackOperation(func() error {
-		return errors.Join(removeIfExists(s.getPath(metadataDirectory, version)), removeIfExists(s.getPath(treesDirectory, version)))
-	})
+	return s.releaseContent(entry.content)
 }

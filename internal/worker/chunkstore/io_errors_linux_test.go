@@ -73,9 +73,8 @@ func TestIdleFilesStayWithinTheDescriptorLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openStore(t, t.TempDir())
 		for version := range uint64(descriptorCount / 2) {
-			putCopy(t, store, version, generateRows(100))
-			_, err := store.ComputeRoot(t.Context(), version)
-			require.NoError(t, err)
+			putCopy(t, store, version, generateDistinctRows(100, version))
+			requireProvable(t, store, version, generateDistinctRows(100, version))
 			synctest.Wait()
 		}
 	})

@@ -60,7 +60,7 @@ func TestMonitorReportsUndeletableCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openStore(t, t.TempDir())
 		putCopy(t, store, 1, generateRows(100))
-		path, getErrorAfter := store.getPath(chunksDirectory, 1), startMonitor(t, store)
+		path, getErrorAfter := findPath(store, chunksDirectory, 1), startMonitor(t, store)
 		require.NoError(t, os.Remove(path))
 		require.NoError(t, os.MkdirAll(path+"/child", directoryMode))
 		for range maxDeleteFailures {

@@ -131,7 +131,7 @@ func (s *Store) DeletePartial(version uint64) error {
 	if err := s.removeResumeRecord(version); err != nil {
 		return err
 	}
-	return s.removeDurably(partialDirectory, version)
+	return s.removeDurably(s.getPath(partialDirectory, version))
 }
 
 // Offset returns the length of the contiguous prefix written so far.
@@ -278,7 +278,5 @@ func (p *Partial) publishFile() error {
 		return err
 	}
 	syncBytes := func() error { return errors.Join(p.file.Sync(), p.writeback.wait()) }
-	return p.store.publishCopy(metadata, tree, syncBytes, func(path string) error {
-		return os.Rename(p.store.getPath(partialDirectory, p.version), path)
-	})
+	return p.store.publishCopy(metadata, tree, p.store.getPath(partialDirectory, p.version), syncBytes)
 }

@@ -32,7 +32,9 @@ func getMaxIdleCount() int {
 // entry is the state of a complete copy.
 type entry struct {
 	Copy
-	sha256 [sha256.Size]byte
+	sha256       [sha256.Size]byte
+	metadataPath string
+	content      *content
 
 	// Guarded by Store.mutex.
 	pinCount      int
@@ -68,6 +70,8 @@ type Pin struct {
 	reader *reader
 	// tree is the one that OpenTree last returned.
 	tree *tree
+	// replacementCount is that of the content at the start of the pin.
+	replacementCount uint32
 }
 
 // Pin opens a version for reading. It fails with ErrNotHeld or ErrCorrupt. The
@@ -100,7 +104,7 @@ func (s *Store) addPin(version uint64) (*Pin, error) {
 	entry.pinCount++
 	entry.totalPinCount++
 	s.removeFromIdleList(entry)
-	return &Pin{store: s, entry: entry, reader: entry.reader}, nil
+	return &Pin{store: s, entry: entry, reader: entry.reader, replacementCount: entry.content.replacementCount.Load()}, nil
 }
 
 func (p *Pin) loadReader() (err error) {
@@ -111,7 +115,7 @@ func (p *Pin) loadReader() (err error) {
 	if p.reader != nil {
 		return nil
 	}
-	if p.reader, err = p.store.openReader(p.entry.Version); err != nil {
+	if p.reader, err = p.store.openReader(p.entry); err != nil {
 		return p.store.recordFailure(p.entry, err)
 	}
 	p.store.mutex.Lock()

@@ -24,10 +24,10 @@ type reader struct {
 	tree *tree
 }
 
-func (s *Store) openReader(version uint64) (*reader, error) {
+func (s *Store) readMetadata(path string, version uint64) (*metadata, error) {
 	var data []byte
 	err := s.TrackOperation(func() (err error) {
-		data, err = os.ReadFile(s.getPath(metadataDirectory, version))
+		data, err = os.ReadFile(path)
 		return err
 	})
 	if err != nil {
@@ -37,7 +37,15 @@ func (s *Store) openReader(version uint64) (*reader, error) {
 	if err != nil {
 		return nil, newCorruptionError(version, err)
 	}
-	file, err := s.openChunkFile(metadata.Copy)
+	return metadata, nil
+}
+
+func (s *Store) openReader(entry *entry) (*reader, error) {
+	metadata, err := s.readMetadata(entry.metadataPath, entry.Version)
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.openChunkFile(s.getContentPath(chunksDirectory, entry.content), metadata.Copy)
 	if err != nil {
 		return nil, err
 	}
@@ -45,8 +53,8 @@ func (s *Store) openReader(version uint64) (*reader, error) {
 }
 
 // openChunkFile also checks the file's size.
-func (s *Store) openChunkFile(expected Copy) (*trackedFile, error) {
-	file, err := s.openFile(s.getPath(chunksDirectory, expected.Version), os.O_RDONLY)
+func (s *Store) openChunkFile(path string, expected Copy) (*trackedFile, error) {
+	file, err := s.openFile(path, os.O_RDONLY)
 	if err != nil {
 		return nil, classifyReadError(expected.Version, err)
 	}

@@ -81,13 +81,13 @@ func (s *Store) reviewCopy(ctx context.Context, entry *entry) {
 	if !s.isDiskUsable() {
 		return
 	}
-	inspected, err := s.inspectCopy(entry.Version)
+	inspected, err := s.inspectCopy(entry)
 	if err == nil {
 		err = s.verifyCopy(entry, func([]byte) error { return ctx.Err() })
 	}
 	isConclusive := err == nil || errors.Is(err, ErrCorrupt)
 	if errors.Is(err, errIO) {
-		err = s.detectMissingFile(entry.Version, err)
+		err = s.detectMissingFile(entry, err)
 		isConclusive = s.isDiskUsable()
 	}
 	if !isConclusive {
@@ -106,7 +106,7 @@ func (s *Store) reviewCopy(ctx context.Context, entry *entry) {
 		return
 	}
 	if entry.isUninspected {
-		entry.Size, entry.sha256, entry.isUninspected = inspected.Size, inspected.sha256, false
+		entry.Size, entry.sha256, entry.isUninspected = inspected.Size, inspected.SHA256, false
 	}
 	// The open descriptors may be what fails. The garbage collector closes those that are pinned.
 	if entry.pinCount == 0 {
@@ -127,17 +127,25 @@ func (s *Store) isDiskUsable() bool {
 // CheckInodes fails if a file of the copy is missing, or so damaged that it cannot be deleted.
 // It does not follow the link to an adopted file.
 func (s *Store) CheckInodes(version uint64) error {
+	entry := s.getEntry(version)
+	if entry == nil {
+		return fs.ErrNotExist
+	}
+	return s.checkInodes(entry)
+}
+
+func (s *Store) checkInodes(entry *entry) error {
 	return s.TrackOperation(func() error {
-		_, chunkErr := os.Lstat(s.getPath(chunksDirectory, version))
-		_, metadataErr := os.Lstat(s.getPath(metadataDirectory, version))
+		_, chunkErr := os.Lstat(s.getContentPath(chunksDirectory, entry.content))
+		_, metadataErr := os.Lstat(entry.metadataPath)
 		return errors.Join(chunkErr, metadataErr)
 	})
 }
 
 // detectMissingFile turns the I/O error cause into ErrCorrupt if a file of the copy does not exist.
-func (s *Store) detectMissingFile(version uint64, cause error) error {
-	if err := s.CheckInodes(version); errors.Is(err, fs.ErrNotExist) {
-		return newCorruptionError(version, err)
+func (s *Store) detectMissingFile(entry *entry, cause error) error {
+	if err := s.checkInodes(entry); errors.Is(err, fs.ErrNotExist) {
+		return newCorruptionError(entry.Version, err)
 	}
 	return cause
 }

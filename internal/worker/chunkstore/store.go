@@ -1,19 +1,19 @@
 // Package chunkstore manages a worker's directory of chunk versions.
 //
-//	store.json          format version and cluster ID
-//	store.lock          excludes a second process
-//	chunks/<version>    the bytes of a complete copy, or a symbolic link to an adopted file
-//	metadata/<version>  its size, block checksums and key index
-//	trees/<version>     its Merkle tree, which is built if it is missing
-//	partial/<version>   the bytes of an unfinished download
-//	resume/<version>    how many leading bytes of the partial file are durable
+//	store.json                   format version and cluster ID
+//	store.lock                   excludes a second process
+//	metadata/<version>.<sha256>  a complete copy: its size, block checksums and key index
+//	chunks/<sha256>              the bytes of all such copies, or a symbolic link to an adopted file
+//	trees/<sha256>               their Merkle tree, which is built if it is missing
+//	partial/<version>            the bytes of an unfinished download
+//	resume/<version>             how many leading bytes of the partial file are durable
 //
-// A name appears in chunks/ only after its bytes and its metadata are durable,
-// and disappears before its metadata does. So after any power loss, every copy
-// in chunks/ is complete.
+// A name appears in metadata/ only after its contents and the chunk are durable,
+// and disappears before the chunk does. So after any power loss, every copy
+// in metadata/ is complete.
 //
 // All methods are safe for concurrent use, except that the caller serializes
-// OpenDownload, Commit, DeletePartial, BuildCopy, LinkCopy and Adopt for any one version.
+// OpenDownload, Commit, DeletePartial, BuildCopy, ShareCopy and Adopt for any one version.
 package chunkstore
 
 import (
@@ -27,6 +27,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -38,7 +39,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	manifestName      = "store.json"
 	lockName          = "store.lock"
@@ -80,7 +81,8 @@ type manifest struct {
 type Store struct {
 	directory string
 	lock      *flock.Flock
-	// discarded is constant after Open.
+	// discarded and blockSize are constant after Open.
+	blockSize  uint32
 	discarded  []error
 	operations operationTracker
 	// hasDiskFailed is the last result of MonitorDisk.
@@ -94,6 +96,8 @@ type Store struct {
 	// mutex guards the fields below and every entry. No file operation runs under it.
 	mutex   sync.Mutex
 	entries map[uint64]*entry
+	// contents is indexed by file name.
+	contents map[string]*content
 	// idle lists the unpinned entries with an open file, most recently used first.
 	idle      list.List
 	idleBytes int
@@ -111,7 +115,7 @@ func Open(directory string) (*Store, error) {
 	}
 	store := &Store{
 		directory: directory, lock: flock.New(filepath.Join(directory, lockName)),
-		entries: map[uint64]*entry{}, treeBuildSlot: semaphore.NewWeighted(1), maxIdleCount: getMaxIdleCount(),
+		entries: map[uint64]*entry{}, contents: map[string]*content{}, treeBuildSlot: semaphore.NewWeighted(1), maxIdleCount: getMaxIdleCount(),
 	}
 	locked, err := store.lock.TryLock()
 	if err == nil && !locked {
@@ -126,6 +130,7 @@ func Open(directory string) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", directory, classifyError(err)), store.lock.Close())
 	}
+	store.blockSize = store.measureBlockSize()
 	return store, nil
 }
 
@@ -156,10 +161,16 @@ func (s *Store) loadManifest() error {
 	if err := DecodeJSON(data, &stored); err != nil {
 		return fmt.Errorf("parse %s: %w", manifestName, err)
 	}
-	if stored.Format != formatVersion {
-		return fmt.Errorf("%s has format %d, and this release reads format %d", manifestName, stored.Format, formatVersion)
+	if stored.Format < 1 || stored.Format > formatVersion {
+		return fmt.Errorf("%s has format %d, and this release reads formats 1 to %d", manifestName, stored.Format, formatVersion)
 	}
 	s.clusterID = stored.ClusterID
+	if stored.Format < formatVersion {
+		// This only makes an earlier release refuse the directory, so a full disk can postpone it.
+		if err := s.writeManifest(s.clusterID); !IsNoSpace(err) {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -210,10 +221,12 @@ func (s *Store) ListCopies() []Copy {
 }
 
 // HasCopy reports whether ListCopies would include version.
-func (s *Store) HasCopy(version uint64) bool {
+func (s *Store) HasCopy(version uint64) bool { return s.getEntry(version) != nil }
+
+func (s *Store) getEntry(version uint64) *entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.entries[version] != nil
+	return s.entries[version]
 }
 
 // GetSHA256 returns the hash that a copy was verified against, in hexadecimal, or
@@ -227,8 +240,27 @@ func (s *Store) GetSHA256(version uint64) string {
 	return ""
 }
 
+// GetBlockSize returns the allocation unit of the directory's file system, in bytes.
+func (s *Store) GetBlockSize() uint32 { return s.blockSize }
+
+func (s *Store) measureBlockSize() uint32 {
+	// Small files can be inlined or compressed, but their inodes and directory entries need space too.
+	const minBlockSize, maxBlockSize, bytesPerStatBlock = 4 << 10, 1 << 20, 512
+	// Network file systems and ZFS report a transfer size to statfs, so this measures a small file.
+	var status syscall.Stat_t
+	if syscall.Stat(filepath.Join(s.directory, manifestName), &status) != nil {
+		return minBlockSize
+	}
+	return uint32(min(max(status.Blocks*bytesPerStatBlock, minBlockSize), maxBlockSize))
+}
+
 func (s *Store) getPath(subdirectory string, version uint64) string {
 	return filepath.Join(s.directory, subdirectory, strconv.FormatUint(version, 10))
+}
+
+// getMetadataPath takes an empty sha256 for the name in format 1.
+func (s *Store) getMetadataPath(version uint64, sha256 string) string {
+	return strings.TrimSuffix(s.getPath(metadataDirectory, version)+"."+sha256, ".")
 }
 
 func (s *Store) syncDirectory(subdirectory string) error {
@@ -243,18 +275,18 @@ func writeSynced(path string, contents []byte) error {
 	return fsync.SyncPath(path)
 }
 
-func (s *Store) removeDurably(subdirectory string, version uint64) error {
+func (s *Store) removeDurably(path string) error {
 	return s.TrackOperation(func() error {
 		// A missing directory is an error, because it can return with the file, as after an unmount.
-		directory, err := os.OpenRoot(filepath.Join(s.directory, subdirectory))
+		directory, err := os.OpenRoot(filepath.Dir(path))
 		if err != nil {
 			return err
 		}
 		defer directory.Close()
-		if err := ignoreNotExist(directory.Remove(strconv.FormatUint(version, 10))); err != nil {
-			return fmt.Errorf("delete %s: %w", s.getPath(subdirectory, version), err)
+		if err := ignoreNotExist(directory.Remove(filepath.Base(path))); err != nil {
+			return fmt.Errorf("delete %s: %w", path, err)
 		}
-		return s.syncDirectory(subdirectory)
+		return fsync.SyncPath(filepath.Dir(path))
 	})
 }
 

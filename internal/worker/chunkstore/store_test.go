@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -77,13 +78,29 @@ func requireCopy(t require.TestingT, store *Store, version uint64, expected []by
 	require.True(t, bytes.Equal(expected, actual), "contents of version %d", version)
 }
 
+func findPath(store *Store, subdirectory string, version uint64) string {
+	return workerfiles.FindPath(store.directory, subdirectory, version)
+}
+
+// listFiles replaces each copy's hash by the lowest version that has it.
 func listFiles(t *testing.T, store *Store) []string {
 	paths, err := filepath.Glob(filepath.Join(store.directory, "*", "*"))
 	require.NoError(t, err)
-	for index := range paths {
-		paths[index] = strings.TrimPrefix(paths[index], store.directory+"/")
+	replacements := []string{store.directory + "/", ""}
+	for _, held := range store.ListCopies() {
+		sha256 := store.GetSHA256(held.Version)
+		replacements = append(replacements, "."+sha256, "", sha256, fmt.Sprint(held.Version))
 	}
+	for index := range paths {
+		paths[index] = strings.NewReplacer(replacements...).Replace(paths[index])
+	}
+	slices.Sort(paths)
 	return paths
+}
+
+// generateDistinctRows differs for each version, so that no two copies share a file.
+func generateDistinctRows(size int, version uint64) []byte {
+	return generateRows(size + 200*int(version))
 }
 
 func TestDirectoryGuards(t *testing.T) {
@@ -100,9 +117,9 @@ func TestDirectoryGuards(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	manifestPath := filepath.Join(store.directory, manifestName)
-	require.NoError(t, os.WriteFile(manifestPath, []byte(`{"format":2}`), fileMode))
+	require.NoError(t, os.WriteFile(manifestPath, []byte(`{"format":3}`), fileMode))
 	_, err = Open(store.directory)
-	assert.ErrorContains(t, err, "format 2")
+	assert.ErrorContains(t, err, "format 3")
 	require.NoError(t, os.Remove(manifestPath))
 	_, err = Open(store.directory)
 	assert.ErrorContains(t, err, "store.json is missing")
@@ -215,33 +232,29 @@ func TestCrashPointsOfCommit(t *testing.T) {
 	require.NoError(t, partial.writeCheckpoint(partial.Offset()))
 	metadata, tree, err := partial.digest.finish(1, partial.file)
 	require.NoError(t, err)
-	isSynced := false
-	require.NoError(t, store.publishCopy(metadata, tree, func() error { isSynced = true; return nil }, func(path string) error {
-		assert.True(t, isSynced, "the bytes are durable before the rename")
-		image := openImage()
-		assert.Empty(t, image.ListCopies())
-		assert.Equal(t, []string{"partial/1", "resume/1"}, listFiles(t, image))
-		putCopy(t, image, 1, data)
-
-		require.NoError(t, os.Rename(store.getPath(partialDirectory, 1), path))
-		assert.Empty(t, store.ListCopies(), "the copy counts only after the directory's fsync")
+	var image *Store
+	require.NoError(t, store.publishCopy(metadata, tree, store.getPath(partialDirectory, 1), func() error {
+		assert.Empty(t, store.ListCopies())
 		image = openImage()
-		requireCopy(t, image, 1, data)
-		assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, image))
 		return nil
 	}))
+	assert.Equal(t, []string{"partial/1", "resume/1"}, listFiles(t, image), "nothing is renamed before the bytes are durable")
+	putCopy(t, image, 1, data)
+
+	image = openImage()
+	requireCopy(t, image, 1, data)
+	assert.Equal(t, []string{"chunks/1", "metadata/1", "trees/1"}, listFiles(t, image))
 	require.NoError(t, partial.closeFile())
 
-	// A delete that crashed between its two unlinks.
-	require.NoError(t, os.Remove(store.getPath(chunksDirectory, 1)))
+	// A crash between the two renames of a commit, or between the unlinks of a delete.
+	require.NoError(t, os.Remove(findPath(store, metadataDirectory, 1)))
 	assert.Empty(t, listFiles(t, openImage()))
 }
 
 func TestFailedSyncPublishesNothing(t *testing.T) {
 	store := openStore(t, t.TempDir())
-	err := store.publishCopy(&metadata{Copy: Copy{Version: 1}, blockSize: minBlockSize}, nil,
-		func() error { return &os.PathError{Op: "sync", Err: syscall.ENOSPC} },
-		func(path string) error { return os.WriteFile(path, nil, fileMode) })
+	err := store.publishCopy(&metadata{Copy: Copy{Version: 1}, blockSize: minBlockSize}, nil, store.getPath(partialDirectory, 1),
+		func() error { return &os.PathError{Op: "sync", Err: syscall.ENOSPC} })
 	assert.ErrorIs(t, err, ErrNoSpace)
 	assert.Empty(t, listFiles(t, store))
 	assert.Empty(t, store.ListCopies())
@@ -262,7 +275,7 @@ func TestDeleteWaitsForPins(t *testing.T) {
 		}
 		synctest.Wait()
 		assert.Empty(t, results)
-		assert.FileExists(t, store.getPath(chunksDirectory, 1))
+		assert.FileExists(t, findPath(store, chunksDirectory, 1))
 		assert.True(t, store.HasCopy(1))
 		assert.NoError(t, pin.WriteRange(io.Discard, 0, pin.Size()))
 		_, err = store.Pin(1)
@@ -303,7 +316,7 @@ func TestReadsRaceWithDeletes(t *testing.T) {
 func TestOpenFilesAreBounded(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	for version := range uint64(maxIdleFiles + 10) {
-		empty := metadata{Copy: Copy{Version: version}, blockSize: minBlockSize}
+		empty := metadata{Copy: Copy{Version: version}, blockSize: minBlockSize, sha256: sha256.Sum256(fmt.Append(nil, version))}
 		require.NoError(t, os.WriteFile(store.getPath(metadataDirectory, version), empty.encode(), fileMode))
 		require.NoError(t, os.WriteFile(store.getPath(chunksDirectory, version), nil, fileMode))
 	}

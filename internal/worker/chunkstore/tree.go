@@ -13,9 +13,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // A tree file is a treeHeader with its CRC-32C, and then the nodes of proof.Builder. It can
@@ -129,7 +127,7 @@ func (p *Pin) openOrBuildTree() error {
 }
 
 func (p *Pin) openTreeFile() error {
-	file, err := p.store.openFile(p.store.getPath(treesDirectory, p.entry.Version), os.O_RDONLY)
+	file, err := p.store.openFile(p.store.getContentPath(treesDirectory, p.entry.content), os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -157,7 +155,9 @@ func (p *Pin) buildTree() error {
 		return err
 	}
 	root, nodes := builder.Finish()
-	err := p.store.writeTree(p.entry.Version, encodeTree(p.entry.sha256, root, nodes))
+	p.entry.content.mutex.Lock()
+	defer p.entry.content.mutex.Unlock()
+	err := p.store.writeTree(p.entry.content, encodeTree(p.entry.sha256, root, nodes))
 	if err == nil {
 		err = p.openTreeFile()
 	}
@@ -176,43 +176,15 @@ func (s *Store) createTreesDirectory() error {
 	return err
 }
 
-// writeTree creates a new file, because the former one can be open.
-func (s *Store) writeTree(version uint64, contents []byte) error {
-	path := s.getPath(treesDirectory, version)
+// writeTree creates a new file, because the former one can be open. The caller holds the mutex of shared.
+func (s *Store) writeTree(shared *content, contents []byte) error {
+	path := s.getContentPath(treesDirectory, shared)
 	return s.TrackOperation(func() error {
 		if err := errors.Join(s.createTreesDirectory(), removeIfExists(path)); err != nil {
 			return err
 		}
 		return writeSynced(path, contents)
 	})
-}
-
-// ComputeRoot returns the root and the format of a copy. It builds a missing tree.
-func (s *Store) ComputeRoot(ctx context.Context, version uint64) (*pb.CopyRoot, error) {
-	pin, err := s.Pin(version)
-	if err != nil {
-		return nil, err
-	}
-	defer pin.Release()
-	if err := pin.waitForTree(ctx); err != nil {
-		return nil, err
-	}
-	detected, err := pin.detectFormat()
-	if err != nil {
-		return nil, err
-	}
-	return &pb.CopyRoot{Version: version, Root: bytes.Clone(pin.tree.root[:]), Format: detected}, nil
-}
-
-func (p *Pin) detectFormat() (pb.ChunkFormat, error) {
-	if p.Index() != nil {
-		return format.JSONLines, nil
-	}
-	prefix, err := format.ReadPrefix(p)
-	if format.Detect(prefix) == format.Parquet {
-		return format.Parquet, err
-	}
-	return format.Opaque, err
 }
 
 // BuildMissingTree builds the tree of a copy that has none, such as one stored by an earlier
@@ -226,14 +198,20 @@ func (s *Store) BuildMissingTree(ctx context.Context, version uint64) error {
 	}
 	defer s.treeBuildSlot.Release(1)
 	startedAt := time.Now()
-	_, err := s.ComputeRoot(ctx, version)
+	pin, err := s.Pin(version)
+	if err != nil {
+		return err
+	}
+	err = pin.waitForTree(ctx)
+	pin.Release()
 	ctxtime.Sleep(ctx, time.Since(startedAt))
 	return err
 }
 
 func (s *Store) hasTreeFile(version uint64) bool {
-	return s.TrackOperation(func() error {
-		_, err := os.Stat(s.getPath(treesDirectory, version))
+	entry := s.getEntry(version)
+	return entry != nil && s.TrackOperation(func() error {
+		_, err := os.Stat(s.getContentPath(treesDirectory, entry.content))
 		return err
 	}) == nil
 }

@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // Path returns the absolute path of the copy, for a program that reads it without
 // the block checksums. Its output is trustworthy only after a later Verify.
-func (p *Pin) Path() string { return p.store.getPath(chunksDirectory, p.entry.Version) }
+func (p *Pin) Path() string { return p.store.getContentPath(chunksDirectory, p.entry.content) }
 
 // Verify checks the whole file in a pass that starts after the call does, so it
 // covers every earlier read of Path. Concurrent calls share a pass.
@@ -22,21 +23,23 @@ func (p *Pin) Verify(ctx context.Context) error {
 	earlierPassCount := entry.startedPassCount.Load()
 	entry.verifyMutex.Lock()
 	defer entry.verifyMutex.Unlock()
-	if entry.lastSuccessfulPass > earlierPassCount {
-		return nil
+	if entry.lastSuccessfulPass <= earlierPassCount {
+		pass := entry.startedPassCount.Add(1)
+		if err := p.store.verifyCopy(entry, func([]byte) error { return ctx.Err() }); err != nil {
+			return err
+		}
+		entry.lastSuccessfulPass = pass
 	}
-	pass := entry.startedPassCount.Add(1)
-	if err := p.store.verifyCopy(entry, func([]byte) error { return ctx.Err() }); err != nil {
-		return err
+	if entry.content.replacementCount.Load() != p.replacementCount || p.replacementCount%2 == 1 {
+		return fmt.Errorf("the file of version %d was damaged, and has been replaced during the read", entry.Version)
 	}
-	entry.lastSuccessfulPass = pass
 	return nil
 }
 
 // verifyCopy reads a whole copy. It opens both files anew, because a cached
 // reader would hide damage to the metadata file and the loss of either file.
 func (s *Store) verifyCopy(entry *entry, consume func(data []byte) error) error {
-	reader, err := s.openReader(entry.Version)
+	reader, err := s.openReader(entry)
 	if err == nil {
 		err = reader.readRange(0, reader.Size, consume)
 		reader.file.Close()
@@ -63,9 +66,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond float64, pause time.Du
 }
 
 func (s *Store) scrubCopy(ctx context.Context, version uint64, limiter *rate.Limiter) error {
-	s.mutex.Lock()
-	entry := s.entries[version]
-	s.mutex.Unlock()
+	entry := s.getEntry(version)
 	if entry == nil {
 		return nil
 	}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
@@ -72,8 +72,8 @@ func (f fixture) sendRequest(method, path, body string, headers ...string) *http
 	return recorder
 }
 
-func (f fixture) damageByte(t *testing.T, version string, offset int64) {
-	file, err := os.OpenFile(filepath.Join(f.directory, "chunks", version), os.O_WRONLY, 0)
+func (f fixture) damageByte(t *testing.T, version uint64, offset int64) {
+	file, err := os.OpenFile(workerfiles.FindPath(f.directory, "chunks", version), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer file.Close()
 	_, err = file.WriteAt([]byte{'X'}, offset)
@@ -130,13 +130,13 @@ func TestErrorStatuses(t *testing.T) {
 func TestCorruptionFailsOrAbortsResponse(t *testing.T) {
 	object, reports := generateRows(0, 5000), make(chan uint64, 2)
 	f := newFixture(t, queryserver.Config{OnCorrupt: func(version uint64, _ error) { reports <- version }}, object, object)
-	f.damageByte(t, "1", 10)
+	f.damageByte(t, 1, 10)
 	response := f.sendRequest(http.MethodGet, "1", "", "Range", "bytes=0-99")
 	assert.Equal(t, workerapi.StatusCorrupt, response.Code)
 	assert.Empty(t, response.Header().Get("Content-Length")+response.Header().Get("Content-Range"))
 	assert.EqualValues(t, 1, <-reports)
 
-	f.damageByte(t, "2", 400_000)
+	f.damageByte(t, 2, 400_000)
 	server := httptest.NewServer(f)
 	defer server.Close()
 	aborted, err := http.Get(server.URL + workerapi.GetVersionPath(2))
@@ -225,7 +225,7 @@ func TestEngineProxy(t *testing.T) {
 	assert.Equal(t, http.StatusBadGateway, f.sendRequest(http.MethodPost, path, "gone").Code)
 	assert.Equal(t, http.StatusBadGateway, f.sendRequest(http.MethodPost, path, "truncated").Code)
 	assert.Contains(t, f.sendRequest(http.MethodPost, path, strings.Repeat("x", queryserver.MaxQuerySize+1)).Body.String(), "limit of 4 MiB")
-	f.damageByte(t, "2", 0)
+	f.damageByte(t, 2, 0)
 	assert.Equal(t, workerapi.StatusCorrupt, f.sendRequest(http.MethodPost, "2/query?from=0&to=1", "count").Code)
 
 	_, err := queryserver.New(queryserver.Config{EngineURL: "engine:9000"})

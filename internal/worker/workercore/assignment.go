@@ -175,7 +175,7 @@ func (c *Core) applyEntry(entry *pb.AssignmentEntry) {
 	if held.state != stateNone {
 		c.session.entryCount--
 	}
-	held.state, held.needsRoot = entry.State, entry.NeedsRoot
+	held.state = entry.State
 	if held.state != stateNone {
 		c.session.entryCount++
 		held.replaced = entry.Replaced
@@ -192,7 +192,7 @@ func (c *Core) discardAssignment() {
 	c.stream.synchronized, c.stream.pages, c.stream.firstPage = false, nil, nil
 	for _, version := range slices.Sorted(maps.Keys(c.replicas)) {
 		held := c.replicas[version]
-		held.state, held.needsRoot = stateNone, false
+		held.state = stateNone
 		c.reconcile(version, held)
 	}
 }

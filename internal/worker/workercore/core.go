@@ -5,7 +5,7 @@
 // The driver must:
 //  1. call StreamOpened, Receive and StreamClosed for the control stream, and
 //     reopen the stream whenever it closes;
-//  2. answer every Fetch, Verify, Delete and ComputeRoot of Output;
+//  2. answer every Fetch, Verify and Delete of Output;
 //  3. call Tick at NextDeadline, which any event can change.
 package workercore
 
@@ -13,8 +13,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -50,8 +48,6 @@ type Copy struct {
 	Version uint64
 	Size    int64
 	SHA256  string
-	// SharedInode is that of the file if it has several hard links, and otherwise zero.
-	SharedInode uint64
 	// IsUnreadable lets a Partial of the same version resume.
 	IsUnreadable bool
 }
@@ -93,14 +89,12 @@ type Core struct {
 
 	replicas map[uint64]replica
 	contents contentIndex
-	// linkCounts holds the number of replicas in each link group.
-	linkCounts    map[uint32]int
-	lastLinkGroup uint32
-	// usedBytes is the sum of all charges, one for each link group; transientBytes, of patches
+	// referenceCounts holds the number of replicas that use each file.
+	referenceCounts map[sharedFile]int32
+	// usedBytes is the sum of all charges, one for each shared file; transientBytes, of patches
 	// and of the files being deleted.
 	usedBytes, transientBytes int64
 	reporter                  reporter
-	roots                     btree.Map[uint64, *pb.CopyRoot]
 	diskError                 string
 	peerFaults                []peerFault
 
@@ -154,7 +148,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		highestNumber:    config.Number,
 		revokedNodes:     config.RevokedNodes,
 		replicas:         make(map[uint64]replica, len(config.Copies)),
-		linkCounts:       map[uint32]int{},
+		referenceCounts:  map[sharedFile]int32{},
 		downloads:        map[uint64]*download{},
 		budget:           budget{startedAt: now},
 		contents:         make(contentIndex, 0, len(config.Copies)),
@@ -183,10 +177,13 @@ func New(config Config, output Output, now time.Duration) *Core {
 		delete(c.downloads, held.Version)
 	}
 	slices.SortFunc(c.contents, compareContentKeys)
-	for _, held := range c.replicas {
-		c.usedBytes += held.charge + held.shadowed.charge
+	for version, held := range c.replicas {
+		c.usedBytes += c.getSpace(held.charge) + c.getSpace(held.shadowed.charge)
+		if held.file == fileComplete {
+			c.shareFile(&held)
+			c.replicas[version] = held
+		}
 	}
-	c.loadLinkGroups(config.Copies)
 	c.startSession(now)
 	return c
 }

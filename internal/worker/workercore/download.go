@@ -156,9 +156,6 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 		d.isOrderedDuringPause = c.settings.PauseDownloads
 		d.failure, d.hasFailedVerification, d.objectError, d.failedMethods = nil, false, "", [methodCount]bool{}
 	}
-	if !order.NeedsLink && d.failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK {
-		d.failure = nil
-	}
 	if isNewOrder || previous.GetSource().GetId() != order.Source.GetId() {
 		d.selectPlannedSource()
 	}
@@ -171,7 +168,7 @@ func (c *Core) beginVerify(d *download) {
 	d.verifying = true
 	c.verifying = append(c.verifying, d)
 	c.reconcile(d.version, c.replicas[d.version])
-	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases, NeedsRoot: c.replicas[d.version].needsRoot})
+	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases})
 }
 
 // VerifyProgressed says that a patch has written, or a link has read, byteCount bytes in total.
@@ -194,6 +191,7 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 	case fault == FaultNone:
 		held.file, held.fingerprint = fileComplete, nodeprotocol.ComputeFingerprint(d.order.Chunk.Sha256)
 		c.contents.insert(held.fingerprint, version)
+		c.shareFile(&held)
 		c.setPatchCharge(d, 0)
 		c.setShadowedCharge(&held, 0)
 		held.shadowed.file = fileNone

@@ -1,7 +1,6 @@
 package workercore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -34,10 +33,10 @@ func (h *harness) reserveFile(version uint64, size int64) *testFile {
 
 func (h *harness) checkCapacity() {
 	var used int64
-	isCounted := map[*testFile]bool{}
+	isCounted := map[string]bool{}
 	for _, file := range h.files {
-		if inode := cmp.Or(file.inode, file); !isCounted[inode] {
-			used, isCounted[inode] = used+file.size+file.patchSize, true
+		if file.sha256 == "" || !isCounted[file.sha256] {
+			used, isCounted[file.sha256] = used+file.size+file.patchSize, true
 		}
 	}
 	require.LessOrEqual(h.t, used, h.spec.Capacity, "capacity")
@@ -162,21 +161,12 @@ func (h *harness) CancelFetch(version uint64) {
 	}
 }
 
-func newTestRoot(version uint64) *pb.CopyRoot {
-	return &pb.CopyRoot{Version: version, Root: []byte{byte(version)}}
-}
-
-func (h *harness) ComputeRoot(version uint64) {
-	h.rootRequests = append(h.rootRequests, version)
-	h.scheduleEvent(h.verifyTime, func() { h.core.RootComputed(newTestRoot(version), h.now) })
-}
-
 func (h *harness) Verify(request VerifyRequest) {
 	h.beginOperation(request.Version)
 	if request.Method == VerifyLink && h.files[request.Bases[0]] != nil {
 		require.Nil(h.t, h.files[request.Version])
-		base := h.files[request.Bases[0]]
-		h.files[request.Version] = &testFile{inode: cmp.Or(base.inode, base)}
+		h.files[request.Bases[0]].sha256 = request.Order.Chunk.Sha256
+		h.files[request.Version] = &testFile{sha256: request.Order.Chunk.Sha256}
 	}
 	file := h.reserveFile(request.Version, request.Order.Chunk.Size)
 	h.verifications = append(h.verifications, request)
@@ -190,7 +180,7 @@ func (h *harness) Verify(request VerifyRequest) {
 		fault := h.getVerifyFault(request)
 		if file.complete = fault == FaultNone; file.complete {
 			h.completedAt[request.Version], file.patchSize = h.now, 0
-			h.core.RootComputed(newTestRoot(request.Version), h.now)
+			file.sha256 = request.Order.Chunk.Sha256
 		}
 		delete(h.operations, request.Version)
 		h.core.VerifyFinished(request.Version, fault, "injected fault", h.now)

@@ -32,8 +32,8 @@ type testFile struct {
 	size, length           int64
 	patchSize, patchLength int64
 	complete, deleting     bool
-	// inode is the first file of the hard link's inode, or nil if the file is no link.
-	inode *testFile
+	// sha256 is set once the file has the name that all copies with its bytes share.
+	sha256 string
 }
 
 type transfer struct {
@@ -73,7 +73,6 @@ type harness struct {
 	transfers     []transfer
 	requests      []FetchRequest
 	verifications []VerifyRequest
-	rootRequests  []uint64
 	deletes       []DeleteCause
 	completedAt   map[uint64]time.Duration
 

@@ -91,7 +91,7 @@ func TestIdenticalCopyIsLinkedUnlessDropping(t *testing.T) {
 		h.measureDownload(2, newOrder(1, baseSize, reasonChange))
 		assert.Equal(t, expected, h.verifications[0].Method, state)
 		assert.Equal(t, expected == VerifyLink, len(h.requests) == 0)
-		assert.Equal(t, map[Method]int64{VerifyLink: baseSize, VerifyDownload: 2 * baseSize}[expected], h.core.GetStatus().UsedBytes)
+		assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes)
 	}
 }
 
@@ -120,13 +120,14 @@ func TestFailedLinkIsNotDownloadedBeyondCapacity(t *testing.T) {
 	assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes)
 }
 
-func TestRestartChargesEachInodeOnce(t *testing.T) {
+func TestRestartChargesTheBlocksOfEachFileOnce(t *testing.T) {
 	h := newHarness(t, 1<<40, testRate)
+	h.spec.BlockSize = 4096
 	config := Config{Spec: h.spec}
-	for index, inode := range []uint64{7, 7, 8, 0, 0} {
-		config.Copies = append(config.Copies, Copy{Version: uint64(index + 1), Size: baseSize, SHA256: formatHash(1), SharedInode: inode})
+	for index, content := range []uint64{7, 7, 8} {
+		config.Copies = append(config.Copies, Copy{Version: uint64(index + 1), Size: 100, SHA256: formatHash(content)})
 	}
-	assert.EqualValues(t, 4*baseSize, New(config, h, 0).GetStatus().UsedBytes)
+	assert.EqualValues(t, 2*3*4096, New(config, h, 0).GetStatus().UsedBytes)
 }
 
 func TestFailedBuildOfWithdrawnPatchDoesNotBlameObject(t *testing.T) {
@@ -158,18 +159,9 @@ func TestFailedLinkDownloadsNothingWhileDownloadsArePaused(t *testing.T) {
 	assert.ElementsMatch(t, []uint64{2, 3}, h.report.Complete)
 }
 
-// The scheduler charges baseSize for both versions while the order has needs_link.
-func TestFailedLinkStaysWithinItsCharge(t *testing.T) {
+func TestDownloadAfterAFailedLinkIsChargedOnce(t *testing.T) {
 	h := startHolder(t, 3*baseSize)
 	h.getVerifyFault = func(request VerifyRequest) Fault { return map[Method]Fault{VerifyLink: FaultDisk}[request.Method] }
-	linkOrder, chargedOrder := newOrder(1, baseSize, reasonChange), newOrder(1, baseSize, reasonChange)
-	linkOrder.NeedsLink = true
-	h.assignOrder(2, linkOrder)
-	h.advanceTime(time.Minute)
-	assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes, "the download that replaces a link is uncharged")
-	if assert.Len(t, h.report.Failures, 1) {
-		assert.Equal(t, pb.FailureKind_FAILURE_KIND_LINK, h.report.Failures[0].Kind)
-	}
-	h.measureDownload(2, chargedOrder)
-	assert.EqualValues(t, 2*baseSize, h.core.GetStatus().UsedBytes)
+	h.measureDownload(2, newOrder(1, baseSize, reasonChange))
+	assert.EqualValues(t, baseSize, h.core.GetStatus().UsedBytes)
 }

@@ -32,9 +32,6 @@ type Output interface {
 	// DeleteFinished answers it once the reads in flight have ended and the removal
 	// is durable; the driver retries until then.
 	Delete(version uint64, cause DeleteCause)
-	// ComputeRoot asks for the root and the format of a complete copy. RootComputed
-	// answers it, unless the copy is lost first.
-	ComputeRoot(version uint64)
 }
 
 // FetchRequest names a range of a version and its source.
@@ -79,8 +76,6 @@ type VerifyRequest struct {
 	Method  Method
 	// Bases holds the copy to link, or the copies that the patch refers to.
 	Bases []uint64
-	// NeedsRoot asks for a RootComputed just before a successful VerifyFinished.
-	NeedsRoot bool
 }
 
 // Method is where a Verify gets the bytes of a copy.

@@ -122,19 +122,18 @@ func (c *Core) needsStartJitter(d *download) bool {
 func (c *Core) reserveCapacity(d *download, now time.Duration) bool {
 	held := c.replicas[d.version]
 	size := d.order.Chunk.Size
-	excess := c.usedBytes - held.charge + size - c.spec.Capacity
+	excess := c.usedBytes - c.getSpace(held.charge) + c.getSpace(size) - c.spec.Capacity
 	switch {
 	case held.file == filePartial && held.charge == size:
 		return true
 	case c.canLink(d):
 		held.file = filePartial
 		c.setCharge(&held, size)
-		c.joinLinkGroup(&held, d.bases[0])
-	case d.order.NeedsLink:
-		d.fail(pb.FailureKind_FAILURE_KIND_LINK, fmt.Sprintf("the hard link failed, and the scheduler has not reserved %d bytes for a download", size))
+		held.fingerprint = c.replicas[d.bases[0]].fingerprint
+		c.shareFile(&held)
 	case excess > c.transientBytes:
 		d.fail(pb.FailureKind_FAILURE_KIND_DISK,
-			fmt.Sprintf("a chunk of %d bytes does not fit: %d bytes of capacity %d are in use", size, c.usedBytes-held.charge, c.spec.Capacity))
+			fmt.Sprintf("a chunk of %d bytes does not fit: %d bytes of capacity %d are in use", size, c.usedBytes-c.getSpace(held.charge), c.spec.Capacity))
 	case excess > 0:
 		d.lastError, d.retries.retryAt = "waiting for deletions to free capacity", now+c.settings.Cycle
 		return false

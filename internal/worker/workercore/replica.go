@@ -20,8 +20,8 @@ const (
 // replica is the entry and the file of one version. It has no pointers, so the
 // garbage collector does not scan the map.
 type replica struct {
-	// charge is the file's share of the capacity: the full size once its download
-	// has started.
+	// charge is the size for which the file counts against the capacity: the full size once its
+	// download has started.
 	charge int64
 	// fingerprint identifies the SHA-256 of a complete copy.
 	fingerprint uint64
@@ -29,9 +29,8 @@ type replica struct {
 	state       pb.ReplicaState
 	file        fileState
 	replaced    bool
-	needsRoot   bool
-	// linkGroup is zero unless the file is or was shared; see links.go.
-	linkGroup uint32
+	// isShared means that Core.referenceCounts includes the replica.
+	isShared bool
 	// difference is the report list that holds the version.
 	difference difference
 }
@@ -41,12 +40,6 @@ func (r replica) matches(chunk *pb.ChunkSpec) bool {
 }
 
 func (r replica) awaitsDelete() bool { return r.state == stateDropping || r.state == stateCancelling }
-
-func (c *Core) setCharge(held *replica, charge int64) {
-	c.leaveLinkGroup(held)
-	c.usedBytes += charge - held.charge
-	held.charge = charge
-}
 
 // reconcile stores held as the version's replica, and derives everything that
 // depends on it: deletions, the queue and the report. Every change of a replica
@@ -76,7 +69,6 @@ func (c *Core) reconcile(version uint64, held replica) {
 	if d != nil {
 		c.reconcileDownload(d, held)
 	}
-	c.reconcileRoot(version, held, d != nil && d.verifying)
 	c.reporter.setDifference(version, &held)
 	if held.state == stateNone && held.file == fileNone {
 		delete(c.replicas, version)
@@ -111,7 +103,7 @@ func (c *Core) beginDelete(version uint64, held *replica, cause DeleteCause) {
 		c.contents.remove(held.fingerprint, version)
 	}
 	held.file = fileDeleting
-	c.transientBytes += held.charge
+	c.transientBytes += c.getSpace(held.charge)
 	if d := c.downloads[version]; d != nil {
 		d.resetProgress()
 	}
@@ -127,7 +119,7 @@ func (c *Core) DeleteFinished(version uint64, now time.Duration) {
 	if d := c.downloads[version]; d != nil {
 		c.setPatchCharge(d, 0)
 	}
-	c.transientBytes -= held.charge
+	c.transientBytes -= c.getSpace(held.charge)
 	c.setCharge(&held, 0)
 	held.file = fileNone
 	c.reconcile(version, held)

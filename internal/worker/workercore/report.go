@@ -150,7 +150,7 @@ func (c *Core) addDifferences(report *pb.WorkerReport) {
 	for _, version := range listVersions(&c.reporter.failed, report) {
 		report.Failures = append(report.Failures, c.downloads[version].failure)
 	}
-	report.Roots, report.Progress = c.listRoots(), c.listProgress()
+	report.Progress = c.listProgress()
 }
 
 func (c *Core) listProgress() []*pb.DownloadProgress {

@@ -10,25 +10,6 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func TestRootIsReportedWithCompletion(t *testing.T) {
-	h := startIdleWorker(t)
-	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateAssigned, NeedsRoot: true, Download: newOrder(1, 100, reasonChange)}))
-	h.advanceUntil(func() bool { return len(h.report.Complete) > 0 })
-	assert.Equal(t, []*pb.CopyRoot{newTestRoot(1)}, h.report.Roots)
-	assert.Empty(t, h.rootRequests)
-}
-
-func TestRootOfStoredCopyIsReportedWhileNeeded(t *testing.T) {
-	h := startHolder(t, 1<<40)
-	h.sendAssignment(h.commitEntry(&pb.AssignmentEntry{Version: 1, State: stateListed, NeedsRoot: true}))
-	h.advanceTime(time.Minute)
-	assert.Equal(t, []*pb.CopyRoot{newTestRoot(1)}, h.report.Roots)
-	assert.Equal(t, []uint64{1}, h.rootRequests)
-	h.setState(1, stateListed)
-	h.advanceTime(time.Minute)
-	assert.Empty(t, h.report.Roots)
-}
-
 func TestDiskErrorFailsHungDownloadUntilRecovery(t *testing.T) {
 	h := startIdleWorker(t)
 	h.verifyTime = time.Hour

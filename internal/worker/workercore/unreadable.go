@@ -30,6 +30,7 @@ func (c *Core) reconcileShadowedCopy(version uint64, held *replica) {
 	held.shadowed, held.file, held.charge = shadowedCopy{}, shadowed.file, shadowed.charge
 	if held.file == fileComplete {
 		c.contents.insert(held.fingerprint, version)
+		c.shareFile(held)
 	}
 	if held.file == fileDeleting {
 		c.beginDelete(version, held, DeleteCorrupt)
@@ -42,7 +43,7 @@ func (c *Core) abortReplacement(version uint64, held *replica, next fileState) {
 }
 
 func (c *Core) setShadowedCharge(held *replica, charge int64) {
-	c.usedBytes += charge - held.shadowed.charge
+	c.usedBytes += c.getSpace(charge) - c.getSpace(held.shadowed.charge)
 	held.shadowed.charge = charge
 }
 
@@ -53,7 +54,7 @@ func (c *Core) CopyUnreadable(version uint64, now time.Duration) bool {
 		return false
 	}
 	c.contents.remove(held.fingerprint, version)
-	c.leaveLinkGroup(&held)
+	c.unshareFile(&held)
 	held.file = fileUnreadable
 	c.reconcile(version, held)
 	c.finishEvent(now)
@@ -68,14 +69,16 @@ func (c *Core) CopyRecovered(recovered Copy, now time.Duration) {
 	case held.shadowed.file == fileUnreadable:
 		c.setShadowedCharge(&held, recovered.Size)
 		c.abortReplacement(recovered.Version, &held, fileComplete)
+		held.fingerprint = fingerprint
 	case held.file == fileUnreadable:
 		held.file = fileComplete
 		c.setCharge(&held, recovered.Size)
 		c.contents.insert(fingerprint, recovered.Version)
+		held.fingerprint = fingerprint
+		c.shareFile(&held)
 	default:
 		return
 	}
-	held.fingerprint = fingerprint
 	c.reconcile(recovered.Version, held)
 	c.finishEvent(now)
 }

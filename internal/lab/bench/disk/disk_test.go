@@ -2,6 +2,7 @@ package disk_test
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -20,6 +21,28 @@ func writeFile(t *testing.T, path string, size int) {
 	require.NoError(t, os.WriteFile(path, make([]byte, size), 0o644))
 }
 
+func writeCopy(t *testing.T, directory string, version uint64, sha256 string, size int) {
+	writeFile(t, directory+"/chunks/"+sha256, size)
+	writeFile(t, fmt.Sprintf("%s/metadata/%d.%s", directory, version, sha256), 0)
+}
+
+func TestSharedFileCountsOnceAgainstCapacity(t *testing.T) {
+	for secondHash, expectedViolationCount := range map[string]int{"first": 0, "second": 1} {
+		directory := t.TempDir()
+		log, err := eventlog.Open(checker.Header{Cycle: 1, GraceWindow: 1, MaxQueryDuration: 1}, nil)
+		require.NoError(t, err)
+		log.Record(checker.Event{Worker: &checker.Worker{Name: "w", Capacity: 150}})
+		scanner := disk.NewScanner(log, func(string, uint64) {})
+		scanner.AddWorker("w", directory, 150)
+		writeCopy(t, directory, 1, "first", 100)
+		writeCopy(t, directory, 2, secondHash, 100)
+		require.NoError(t, scanner.Scan("w"))
+		result, err := log.Close()
+		require.NoError(t, err)
+		assert.EqualValues(t, expectedViolationCount, *result.Violations["P7"], secondHash)
+	}
+}
+
 func TestScannerTellsDeletionsFromInjectedLosses(t *testing.T) {
 	for _, isInjected := range []bool{false, true} {
 		directory := filepath.Join(t.TempDir(), "w")
@@ -34,9 +57,8 @@ func TestScannerTellsDeletionsFromInjectedLosses(t *testing.T) {
 		writeFile(t, directory+"/partial/7", 10)
 		oldCopy, err := disk.Copy(directory)
 		require.NoError(t, err)
-		writeFile(t, directory+"/chunks/7", 100)
+		writeCopy(t, directory, 7, "hash7", 100)
 		writeFile(t, directory+"/partial/8", 50)
-		writeFile(t, directory+"/metadata/7", 1000)
 		require.NoError(t, scanner.Scan("w"))
 		assert.Equal(t, []uint64{7}, downloaded)
 		assert.True(t, scanner.HasCopy("w", 7))
@@ -65,22 +87,24 @@ func TestScannerCountsEachWrittenByteOnce(t *testing.T) {
 	scanner := disk.NewScanner(log, func(string, uint64) {})
 	scanner.AddWorker("w", directory, 1000)
 	writeFile(t, directory+"/partial/7", 10)
-	writeFile(t, directory+"/chunks/6", 300)
+	writeCopy(t, directory, 6, "hash6", 300)
 	require.NoError(t, scanner.Scan("w"))
 	require.NoError(t, os.Remove(directory+"/partial/7"))
-	require.NoError(t, os.Remove(directory+"/chunks/6"))
-	writeFile(t, directory+"/chunks/7", 100)
+	require.NoError(t, os.Remove(directory+"/chunks/hash6"))
+	writeFile(t, directory+"/chunks/hash7", 100)
+	require.NoError(t, scanner.Scan("w"))
+	writeCopy(t, directory, 7, "hash7", 100)
 	require.NoError(t, scanner.Scan("w"))
 	_, err = log.Close()
 	require.NoError(t, err)
-	assert.Regexp(t, `"written":310\b.*\n.*"written":90,"previous_started":[1-9]`, history.String())
+	assert.Regexp(t, `"written":310\b.*\n.*\n.*"written":90,"previous_started":[1-9]`, history.String())
 }
 
 func TestFlipByteChangesExactlyOneByte(t *testing.T) {
 	directory := t.TempDir()
-	writeFile(t, directory+"/chunks/7", 100)
+	writeCopy(t, directory, 7, "hash7", 100)
 	require.NoError(t, disk.FlipByte(directory, 7, rand.New(rand.NewPCG(1, 2))))
-	content, err := os.ReadFile(directory + "/chunks/7")
+	content, err := os.ReadFile(directory + "/chunks/hash7")
 	require.NoError(t, err)
 	assert.ElementsMatch(t, append(make([]byte, 99), 0xff), content)
 }

@@ -7,14 +7,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
+
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
 func getCopyPath(directory string, version uint64) string {
-	return filepath.Join(directory, completeDirectory, strconv.FormatUint(version, 10))
+	return workerfiles.FindPath(directory, completeDirectory, version)
 }
 
-// IsSameFile tells whether two versions in a worker's directory are hard links to one file.
+// IsSameFile tells whether two versions in a worker's directory share one file.
 func IsSameFile(directory string, version, otherVersion uint64) bool {
 	info, err := os.Stat(getCopyPath(directory, version))
 	otherInfo, otherErr := os.Stat(getCopyPath(directory, otherVersion))

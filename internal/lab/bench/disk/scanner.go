@@ -17,9 +17,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
+	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
-// The directories of a worker that hold chunk bytes, in files named by version.
+// The directories of a worker that hold chunk bytes.
 const (
 	completeDirectory = "chunks"
 	partialDirectory  = "partial"
@@ -43,6 +44,8 @@ type directory struct {
 	mutex sync.Mutex
 	// sizes holds the complete files, by version.
 	sizes map[uint64]int64
+	// fileSizes holds them by name. Versions with the same bytes share a file.
+	fileSizes map[string]int64
 	// allSizes holds the partial files too.
 	allSizes      map[uint64]int64
 	started       checker.Time
@@ -197,42 +200,53 @@ func subtractKeys(all, excluded map[uint64]int64) (versions []uint64) {
 	return versions
 }
 
-// readFiles reads the partial files first, so that one which is renamed meanwhile
-// is seen twice, which its version reveals, and not missed.
+// readFiles reads the directories in the order in which a download passes through them, so
+// that one which is completed meanwhile is not missed.
 func (d *directory) readFiles() error {
-	partial, err := readSizes(filepath.Join(d.path, partialDirectory), nil)
-	if err != nil {
+	partialSizes, partialErr := readSizes(filepath.Join(d.path, partialDirectory), nil)
+	chunkPaths, metadataErr := workerfiles.ListChunkPaths(d.path)
+	fileSizes, chunksErr := readSizes(filepath.Join(d.path, completeDirectory), d.fileSizes)
+	if err := errors.Join(partialErr, metadataErr, chunksErr); err != nil {
 		return err
 	}
-	complete, err := readSizes(filepath.Join(d.path, completeDirectory), d.sizes)
-	if err != nil {
-		return err
+	previousSizes, unreferenced := d.allSizes, maps.Clone(fileSizes)
+	d.sizes, d.fileSizes, d.bytes, d.isDownloading = map[uint64]int64{}, fileSizes, 0, false
+	for version, path := range chunkPaths {
+		if size, exists := fileSizes[filepath.Base(path)]; exists {
+			d.sizes[version] = size
+			delete(unreferenced, filepath.Base(path))
+		}
 	}
-	d.sizes, d.bytes, d.isDownloading = complete, 0, len(partial) > 0
-	maps.Copy(partial, complete)
-	d.allSizes = partial
-	for _, size := range partial {
+	d.allSizes = map[uint64]int64{}
+	if len(unreferenced) > 0 {
+		// A download's file gets its new name before its metadata does, and is not written again.
+		maps.Copy(d.allSizes, previousSizes)
+	}
+	for name, size := range partialSizes {
+		version, err := strconv.ParseUint(name, 10, 64)
+		if _, isComplete := d.sizes[version]; err == nil && !isComplete {
+			d.allSizes[version], d.bytes, d.isDownloading = size, d.bytes+size, true
+		}
+	}
+	maps.Copy(d.allSizes, d.sizes)
+	for _, size := range fileSizes {
 		d.bytes += size
 	}
 	return nil
 }
 
 // readSizes does not stat the files whose size is known.
-func readSizes(path string, known map[uint64]int64) (map[uint64]int64, error) {
+func readSizes(path string, known map[string]int64) (map[string]int64, error) {
 	entries, err := os.ReadDir(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	sizes := make(map[uint64]int64, len(entries))
+	sizes := make(map[string]int64, len(entries))
 	for _, entry := range entries {
-		version, err := strconv.ParseUint(entry.Name(), 10, 64)
-		if err != nil {
-			continue
-		}
-		if size, isKnown := known[version]; isKnown {
-			sizes[version] = size
+		if size, isKnown := known[entry.Name()]; isKnown {
+			sizes[entry.Name()] = size
 		} else if info, err := entry.Info(); err == nil {
-			sizes[version] = info.Size()
+			sizes[entry.Name()] = info.Size()
 		}
 	}
 	return sizes, nil

@@ -253,7 +253,10 @@ func (w *linkWriter) Write(data []byte) (written int, err error) {
 			return written, err
 		}
 		count, err = w.ResponseWriter.Write(part)
-		w.byteCount += int64(count)
+		// If the first write fails, the worker had closed the connection, and count is only what was buffered.
+		if err == nil || w.byteCount > 0 {
+			w.byteCount += int64(count)
+		}
 	}
 	return written, err
 }

@@ -5,12 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -18,9 +14,9 @@ import (
 // directReadSize is large enough for one read at a time to saturate a disk.
 const directReadSize = 4 << 20
 
-// LinkCopy makes a hard link to the only base of build, which has the order's bytes. It reads
+// ShareCopy makes a copy that refers to the file of the only base of build, which has the order's bytes. It reads
 // them all, because the new copy counts toward a floor and the base may have been damaged.
-func (s *Store) LinkCopy(ctx context.Context, build Build) error {
+func (s *Store) ShareCopy(ctx context.Context, build Build) error {
 	order := build.Order
 	pin, err := s.pinContents(build.Bases[0], order.Chunk.Sha256)
 	if err != nil {
@@ -30,36 +26,36 @@ func (s *Store) LinkCopy(ctx context.Context, build Build) error {
 	if pin.Size() != order.Chunk.Size {
 		return fmt.Errorf("%w: it has %d bytes, expected %d", ErrInvalidObject, pin.Size(), order.Chunk.Size)
 	}
-	if err := s.verifyOnDisk(ctx, build.Bases[0], build.OnProgress); err != nil {
+	if err := s.verifyOnDisk(ctx, pin.Path(), pin.reader.metadata, build.OnProgress); err != nil {
 		return s.recordFailure(pin.entry, err)
 	}
 	describe := pin.recomputeMetadata
 	if pin.isValidFor(order) {
 		describe = pin.cloneMetadata
 	}
-	described, tree, err := describe(ctx, build.Version, order)
+	described, err := describe(ctx, build.Version, order)
 	if err != nil {
 		return err
 	}
-	return s.publishCopy(described, tree, func() error { return nil }, func(path string) error { return os.Link(pin.Path(), path) })
-}
-
-// GetSharedInode returns the inode of the version's file, or zero unless it is known to have several hard links.
-func (s *Store) GetSharedInode(version uint64) uint64 {
-	var status unix.Stat_t
-	if err := unix.Lstat(s.getPath(chunksDirectory, version), &status); err != nil || status.Nlink < 2 {
-		return 0
+	if err := s.deleteUnreadableCopy(build.Version, func() error { return nil }); err != nil {
+		return err
 	}
-	return status.Ino
+	return s.addEntry(described, func(shared *content) error {
+		if shared != pin.entry.content {
+			return fmt.Errorf("the file of version %d could not be given its name of format %d", build.Bases[0], formatVersion)
+		}
+		return nil
+	})
 }
 
-// verifyOnDisk checks every block of the version's current file, past the page cache.
-func (s *Store) verifyOnDisk(ctx context.Context, version uint64, onProgress func(byteCount int64)) error {
-	reader, err := s.openReader(version)
+// verifyOnDisk checks every block of the file at path, past the page cache. onProgress may be nil.
+func (s *Store) verifyOnDisk(ctx context.Context, path string, metadata *metadata, onProgress func(byteCount int64)) error {
+	file, err := s.openChunkFile(path, metadata.Copy)
 	if err != nil {
 		return err
 	}
-	defer reader.closeFiles()
+	defer file.Close()
+	reader := &reader{metadata: metadata, file: file}
 	buffer := make([]byte, min(directReadSize, reader.Size))
 	for offset := int64(0); offset < reader.Size && ctx.Err() == nil; offset += directReadSize {
 		data := buffer[:min(directReadSize, reader.Size-offset)]
@@ -69,7 +65,9 @@ func (s *Store) verifyOnDisk(ctx context.Context, version uint64, onProgress fun
 		if err := reader.verifyBlocks(data, offset); err != nil {
 			return err
 		}
-		onProgress(offset + int64(len(data)))
+		if onProgress != nil {
+			onProgress(offset + int64(len(data)))
+		}
 	}
 	return ctx.Err()
 }
@@ -92,23 +90,20 @@ func (p *Pin) isValidFor(order *pb.DownloadOrder) bool {
 	return index.Entries[0].Key >= chunk.Start && index.LastKey < chunk.End
 }
 
-func (p *Pin) cloneMetadata(ctx context.Context, version uint64, order *pb.DownloadOrder) (*metadata, []byte, error) {
+func (p *Pin) cloneMetadata(ctx context.Context, version uint64, order *pb.DownloadOrder) (*metadata, error) {
 	if err := p.waitForTree(ctx); err != nil {
-		return nil, nil, err
-	}
-	nodes, err := io.ReadAll(io.NewSectionReader(p.tree.nodes, 0, proof.GetTreeSize(p.Size())))
-	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	cloned := *p.reader.metadata
 	cloned.Version = version
-	return &cloned, encodeTree(cloned.sha256, p.tree.root, nodes), checkRoot(p.tree.root, order.Chunk)
+	return &cloned, checkRoot(p.tree.root, order.Chunk)
 }
 
-func (p *Pin) recomputeMetadata(ctx context.Context, version uint64, order *pb.DownloadOrder) (*metadata, []byte, error) {
+func (p *Pin) recomputeMetadata(ctx context.Context, version uint64, order *pb.DownloadOrder) (*metadata, error) {
 	digest := newDigest(order)
 	if err := digest.consumeFile(ctx, p, p.Size()); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return digest.finish(version, p)
+	described, _, err := digest.finish(version, p)
+	return described, err
 }
