@@ -175,6 +175,8 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return DecodeRefusal(effect.RecordOutcome)
 	case *pb.CatalogEffect_SetArchive:
 		c.archive = effect.SetArchive
+	case *pb.CatalogEffect_UpdateRoster:
+		c.applyUpdateRoster(effect.UpdateRoster)
 	case *pb.CatalogEffect_BeginEpoch:
 		return c.applyBeginEpoch(effect.BeginEpoch)
 	default:

@@ -34,6 +34,7 @@ type Catalog struct {
 	// revoked is sorted, and replaced rather than modified.
 	revoked []string
 	drained boundedSet[string]
+	roster  *pb.Roster
 
 	datasets btree.Map[uint64, *Dataset]
 	// datasetsByName has the newest dataset of each name, which may be deleted.

@@ -180,6 +180,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_ForgetUploads
 	//	*CatalogEffect_RecordOutcome
 	//	*CatalogEffect_SetArchive
+	//	*CatalogEffect_UpdateRoster
 	//	*CatalogEffect_BeginEpoch
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
@@ -414,6 +415,15 @@ func (x *CatalogEffect) GetSetArchive() *ArchiveLocation {
 	return nil
 }
 
+func (x *CatalogEffect) GetUpdateRoster() *UpdateRoster {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_UpdateRoster); ok {
+			return x.UpdateRoster
+		}
+	}
+	return nil
+}
+
 func (x *CatalogEffect) GetBeginEpoch() *BeginEpoch {
 	if x != nil {
 		if x, ok := x.Effect.(*CatalogEffect_BeginEpoch); ok {
@@ -528,6 +538,10 @@ type CatalogEffect_SetArchive struct {
 	SetArchive *ArchiveLocation `protobuf:"bytes,21,opt,name=set_archive,json=setArchive,proto3,oneof"`
 }
 
+type CatalogEffect_UpdateRoster struct {
+	UpdateRoster *UpdateRoster `protobuf:"bytes,150,opt,name=update_roster,json=updateRoster,proto3,oneof"`
+}
+
 type CatalogEffect_BeginEpoch struct {
 	BeginEpoch *BeginEpoch `protobuf:"bytes,22,opt,name=begin_epoch,json=beginEpoch,proto3,oneof"`
 }
@@ -573,6 +587,8 @@ func (*CatalogEffect_ForgetUploads) isCatalogEffect_Effect() {}
 func (*CatalogEffect_RecordOutcome) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_SetArchive) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_UpdateRoster) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_BeginEpoch) isCatalogEffect_Effect() {}
 
@@ -1788,6 +1804,7 @@ type CatalogHeader struct {
 	RevokedNodes             []string `protobuf:"bytes,10,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	// The workers that an administrator has drained, oldest first.
 	DrainedWorkers []string         `protobuf:"bytes,11,rep,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
+	Roster         *Roster          `protobuf:"bytes,150,opt,name=roster,proto3" json:"roster,omitempty"`
 	Archive        *ArchiveLocation `protobuf:"bytes,12,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The first number of the current epoch, or zero.
 	EpochStart    uint64         `protobuf:"varint,13,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
@@ -1899,6 +1916,13 @@ func (x *CatalogHeader) GetRevokedNodes() []string {
 func (x *CatalogHeader) GetDrainedWorkers() []string {
 	if x != nil {
 		return x.DrainedWorkers
+	}
+	return nil
+}
+
+func (x *CatalogHeader) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
 	}
 	return nil
 }
@@ -2874,6 +2898,120 @@ func (x *CatalogUpload) GetInherited() bool {
 	return false
 }
 
+// Roster holds the sorted names of the workers that are not dead, as far as the archive knows them.
+type Roster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The names before the record with this sequence.
+	PreviousNames []string `protobuf:"bytes,2,rep,name=previous_names,json=previousNames,proto3" json:"previous_names,omitempty"`
+	Sequence      uint64   `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Roster) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Roster) GetPreviousNames() []string {
+	if x != nil {
+		return x.PreviousNames
+	}
+	return nil
+}
+
+func (x *Roster) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type UpdateRoster struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Added         []string               `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	Removed       []string               `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRoster) Reset() {
+	*x = UpdateRoster{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRoster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRoster) ProtoMessage() {}
+
+func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
+func (*UpdateRoster) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *UpdateRoster) GetAdded() []string {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *UpdateRoster) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 var File_chunksched_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_catalog_proto_rawDesc = "" +
@@ -2884,7 +3022,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\x87\v\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xcc\v\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -2913,7 +3051,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x0eforget_uploads\x18\x13 \x01(\v2\x17.chunksched.v1.NameListH\x00R\rforgetUploads\x12C\n" +
 	"\x0erecord_outcome\x18\x14 \x01(\v2\x1a.chunksched.v1.CallOutcomeH\x00R\rrecordOutcome\x12A\n" +
 	"\vset_archive\x18\x15 \x01(\v2\x1e.chunksched.v1.ArchiveLocationH\x00R\n" +
-	"setArchive\x12<\n" +
+	"setArchive\x12C\n" +
+	"\rupdate_roster\x18\x96\x01 \x01(\v2\x1b.chunksched.v1.UpdateRosterH\x00R\fupdateRoster\x12<\n" +
 	"\vbegin_epoch\x18\x16 \x01(\v2\x19.chunksched.v1.BeginEpochH\x00R\n" +
 	"beginEpoch\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
@@ -3003,7 +3142,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11collected_uploads\x18\n" +
 	" \x01(\fH\x00R\x10collectedUploads\x12%\n" +
 	"\rfrozen_hashes\x18\v \x01(\fH\x00R\ffrozenHashesB\b\n" +
-	"\x06record\"\xd0\x04\n" +
+	"\x06record\"\x80\x05\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3020,7 +3159,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"held_since\x18\t \x01(\x04R\theldSince\x12#\n" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
-	"\x0fdrained_workers\x18\v \x03(\tR\x0edrainedWorkers\x128\n" +
+	"\x0fdrained_workers\x18\v \x03(\tR\x0edrainedWorkers\x12.\n" +
+	"\x06roster\x18\x96\x01 \x01(\v2\x15.chunksched.v1.RosterR\x06roster\x128\n" +
 	"\aarchive\x18\f \x01(\v2\x1e.chunksched.v1.ArchiveLocationR\aarchive\x12\x1f\n" +
 	"\vepoch_start\x18\r \x01(\x04R\n" +
 	"epochStart\x12A\n" +
@@ -3122,7 +3262,14 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x13used_at_nanoseconds\x18\x03 \x01(\x03R\x11usedAtNanoseconds\x12+\n" +
 	"\x11awaits_submission\x18\x04 \x01(\bR\x10awaitsSubmission\x12\x1c\n" +
 	"\tcollected\x18\x05 \x01(\bR\tcollected\x12\x1c\n" +
-	"\tinherited\x18\x06 \x01(\bR\tinherited*\\\n" +
+	"\tinherited\x18\x06 \x01(\bR\tinherited\"a\n" +
+	"\x06Roster\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12%\n" +
+	"\x0eprevious_names\x18\x02 \x03(\tR\rpreviousNames\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\">\n" +
+	"\fUpdateRoster\x12\x14\n" +
+	"\x05added\x18\x01 \x03(\tR\x05added\x12\x18\n" +
+	"\aremoved\x18\x02 \x03(\tR\aremoved*\\\n" +
 	"\n" +
 	"RootSource\x12\x1b\n" +
 	"\x17ROOT_SOURCE_UNSPECIFIED\x10\x00\x12\x19\n" +
@@ -3142,7 +3289,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -3175,29 +3322,31 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*IdempotencyReceipt)(nil),      // 28: chunksched.v1.IdempotencyReceipt
 	(*CallReceipt)(nil),             // 29: chunksched.v1.CallReceipt
 	(*CatalogUpload)(nil),           // 30: chunksched.v1.CatalogUpload
-	(*Dataset)(nil),                 // 31: chunksched.v1.Dataset
-	(*Settings)(nil),                // 32: chunksched.v1.Settings
-	(*HistoryPosition)(nil),         // 33: chunksched.v1.HistoryPosition
-	(*Conflict)(nil),                // 34: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 35: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 36: chunksched.v1.ObjectState
-	(*Patch)(nil),                   // 37: chunksched.v1.Patch
-	(ChangePriority)(0),             // 38: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 39: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 40: chunksched.v1.Change
+	(*Roster)(nil),                  // 31: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 32: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 33: chunksched.v1.Dataset
+	(*Settings)(nil),                // 34: chunksched.v1.Settings
+	(*HistoryPosition)(nil),         // 35: chunksched.v1.HistoryPosition
+	(*Conflict)(nil),                // 36: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 37: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 38: chunksched.v1.ObjectState
+	(*Patch)(nil),                   // 39: chunksched.v1.Patch
+	(ChangePriority)(0),             // 40: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 41: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 42: chunksched.v1.Change
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	31, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	31, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	33, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	33, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
 	15, // 9: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	32, // 10: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	34, // 10: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 11: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 12: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 13: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -3205,46 +3354,48 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 15: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 16: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 17: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	18, // 18: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	3,  // 19: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	33, // 20: chunksched.v1.Call.beginning:type_name -> chunksched.v1.HistoryPosition
-	34, // 21: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	32, // 22: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	25, // 23: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	23, // 24: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	35, // 25: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	28, // 26: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	35, // 27: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	36, // 28: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
-	20, // 29: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	22, // 30: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	23, // 31: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	24, // 32: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	25, // 33: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	28, // 34: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	29, // 35: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	30, // 36: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	32, // 37: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	17, // 38: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	21, // 39: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	31, // 40: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	35, // 41: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 42: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	37, // 43: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	36, // 44: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	38, // 45: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	39, // 46: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	39, // 47: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	40, // 48: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	39, // 49: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	23, // 50: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 51: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 52: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	32, // 18: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	18, // 19: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
+	3,  // 20: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
+	35, // 21: chunksched.v1.Call.beginning:type_name -> chunksched.v1.HistoryPosition
+	36, // 22: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	34, // 23: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	25, // 24: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	23, // 25: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	37, // 26: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	28, // 27: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	37, // 28: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	38, // 29: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	20, // 30: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
+	22, // 31: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	23, // 32: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	24, // 33: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	25, // 34: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	28, // 35: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	29, // 36: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	30, // 37: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	34, // 38: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	31, // 39: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 40: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	21, // 41: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	33, // 42: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	37, // 43: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 44: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	39, // 45: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	38, // 46: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	40, // 47: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	41, // 48: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	41, // 49: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	42, // 50: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	41, // 51: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	23, // 52: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 53: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 54: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -3275,6 +3426,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_ForgetUploads)(nil),
 		(*CatalogEffect_RecordOutcome)(nil),
 		(*CatalogEffect_SetArchive)(nil),
+		(*CatalogEffect_UpdateRoster)(nil),
 		(*CatalogEffect_BeginEpoch)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
@@ -3298,7 +3450,7 @@ func file_chunksched_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
