@@ -192,7 +192,7 @@ func DescribeProgress(change *pb.Change) string {
 }
 
 // Wait returns once every gateway that is in contact and not lagging serves the
-// change; later queries of this client then include it. It outlasts scheduler outages,
+// change and its SharedChanges; later queries of this client then include it. It outlasts scheduler outages,
 // so only ctx limits it. onProgress, if not nil, receives each status before the last.
 func (c *Client) Wait(ctx context.Context, id uint64, onProgress func(*pb.Change)) (*pb.Change, error) {
 	change := &pb.Change{Id: id}
@@ -214,6 +214,13 @@ func (c *Client) Wait(ctx context.Context, id uint64, onProgress func(*pb.Change
 		change = response.Change
 		switch {
 		case change.Served:
+			for _, sharedID := range change.SharedChanges {
+				shared, err := c.Wait(ctx, sharedID, onProgress)
+				if err != nil {
+					return nil, err
+				}
+				change.Snapshot = max(change.Snapshot, shared.Snapshot)
+			}
 			c.observeSnapshot(change.Snapshot)
 			return change, nil
 		case CheckOutcome(change) != nil:

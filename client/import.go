@@ -76,6 +76,8 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 	case options.NeedsAtomic():
 		return nil, errors.New("an import that replaces a range, expects versions or supersedes a change must be atomic")
 	}
+	// The records of one change are independent, so the scheduler must judge each. submitBatches refuses a skipped one.
+	options.skipConflicts = true
 	batches, err := buildBatches(dataset, chunks, options.ChangeOptions)
 	if err != nil {
 		return nil, err
@@ -155,11 +157,8 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 			if result.Error == "" {
 				changes = append(changes, result.Change)
 				chunkCount += len(additions)
-				continue
 			}
-			if err == nil {
-				err = convertRefusedResult(result, additions)
-			}
+			err = cmp.Or(err, checkResult(result, additions, options.SkipConflicts))
 		}
 		if err != nil {
 			return changes, err
@@ -171,10 +170,15 @@ func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesR
 	return changes, nil
 }
 
-// convertRefusedResult returns no RefusalError, because other changes of the import may have been committed.
-func convertRefusedResult(result *pb.SubmitResult, additions []*pb.ChunkSpec) error {
-	if result.Conflict != nil {
-		return fmt.Errorf("%w: %s; to leave out such chunks, pass --skip-conflicts", ErrConflict, result.Error)
+// checkResult returns no RefusalError, because other changes of the import may have been committed.
+func checkResult(result *pb.SubmitResult, additions []*pb.ChunkSpec, skipsConflicts bool) error {
+	switch {
+	case result.Conflict != nil:
+		return fmt.Errorf("%w: %s", ErrConflict, result.Error)
+	case result.Error != "":
+		return fmt.Errorf("keys %d:%d: %s", additions[0].Start, additions[len(additions)-1].End, result.Error)
+	case result.Change.GetSkippedCount() > 0 && !skipsConflicts:
+		return fmt.Errorf("%w: %s; to leave out such chunks, pass --skip-conflicts", ErrConflict, result.Change.SkipReason)
 	}
-	return fmt.Errorf("keys %d:%d: %s", additions[0].Start, additions[len(additions)-1].End, result.Error)
+	return nil
 }

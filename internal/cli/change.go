@@ -162,7 +162,7 @@ func printChange(call invocation, change *pb.Change) error {
 		output.addLine("  it %s", effect)
 		writeSkipped(output, change)
 		writeHistory(output, change)
-		writeNextBase(output, change.Snapshot)
+		writeNextBase(output, change)
 	})
 }
 
@@ -189,14 +189,19 @@ func writeSkipped(output table, change *pb.Change) {
 	}
 }
 
-func writeNextBase(output table, snapshot uint64) {
-	if snapshot != 0 {
-		output.addLine("  a change that builds on it needs --based-on %d", snapshot)
+// writeNextBase omits a snapshot in which some of the requested keys may show another change.
+func writeNextBase(output table, change *pb.Change) {
+	if change.Snapshot != 0 && change.SkippedCount+change.SharedCount == 0 {
+		output.addLine("  a change that builds on it needs --based-on %d", change.Snapshot)
 	}
 }
 
 // describeEffect completes a sentence whose subject is the change.
 func describeEffect(change *pb.Change) string {
+	if change.SharedCount > 0 {
+		return fmt.Sprintf("adds %s (%s), removes %d, and shares %d with pending changes",
+			formatCount(int(change.AddedCount), "chunk"), units.FormatSize(change.AddedBytes), change.RemovedCount, change.SharedCount)
+	}
 	if change.AddedCount == 0 && change.RemovedCount == 0 {
 		if change.SkippedCount > 0 {
 			return "changes nothing"

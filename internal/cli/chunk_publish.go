@@ -80,6 +80,7 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 		total.RemovedCount += change.RemovedCount
 		total.AddedBytes += change.AddedBytes
 		total.SkippedCount += change.SkippedCount
+		total.SharedCount += change.SharedCount
 		total.SkipReason = cmp.Or(total.SkipReason, change.SkipReason)
 		if flags.wait {
 			total.Snapshot = max(total.Snapshot, change.Snapshot)
@@ -87,7 +88,7 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 	}
 	result := map[string]any{
 		"added_count": total.AddedCount, "removed_count": total.RemovedCount, "added_bytes": total.AddedBytes,
-		"skipped_count": total.SkippedCount, "skip_reason": total.SkipReason,
+		"skipped_count": total.SkippedCount, "skip_reason": total.SkipReason, "shared_count": total.SharedCount,
 		"snapshot": total.Snapshot, "changes": convertMessages(changes),
 	}
 	return call.print(result, func(output table) {
@@ -96,7 +97,7 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 			output.addLine("dry run: the import %s", describeEffect(total))
 			writeSkipped(output, total)
 			return
-		case total.SkippedCount > 0 && total.AddedCount == 0:
+		case total.SkippedCount > 0 && total.AddedCount+total.SharedCount == 0:
 			output.addLine("nothing was imported")
 		case total.SkippedCount > 0 && flags.wait:
 			output.addLine("only part of the import was applied: snapshot %d", total.Snapshot)
@@ -112,8 +113,8 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 			output.addLine("  it is change %d", changes[0].Id)
 		}
 		writeSkipped(output, total)
-		if total.SkippedCount == 0 {
-			writeNextBase(output, total.Snapshot)
+		if len(changes) == 1 {
+			writeNextBase(output, changes[0])
 		}
 	})
 }
