@@ -49,7 +49,8 @@ type ChangeOptions struct {
 }
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
-	request := &pb.ChangeRequest{
+	return &pb.ChangeRequest{
+		BasedOn:          new(o.BasedOn),
 		Dataset:          dataset,
 		Add:              additions,
 		Replace:          o.Replace,
@@ -64,10 +65,6 @@ func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *
 		NewObjects:       o.newObjects,
 		DetectedFormats:  o.detectedFormats,
 	}
-	if o.BasedOn != 0 {
-		request.BasedOn = new(o.BasedOn)
-	}
-	return request
 }
 
 // Submit commits one atomic change that adds objects already in the origin. An
