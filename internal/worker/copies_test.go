@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -115,7 +117,7 @@ func TestUnreadableCopySurvivesTheDownloadOfAWrongObject(t *testing.T) {
 	restoreFile()
 	w.waitUntilComplete(1)
 	w.requireServes(1, data)
-	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == int64(len(data)) })
+	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == getCharge(t, len(data)) })
 }
 
 func TestUnreadableCopyIsDeletedOnlyAtItsFloor(t *testing.T) {
@@ -140,7 +142,7 @@ func TestUnreadableCopyIsDeletedOnlyAtItsFloor(t *testing.T) {
 func TestDanglingLinkOccupiesNoCapacity(t *testing.T) {
 	f := newFixture(t)
 	w, data := f.createWorker("alpha"), f.addObject(1, 1000)
-	w.config.Capacity, w.config.AdoptDirectory = 1500, t.TempDir()
+	w.config.Capacity, w.config.AdoptDirectory = getCharge(t, 1000)*3/2, t.TempDir()
 	original := filepath.Join(w.config.AdoptDirectory, "chunk")
 	require.NoError(t, os.WriteFile(original, data, 0o644))
 	w.startProcess().placeReplica(1)
@@ -175,7 +177,7 @@ func TestUnreadableCopyIsRepairedWithoutSpaceForTwoFiles(t *testing.T) {
 		f.scheduler.settings.GraceWindow, f.scheduler.settings.MaxQueryDuration, f.scheduler.replicaFloor = time.Second, time.Second, 3
 	})
 	w, data := f.createWorker("alpha"), f.addObject(1, 1000)
-	w.config.Capacity = 1500
+	w.config.Capacity = getCharge(t, 1000) * 3 / 2
 	w.startProcess().placeReplica(1)
 	f.createWorker("beta").startProcess().placeReplica(1)
 	obstructFile(t, w.getPath("chunks", 1))
@@ -208,5 +210,13 @@ func TestRestartResumesTheRepairOfAnUnreadableCopy(t *testing.T) {
 	w.startProcess().waitUntilComplete(1)
 	assert.Equal(t, received, f.takeLowestOffset())
 	w.requireServes(1, data)
-	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == int64(len(data)) })
+	w.waitForStatus(func(status *Status) bool { return status.UsedBytes == getCharge(t, len(data)) })
+}
+
+// getCharge returns the capacity that a chunk of size bytes occupies in a temporary directory.
+func getCharge(t *testing.T, size int) int64 {
+	store, err := chunkstore.Open(t.TempDir())
+	require.NoError(t, err)
+	defer store.Close()
+	return nodeprotocol.GetCopyCharge(&pb.WorkerSpec{BlockSize: store.GetBlockSize()}, int64(size))
 }
