@@ -59,31 +59,35 @@ func (c *Catalog) ResolveChange(request *pb.ChangeRequest, author string, number
 		return Resolution{Work: 1}, err
 	}
 	r := &resolver{catalog: c, dataset: dataset, request: request, number: number, work: 1 + len(request.GetAdd()) + len(request.GetReplace())}
-	change, err := r.resolveRequest()
+	requested, defaultBase, err := r.parseContents()
+	if err != nil {
+		return Resolution{Work: r.work}, err
+	}
+	return r.resolveEffect(requested, defaultBase, author)
+}
+
+func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author string) (Resolution, error) {
+	change, err := r.resolveContents(requested, defaultBase)
 	if err != nil {
 		return Resolution{Work: r.work}, err
 	}
 	change.author = author
 	effect := &pb.SubmitChange{
-		Change: change.toRecord(), Base: r.base, ResolvedNumber: number, ResolvedFormat: dataset.GetExpectedFormat(),
-		Supersede: r.supersededID, Receipt: newIdempotencyReceipt(request),
+		Change: change.toRecord(), Base: r.base, ResolvedNumber: r.number, ResolvedFormat: r.dataset.GetExpectedFormat(),
+		Supersede: r.supersededID, Receipt: newIdempotencyReceipt(r.request),
 	}
 	effect.Change.Adds = nil
 	for _, version := range change.Adds {
 		effect.Adds = append(effect.Adds, EncodeVersion(version))
 	}
 	change.summarizeVersions()
-	status := cmp.Or(c.PendingChange(change.ID), change).ToProto()
+	status := cmp.Or(r.catalog.PendingChange(change.ID), change).ToProto()
 	return Resolution{&pb.CatalogEffect{Effect: &pb.CatalogEffect_SubmitChange{SubmitChange: effect}}, status, r.work}, nil
 }
 
-// resolveRequest returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
-func (r *resolver) resolveRequest() (*Change, error) {
+// resolveContents returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
+func (r *resolver) resolveContents(whole contents, defaultBase uint64) (*Change, error) {
 	request := r.request
-	whole, defaultBase, err := r.parseContents()
-	if err != nil {
-		return nil, err
-	}
 	if err := cmp.Or(r.selectBase(whole, defaultBase), r.selectSuperseded(whole)); err != nil {
 		return nil, err
 	}
@@ -152,8 +156,8 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 	change := &Change{Dataset: r.dataset, State: pb.ChangeState_CHANGE_STATE_PENDING, requestedKeys: requested.listKeys()}
 	isKept, hasTwin := map[*Version]bool{}, map[*Version]bool{}
 	for _, version := range requested.adds {
-		current, found := r.dataset.visible.Get(version.Start)
-		if !found || !version.hasContentsOf(current) {
+		current := r.dataset.findTwin(version)
+		if current == nil {
 			change.Adds, result.newChunks = append(change.Adds, version), append(result.newChunks, version)
 			continue
 		}
@@ -175,6 +179,14 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 	}
 	change.unstampedKeys, result.change = joinRanges(newerKeys), change
 	return result, nil
+}
+
+// findTwin returns the visible version that has the contents of version, or nil.
+func (d *Dataset) findTwin(version *Version) *Version {
+	if current, found := d.visible.Get(version.Start); found && version.hasContentsOf(current) {
+		return current
+	}
+	return nil
 }
 
 // hasContentsOf compares the range, the bytes and, if both are known, the format.

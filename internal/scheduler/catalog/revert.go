@@ -21,7 +21,7 @@ func (r *resolver) parseRevert() (former contents, snapshot uint64, err error) {
 		if err != nil {
 			return former, 0, err
 		}
-		former.adds, ranges = append(former.adds, removed.buildRestoredVersion()), append(ranges, removed.getKeys().toProto())
+		former.adds, ranges = append(former.adds, removed.buildRestoredVersion(r.dataset)), append(ranges, removed.getKeys().toProto())
 	}
 	r.work += len(ranges)
 	former.replace, err = parseRanges(ranges)
@@ -34,8 +34,8 @@ func (v *Version) HasTrustedRoot() bool {
 }
 
 // buildRestoredVersion returns an addition with the contents and the object of a version that has been visible.
-func (v *Version) buildRestoredVersion() *Version {
-	restored := &Version{Dataset: v.Dataset, Start: v.Start, End: v.End, Size: v.Size, URL: v.URL, SHA256: v.SHA256, Format: v.Format, Object: v.Object}
+func (v *Version) buildRestoredVersion(dataset *Dataset) *Version {
+	restored := &Version{Dataset: dataset, Start: v.Start, End: v.End, Size: v.Size, URL: v.URL, SHA256: v.SHA256, Format: v.Format, Object: v.Object}
 	if v.HasTrustedRoot() {
 		restored.Root, restored.RootSource = v.Root, v.RootSource
 	}

@@ -58,7 +58,10 @@ func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
 	}
 	slices.Sort(omitted.sharedChanges)
 	if omitted.sharedChanges = slices.Compact(omitted.sharedChanges); len(omitted.sharedChanges) == 1 {
-		if compared, err := r.compareWithVisible(withShared); err == nil && compared.isIdenticalTo(r.catalog.PendingChange(omitted.sharedChanges[0])) {
+		// The status of that change would answer the request, so it must report the same omissions.
+		pending := r.catalog.PendingChange(omitted.sharedChanges[0])
+		hasSameOmissions := int(pending.skippedCount) == omitted.skippedCount && pending.sharedCount == 0
+		if compared, err := r.compareWithVisible(withShared); err == nil && hasSameOmissions && compared.isIdenticalTo(pending) {
 			return withShared
 		}
 	}
