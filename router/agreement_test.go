@@ -138,16 +138,12 @@ func (r *testRouter) setFaultSequences(sequences ...[]fakecluster.Fault) {
 	})
 }
 
-func TestEngineAnswerOutlastsOneFailureOfEachHolder(t *testing.T) {
-	for name, requireAgreement := range map[string]bool{"agreement": true, "one engine": false} {
-		t.Run(name, func(t *testing.T) {
-			r := startRouter(t, map[string]string{"heartbeat_interval": "2s"}, router.Config{})
-			r.setFaultSequences([]fakecluster.Fault{{BreakAfter: 40000}}, []fakecluster.Fault{{BreakAfter: 70000}}, []fakecluster.Fault{{BreakAfter: 99000}})
-			answer, err := r.runEngine(requireAgreement)
-			require.NoError(t, err)
-			assert.True(t, bytes.Equal(expectedEngineAnswer, answer))
-		})
-	}
+func TestAgreedAnswerOutlastsOneFailureOfEachHolder(t *testing.T) {
+	r := startRouter(t, map[string]string{"heartbeat_interval": "2s"}, router.Config{})
+	r.setFaultSequences([]fakecluster.Fault{{BreakAfter: 40000}}, []fakecluster.Fault{{BreakAfter: 70000}}, []fakecluster.Fault{{BreakAfter: 99000}})
+	answer, err := r.runEngine(true)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(expectedEngineAnswer, answer))
 }
 
 func TestAgreementAsksAReturnedOperatorBeforeTheFirstBlock(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // attemptGroup is what the background attempts of one read share.
 type attemptGroup struct {
 	pool *workerclient.Pool
-	// router is nil unless its selector receives the outcomes of cancelled attempts, and the timeouts of dials.
+	// router is nil unless its selector receives the timeouts of dials.
 	router *Router
 	// rank orders the attempts that wait for a connection.
 	rank time.Duration
@@ -112,18 +112,14 @@ func (b *backgroundRun) deliverResult() {
 	select {
 	case b.results <- b.attempt:
 	case <-b.needed.Done():
-		if b.router != nil {
-			b.router.selector.RecordOutcome(b.attempt.worker.ID, b.attempt.outcome)
-		}
 		b.attempt.drainBody(b.ctx)
 		b.attempt.releaseConnection()
 	}
 }
 
 // cancelAfter sends no further request, and interrupts one that has been sent after gracePeriod.
-// It calls onTimeout if the request is still running after a gracePeriod other than zero,
-// and postpones the interruption by its result.
-func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func() time.Duration) {
+// It calls onTimeout if the request is still running after a gracePeriod other than zero.
+func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func()) {
 	b.abandon()
 	wasQueued := b.pool.RemoveWaiter(&b.waiter)
 	if wasQueued || gracePeriod == 0 {
@@ -132,7 +128,8 @@ func (b *backgroundRun) cancelAfter(gracePeriod time.Duration, onTimeout func() 
 	}
 	time.AfterFunc(gracePeriod, func() {
 		if b.ctx.Err() == nil {
-			time.AfterFunc(onTimeout(), b.abort)
+			onTimeout()
+			b.abort()
 		}
 	})
 }

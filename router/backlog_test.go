@@ -32,7 +32,7 @@ func newOfflineRouter(t *testing.T, current *Snapshot, dial func(workerclient.Ta
 	router, err := New(Config{})
 	require.NoError(t, err)
 	router.selector, router.pool = gatewaycore.NewSelector(current, ""), workerclient.NewPool(DefaultMaxIdleConnections, dial)
-	router.published.Load().Snapshot = current
+	router.published.Load().View = gatewaycore.View{Snapshot: current, FreshUntil: current.Settings().GraceWindow}
 	return router
 }
 

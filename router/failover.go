@@ -39,17 +39,14 @@ func (s *replicaStream) startInBackground(started *attempt) {
 // may finish for one heartbeat interval, to keep its connection: under load, a
 // handshake for each hedge or timeout would cause more of both.
 func (s *replicaStream) CancelAttempt(index int) {
-	router, selector := s.query.router, s.query.router.selector
+	selector := s.query.router.selector
 	var gracePeriod time.Duration
 	if s.target.kind != kindEngine {
 		gracePeriod = selector.Snapshot().Settings().HeartbeatInterval
 	}
 	s.attempts[index].cancelled = true
 	workerID, version := s.attempts[index].worker.ID, s.chunk.Version
-	s.attempts[index].run.cancelAfter(gracePeriod, func() time.Duration {
-		selector.RecordUnansweredRead(workerID, version)
-		return selector.ExtendCancelledAttempt(workerID, router.getTime())
-	})
+	s.attempts[index].run.cancelAfter(gracePeriod, func() { selector.RecordUnansweredRead(workerID, version) })
 }
 
 // TryRestart implements gatewaycore.ReadOutput.

@@ -14,7 +14,8 @@ var (
 		gatewaycore.FirstAttempt: "first", gatewaycore.RetryAttempt: "retry",
 		gatewaycore.HedgeAttempt: "hedge", gatewaycore.BypassAttempt: "bypass",
 	}
-	outcomeLabels = [...]string{
+	testResultLabels = [...]string{gatewaycore.TestPassed: "passed", gatewaycore.TestFailed: "failed", gatewaycore.TestNotMade: "not_made"}
+	outcomeLabels    = [...]string{
 		gatewaycore.Succeeded: "succeeded", gatewaycore.Unreachable: "unreachable", gatewaycore.Broken: "broken",
 		gatewaycore.Overloaded: "overloaded", gatewaycore.Missing: "missing", gatewaycore.Rejected: "rejected",
 	}
@@ -24,6 +25,7 @@ var (
 type metrics struct {
 	attempts          [len(attemptKindLabels)]prometheus.Counter
 	outcomes          [len(outcomeLabels)]prometheus.Counter
+	testReads         [len(testResultLabels)]prometheus.Counter
 	fullHandshakes    prometheus.Counter
 	resumedHandshakes prometheus.Counter
 	invalidProofs     prometheus.Counter
@@ -60,6 +62,10 @@ func (r *Router) newMetrics() (*metrics, error) {
 	outcomes := addCounters("read_outcomes_total", "Requests to workers that ended before they were cancelled.", "outcome")
 	for outcome, label := range outcomeLabels {
 		m.outcomes[outcome] = outcomes.WithLabelValues(label)
+	}
+	testReads := addCounters("test_reads_total", "Test reads of workers, by result.", "result")
+	for result, label := range testResultLabels {
+		m.testReads[result] = testReads.WithLabelValues(label)
 	}
 	addGauge("snapshot", "Number of the newest snapshot applied.", func() float64 { return float64(r.selector.Snapshot().Number()) })
 	addGauge("stale", "1 while the gateway is starting or stale.", func() float64 {

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -53,13 +54,16 @@ func TestReplacementOfASlowWorkerContinuesAtTheSameOffset(t *testing.T) {
 	}
 }
 
-func TestTricklingEngineIsOvertaken(t *testing.T) {
-	r := startRouter(t, nil, router.Config{})
-	// The backup needs longer than any pause of the primary.
-	r.setFirstReadFault(fakecluster.Fault{TrickleInterval: 10 * time.Millisecond}, fakecluster.Fault{Delay: time.Second})
-	answer, err := r.runEngine(false)
-	require.NoError(t, err)
-	require.True(t, string(expectedEngineAnswer) == string(answer), "the answer is wrong")
+func TestTricklingOrStalledEngineWithoutAgreementEndsInATimeout(t *testing.T) {
+	for name, fault := range map[string]fakecluster.Fault{"trickling": {TrickleInterval: 10 * time.Millisecond}, "stalled": {BreakAfter: 50000, Stall: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := startRouter(t, map[string]string{"max_query_duration": "3s"}, router.Config{})
+			r.setFirstReadFault(fault, fakecluster.Fault{})
+			answer, err := r.runEngine(false)
+			require.ErrorIs(t, err, router.ErrQueryTimeout)
+			require.True(t, bytes.HasPrefix(expectedEngineAnswer, answer))
+		})
+	}
 }
 
 func TestStartedAnswerWaitsForOverloadedReplicas(t *testing.T) {

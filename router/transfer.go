@@ -179,9 +179,6 @@ func (b *responseBody) awaitBytes(buffer []byte) (int, error) {
 	byteCount, err := connection.Read(buffer)
 	now := router.getTime()
 	b.unreadTime, b.readAt = b.unreadTime+startedAt-b.readAt, now
-	if byteCount > 0 {
-		s.read.RecordReceivedBytes(now)
-	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return byteCount, fmt.Errorf("no data for %s", timeout)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/gateway"
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -158,8 +159,11 @@ func TestGatewayBehindWaitsForVersion(t *testing.T) {
 	answers := make(chan answer)
 	go func() { answers <- g.get(fmt.Sprintf("%s/snapshots/%d/versions/1", datasetPath, number)) }()
 	g.waitUntil(func() bool { return g.hasMetric("queries_in_flight 1") })
+	var builder proof.Builder
+	_, _ = builder.Write(fakecluster.FormatRows(1, 0, 1))
+	root, _ := builder.Finish()
 	cluster.Publish(&pb.SnapshotDelta{Chunks: []*pb.RoutingChunk{
-		{Version: 1, Dataset: fakecluster.Dataset, End: 1, Size: fakecluster.RowSize, Replicas: []uint32{2}, VisibleFrom: number},
+		{Version: 1, Dataset: fakecluster.Dataset, End: 1, Size: fakecluster.RowSize, Replicas: []uint32{2}, VisibleFrom: number, Root: root[:]},
 	}})
 	requireBody(t, <-answers, http.StatusOK, fakecluster.FormatRows(1, 0, 1))
 }

@@ -14,7 +14,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add("from=1&from=2", "bytes=-0", uint16(0))
 	f.Fuzz(func(t *testing.T, query, byteRange string, size uint16) {
 		request := &http.Request{Method: http.MethodGet, URL: &url.URL{RawQuery: query}, Header: http.Header{"Range": {byteRange}}}
-		current := &exchange{request: request, writer: httptest.NewRecorder()}
+		current := &exchange{server: new(server), request: request, writer: httptest.NewRecorder()}
 		current.writer.Header().Set("Content-Type", "application/octet-stream") // As serveVersion does.
 		if current.parseParameters([]string{fromParameter, toParameter, allowGapsParameter}) == nil {
 			if keys, err := current.parseRangeRequest(); err == nil && keys.hasFrom && keys.hasTo {

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
@@ -29,16 +28,9 @@ const (
 	// responseTimeoutFactor times getTimeout limits the wait for a read's header. It exceeds
 	// the sum of the timeouts of the dial and the handshake.
 	responseTimeoutFactor = 3
-	// overloadAttemptCount reads, spread over the response timeout, must all be refused for overload before
-	// an audit fails, unless it has MayBeOverloaded set.
-	overloadAttemptCount = 200
 )
 
-var (
-	errRefusedRead    = errors.New("the worker refused the read")
-	errUnansweredRead = errors.New("the worker did not answer the read")
-	errOverloadedRead = errors.New("the worker claims to be overloaded")
-)
+var errUnansweredRead = errors.New("the worker did not answer the read")
 
 // AuditWorker implements schedulercore.Output.
 func (s *server) AuditWorker(audit schedulercore.Audit) {
@@ -68,40 +60,19 @@ func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResul
 	defer cancel()
 	client := s.newWorkerClient(audit.Name, audit.Address)
 	defer client.transport.CloseIdleConnections()
-	return client.auditCopies(ctx, audit, func() error { return s.probeWorker(audit.Name, audit.Address) })
+	return client.auditCopies(ctx, audit)
 }
 
-// auditCopies blames the worker for an unanswered read only if probe succeeds afterwards,
-// which excludes a pause or a partition.
-func (c workerClient) auditCopies(ctx context.Context, audit schedulercore.Audit, probe func() error) schedulercore.AuditResult {
-	for index, chunk := range audit.Copies {
-		err := c.auditCopy(ctx, chunk)
-		// With MayBeOverloaded, retries would consume the query capacity that gateways need.
-		if index == 0 && !audit.MayBeOverloaded && errors.Is(err, errOverloadedRead) {
-			err = c.repeatOverloadedAudit(ctx, chunk)
-		}
-		isIgnored := errors.Is(err, errUnansweredRead) && probe() == nil
-		switch {
-		case errors.Is(err, proof.ErrInvalid) || errors.Is(err, errRefusedRead) || isIgnored:
+func (c workerClient) auditCopies(ctx context.Context, audit schedulercore.Audit) schedulercore.AuditResult {
+	for _, chunk := range audit.Copies {
+		switch err := c.auditCopy(ctx, chunk); {
+		case errors.Is(err, proof.ErrInvalid):
 			return schedulercore.AuditResult{Outcome: schedulercore.AuditFailed, Version: chunk.Version, Err: err}
 		case err != nil:
 			return schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Version: chunk.Version, Err: err}
 		}
 	}
 	return schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}
-}
-
-// repeatOverloadedAudit tells a busy worker from one that never serves.
-func (c workerClient) repeatOverloadedAudit(ctx context.Context, chunk schedulercore.StoredChunk) (err error) {
-	for range overloadAttemptCount {
-		if !ctxtime.Sleep(ctx, c.responseTimeout/overloadAttemptCount) {
-			return ctx.Err()
-		}
-		if err = c.auditCopy(ctx, chunk); !errors.Is(err, errOverloadedRead) {
-			return err
-		}
-	}
-	return fmt.Errorf("%w %d times in %s: %w", errRefusedRead, overloadAttemptCount, c.responseTimeout, err)
 }
 
 // auditCopy reads a random byte range and, from JSON Lines, a random key range.
@@ -143,15 +114,9 @@ func (c workerClient) verifyRead(ctx context.Context, path string, newVerifier f
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer response.Body.Close()
-	switch response.StatusCode {
-	case http.StatusOK:
-		_, err = io.Copy(io.Discard, io.LimitReader(newVerifier(response.Body), maxAuditReadBytes))
-		return err
-	case workerapi.StatusOverloaded, http.StatusServiceUnavailable:
-		return fmt.Errorf("%w: status %d", errOverloadedRead, response.StatusCode)
-	case workerapi.StatusLimitTooLow:
-		return fmt.Errorf("%w: its query capacity is below %g/s, or its upload limit below %g B/s", errRefusedRead, workerapi.MinQueryCapacity, workerapi.MinUploadLimit)
-	default:
-		return fmt.Errorf("%w with status %d", errRefusedRead, response.StatusCode)
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the worker refused the read with status %d", response.StatusCode)
 	}
+	_, err = io.Copy(io.Discard, io.LimitReader(newVerifier(response.Body), maxAuditReadBytes))
+	return err
 }

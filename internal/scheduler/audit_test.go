@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,22 +39,13 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		rowsEnd  int64
 		expected schedulercore.AuditOutcome
 	}{
-		"honest":             {http.StatusOK, object, size, schedulercore.AuditPassed},
-		"alters bytes":       {http.StatusOK, bytes.ToUpper(object), size, schedulercore.AuditFailed},
-		"omits last row":     {http.StatusOK, object, size - int64(len(row)), schedulercore.AuditFailed},
-		"refuses":            {workerapi.StatusNotHeld, object, size, schedulercore.AuditFailed},
-		"always overloaded":  {workerapi.StatusOverloaded, object, size, schedulercore.AuditFailed},
-		"always unavailable": {http.StatusServiceUnavailable, object, size, schedulercore.AuditFailed},
-		"busy old release":   {workerapi.StatusOverloaded, object, size, schedulercore.AuditInconclusive},
-		"limit too low":      {workerapi.StatusLimitTooLow, object, size, schedulercore.AuditFailed},
-		"mostly overloaded":  {http.StatusOK, object, size, schedulercore.AuditPassed},
+		"honest":         {http.StatusOK, object, size, schedulercore.AuditPassed},
+		"alters bytes":   {http.StatusOK, bytes.ToUpper(object), size, schedulercore.AuditFailed},
+		"omits last row": {http.StatusOK, object, size - int64(len(row)), schedulercore.AuditFailed},
+		"lacks the copy": {workerapi.StatusNotHeld, object, size, schedulercore.AuditInconclusive},
+		"overloaded":     {workerapi.StatusOverloaded, object, size, schedulercore.AuditInconclusive},
 	} {
-		var requestCount atomic.Int64
 		address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if requestCount.Add(1) < 100 && name == "mostly overloaded" {
-				writer.WriteHeader(workerapi.StatusOverloaded)
-				return
-			}
 			writer.WriteHeader(worker.status)
 			// A write fails once the scheduler has seen enough.
 			if strings.HasSuffix(request.URL.Path, workerapi.RowsProofSuffix) {
@@ -68,16 +58,13 @@ func TestAuditClassifiesAWorkersAnswers(t *testing.T) {
 		}))
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}, MayBeOverloaded: name == "busy old release"})
+			result := s.auditWorker(schedulercore.Audit{Name: "worker", Address: address, Copies: []schedulercore.StoredChunk{chunk}})
 			assert.Equal(t, worker.expected, result.Outcome, "%v", result.Err)
-			if name == "busy old release" {
-				assert.EqualValues(t, 1, requestCount.Load(), "retries consume the worker's query capacity")
-			}
 		})
 	}
 }
 
-func TestUnansweredReadFailsAnAuditOnlyIfTheWorkerPassesAProbe(t *testing.T) {
+func TestUnansweredReadMakesAnAuditInconclusive(t *testing.T) {
 	chunk := schedulercore.StoredChunk{Version: 7, Spec: &pb.ChunkSpec{End: 1, Size: 1, Root: proof.Root{1}.String()}}
 	s, authority := newUnstartedServer(t), pkitest.New(t)
 	s.credentials = authority.Issue(pki.RoleScheduler, "scheduler")
@@ -87,11 +74,9 @@ func TestUnansweredReadFailsAnAuditOnlyIfTheWorkerPassesAProbe(t *testing.T) {
 	client := s.newWorkerClient("worker", address)
 	client.responseTimeout = 100 * time.Millisecond
 	defer client.transport.CloseIdleConnections()
-	for expected, probeError := range map[schedulercore.AuditOutcome]error{schedulercore.AuditFailed: nil, schedulercore.AuditInconclusive: assert.AnError} {
-		result := client.auditCopies(t.Context(), schedulercore.Audit{Copies: []schedulercore.StoredChunk{chunk}}, func() error { return probeError })
-		assert.Equal(t, expected, result.Outcome)
-		assert.ErrorIs(t, result.Err, errUnansweredRead)
-	}
+	result := client.auditCopies(t.Context(), schedulercore.Audit{Copies: []schedulercore.StoredChunk{chunk}})
+	assert.Equal(t, schedulercore.AuditInconclusive, result.Outcome)
+	assert.ErrorIs(t, result.Err, errUnansweredRead)
 }
 
 func TestSampledPartIsInsideAnyRange(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 func TestReplacedVersionIsServedAfterARestartWithoutSchedulers(t *testing.T) {
 	w, data := startWithReplica(t)
 	w.scheduler.setEntry(w.name, &pb.AssignmentEntry{Version: 1, State: pb.ReplicaState_REPLICA_STATE_RETIRED, Replaced: true})
+	w.addObject(2, 1000)
 	w.placeReplica(2) // The worker applies its assignments in order.
 	w.requireServes(1, data)
 	w.stop()

@@ -35,6 +35,8 @@ type Cluster struct {
 	Replicas []uint32
 	// Silent makes the scheduler send no heartbeats.
 	Silent atomic.Bool
+	// RequestsTestReads is the field of that name in each heartbeat.
+	RequestsTestReads atomic.Bool
 	// LastReport is the newest report of any gateway.
 	LastReport atomic.Pointer[pb.GatewayReport]
 

@@ -65,7 +65,8 @@ func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect
 			s.LastReport.Store(report)
 			s.mutex.Lock()
 			updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: &pb.Heartbeat{
-				Number: s.Snapshot().Number(), AcknowledgedSequence: report.Sequence,
+				RequestsTestReads: s.RequestsTestReads.Load(),
+				Number:            s.Snapshot().Number(), AcknowledgedSequence: report.Sequence,
 			}}}
 			s.mutex.Unlock()
 		}

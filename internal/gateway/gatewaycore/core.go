@@ -47,6 +47,8 @@ type Output interface {
 	// Probe requests the health endpoint of a worker. The driver answers with
 	// Core.ProbeFinished, within the silence timeout.
 	Probe(worker *snapshot.Worker)
+	// StartTestRead sends a test read. The driver answers once with Core.TestReadFinished, within its timeout.
+	StartTestRead(test TestRead)
 }
 
 // Config configures a Core.
@@ -109,6 +111,10 @@ type Core struct {
 	readsStartedAt time.Duration
 	// leadingVersions are the most read of the last two windows, the newer first, or zero.
 	leadingVersions [2]uint64
+
+	testedWorkers []*testedWorker
+	// testReadsAt is the earliest time for the next test reads.
+	testReadsAt time.Duration
 }
 
 // New returns the core of a gateway that has just started and has no stream.
@@ -297,6 +303,9 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		c.acknowledgedAt, c.contactBackoff = now, 0
 	}
 	c.selector.startDisputeProbes(heartbeat.GetDisputedWorkers(), c.output.Probe, c.random, now)
+	if heartbeat.GetRequestsTestReads() && now <= c.freshness.newestAt+c.settings.SilenceTimeout() {
+		c.startTestReads(now)
+	}
 	if heartbeat.GetReportNow() {
 		c.sendReport(now)
 	}

@@ -28,6 +28,11 @@ type coreHarness struct {
 	reports    []*pb.GatewayReport
 	reconnects []error
 	probed     []uint32
+	testReads  []gatewaycore.TestRead
+}
+
+func (h *coreHarness) StartTestRead(test gatewaycore.TestRead) {
+	h.testReads = append(h.testReads, test)
 }
 
 func (h *coreHarness) Reconnect(reason error)        { h.reconnects = append(h.reconnects, reason) }

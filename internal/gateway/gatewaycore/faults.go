@@ -9,7 +9,7 @@ import (
 
 const (
 	// faultHeartbeats is how long a worker stays ejected and reported after its last fault.
-	// It passes probes meanwhile. The leader's quarantine takes over within that time.
+	// It passes probes meanwhile.
 	faultHeartbeats = 30
 	// A refusal adds refusalWeight to a worker's score, and a complete answer subtracts one.
 	// The score therefore grows if the worker refuses more than a fifth of its reads.
@@ -90,7 +90,7 @@ func (r *Read) isStillListed(id uint32) bool {
 	return !r.request.Stale && chunk != nil && slices.Contains(chunk.Replicas, id)
 }
 
-// RecordUnansweredRead makes the next report request an audit of the worker. Hedges hide
+// RecordUnansweredRead starts test reads and an audit of the worker, with the next report. Hedges hide
 // a worker that hangs every read from the clients, but its copies must not count.
 func (s *Selector) RecordUnansweredRead(id uint32, version uint64) {
 	s.mutex.Lock()

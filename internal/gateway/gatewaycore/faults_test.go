@@ -13,7 +13,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -168,45 +167,6 @@ func TestCutOffSiteReadsFromItsSuspectWorker(t *testing.T) {
 	assert.Less(t, countRemoteAttempts(t, buildSites(t, pb.Liveness_LIVENESS_SUSPECT), timeline.Never), 50)
 }
 
-func TestWorkerIsListedAsServingWhileItsTransferAdvances(t *testing.T) {
-	h := newServingHarness(buildFleet(t, 3, 1))
-	read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
-	read.finishLast(gatewaycore.Overloaded)
-	read.finishLast(gatewaycore.Succeeded)
-	waitForList := func() []uint32 {
-		for range nodeprotocol.ServingReportHeartbeats {
-			h.acknowledge(h.getLastReport().Sequence, 1)
-			h.advanceTime(heartbeatInterval)
-			if serving := h.getLastReport().ServingWorkers; serving != nil {
-				return serving.Workers
-			}
-		}
-		require.FailNow(t, "no report has serving_workers")
-		return nil
-	}
-	assert.Equal(t, read.listWorkerIDs()[1:], waitForList())
-	read.RecordReceivedBytes(h.now)
-	assert.Equal(t, read.listWorkerIDs()[1:], waitForList())
-	assert.Empty(t, waitForList())
-}
-
-func TestWorkerThatIsAlwaysOverloadedIsReportedRepeatedly(t *testing.T) {
-	h := newServingHarness(buildFleet(t, 3, 1))
-	sequences := map[uint64]bool{}
-	for h.now < 2*time.Minute {
-		startRead(h.Selector(), h.Snapshot(), uint64(h.now), h.now).runToEnd(func(attempt recordedAttempt) reply {
-			return reply{outcome: [3]gatewaycore.Outcome{gatewaycore.Overloaded}[attempt.worker.ID-1], delay: time.Millisecond}
-		})
-		h.advanceTime(100 * time.Millisecond)
-		report := h.getLastReport()
-		h.acknowledge(report.Sequence, 1)
-		if len(report.UnansweredReads) > 0 && h.now > time.Minute {
-			sequences[report.Sequence] = true
-		}
-	}
-	assert.GreaterOrEqual(t, len(sequences), 5, "reports in the second minute")
-}
-
 func TestWorkerThatLacksEveryCopyIsReportedAndNeverListedAsServing(t *testing.T) {
 	h := newServingHarness(buildFleet(t, 3, 1))
 	isReported := false
@@ -249,14 +209,7 @@ func listServingAfterCancelledQuery(t *testing.T, featureLevel uint32) (workerID
 }
 
 func TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing(t *testing.T) {
-	require.Empty(t, listServingAfterCancelledQuery(t, nodeprotocol.FeatureLevel), "a cancelled engine attempt counts as serving")
-}
-
-func TestWorkerThatIgnoresEngineQueriesAndClaimsAnEarlierReleaseIsNotListedAsServing(t *testing.T) {
-	testenv.ExpectFailure(t, "a cancelled engine attempt counts as serving")
-	require.Empty(t, listServingAfterCancelledQuery(t, 1), "a cancelled engine attempt counts as serving")
-}
-
-func TestCancelledEngineQueryExcusesAWorkerOfAnEarlierRelease(t *testing.T) {
-	require.Len(t, listServingAfterCancelledQuery(t, 1), 1)
+	for _, featureLevel := range []uint32{1, nodeprotocol.FeatureLevel} {
+		require.Empty(t, listServingAfterCancelledQuery(t, featureLevel), "a cancelled engine attempt counts as serving")
+	}
 }

@@ -41,8 +41,6 @@ type Read struct {
 	exhausted bool
 	// winner is the index of the candidate that last succeeded.
 	winner int
-	// servingRecordedAt is when the winner was last recorded as serving.
-	servingRecordedAt time.Duration
 	// sampleBytes of its answer have taken sampleTime since the last throughput sample.
 	sampleBytes int64
 	sampleTime  time.Duration
@@ -202,10 +200,6 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		}
 		entry.state = candidateReady
 		r.selector.addPending(entry.worker.ID, -1)
-		r.selector.RecordOutcome(entry.worker.ID, outcome)
-		if r.request.Engine && outcome == Missing {
-			r.selector.recordUnansweredEngineQuery(entry.worker)
-		}
 		if outcome == Succeeded {
 			r.acceptWinner(index, now)
 			return true
@@ -216,7 +210,7 @@ func (r *Read) AttemptFinished(attempt int, outcome Outcome, now time.Duration) 
 		}
 		r.recordFailure(entry, outcome, 0, now)
 		if !r.request.Engine && (outcome == Overloaded || outcome == Broken) && !r.selector.hasRecentCompletion(entry.worker.ID, now) {
-			// Only the leader can tell an overloaded worker from one that never serves.
+			// Only a test read can tell an overloaded worker from one that never serves.
 			r.selector.RecordUnansweredRead(entry.worker.ID, r.request.Chunk.Version)
 		}
 		r.continueRead(RetryAttempt, now)
@@ -292,7 +286,7 @@ func (r *Read) readmitDuringSilence(now time.Duration) (hasReadmitted bool) {
 
 func (r *Read) acceptWinner(index int, now time.Duration) {
 	r.winner, r.sampleBytes, r.sampleTime = index, 0, 0
-	r.discountedUntil, r.servingRecordedAt = now, now
+	r.discountedUntil = now
 	winner := &r.candidates[index]
 	if !r.request.Engine {
 		r.selector.recordLatency(winner.worker.ID, max(now-winner.startedAt, 1), now)
@@ -339,9 +333,6 @@ func (r *Read) Cancel() {
 func (r *Read) cancelAttempt(entry *candidate) {
 	entry.state = candidateReady
 	r.selector.addPending(entry.worker.ID, -1)
-	if r.request.Engine {
-		r.selector.recordUnansweredEngineQuery(entry.worker)
-	}
 	r.output.CancelAttempt(entry.attempt)
 }
 

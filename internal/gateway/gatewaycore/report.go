@@ -74,9 +74,13 @@ func (c *Core) sendReport(now time.Duration) {
 		WorkerFaults:       faults,
 		Site:               c.selector.site,
 		UnservedVersions:   c.selector.listUnservedVersions(now),
+		FailedTestReads:    c.listFailedTestReads(),
 		ServingWorkers:     c.selector.takeServingWorkers(now),
 	}
 	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
+	for _, read := range report.UnansweredReads {
+		c.requestTest(read.Worker, read.Version, now)
+	}
 	if window := now - c.readsStartedAt; c.isHotWindowComplete(window) {
 		c.leadingVersions = [2]uint64{c.reads.findHottest(), c.leadingVersions[0]}
 		report.HotVersions, report.HotWindow = c.reads.takeHottest(hotVersionCount, report.Sequence), durationpb.New(window)

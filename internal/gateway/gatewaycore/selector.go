@@ -44,9 +44,7 @@ type workerHealth struct {
 	reachableUntil time.Duration
 	// reachedAt is the time of the last answer to a read or a probe, if wasReached is set.
 	reachedAt time.Duration
-	// extendedUntil is the end of the last ExtendCancelledAttempt.
-	extendedUntil time.Duration
-	refusals      refusalScore
+	refusals  refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
@@ -56,8 +54,8 @@ type workerHealth struct {
 	wasReached    bool
 	// hasFailedProbe is the result of the last probe.
 	hasFailedProbe bool
-	// These are reset by takeServingWorkers.
-	hasServed, wasOverloaded bool
+	// hasServed is reset by takeServingWorkers.
+	hasServed bool
 }
 
 // Selector holds what all reads of a gateway share: the newest snapshot, each
@@ -186,7 +184,7 @@ func (s *Selector) addPending(id uint32, change int32) {
 func (s *Selector) recordLatency(id uint32, latency, now time.Duration) {
 	s.latencies.addSample(latency)
 	s.updateHealth(id, func(health workerHealth) workerHealth {
-		health.wasReached, health.reachedAt = true, now
+		health.wasReached, health.reachedAt, health.hasServed = true, now, true
 		if s.hasRecentSample(health, now) {
 			latency = (latency + health.latency) / 2
 		}
@@ -200,7 +198,7 @@ func (s *Selector) recordCompletion(id uint32, now time.Duration) {
 	wasEjected := false
 	s.updateHealth(id, func(health workerHealth) workerHealth {
 		wasEjected = health.ejected
-		health.failureCount, health.ejectionCount = 0, 0
+		health.failureCount, health.ejectionCount, health.hasServed = 0, 0, true
 		health.reachableUntil = now + s.getHeartbeatInterval()
 		health.refusals.recordCompletion()
 		return health

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 )
 
 const (
@@ -65,8 +64,8 @@ func (r *Read) ObserveTransfer(byteCount int, waited time.Duration, remaining in
 	throughput := float64(max(r.sampleBytes, 1)) / max(r.sampleTime, time.Microsecond).Seconds()
 	r.sampleBytes, r.sampleTime = 0, 0
 	r.candidates[r.winner].throughput = throughput
-	// The factor allows for the burst of the worker's limiter.
-	if id := r.candidates[r.winner].worker.ID; throughput < 2*workerapi.MinUploadLimit && !r.selector.hasRecentCompletion(id, now) {
+	const trickleBytesPerSecond = 2000
+	if id := r.candidates[r.winner].worker.ID; throughput < trickleBytesPerSecond && !r.selector.hasRecentCompletion(id, now) {
 		r.selector.RecordUnansweredRead(id, r.request.Chunk.Version)
 	}
 	// A new request does not pay for an answer that ends within another window.

@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // maxUnservedVersions bounds Selector.unservedAt, and so GatewayReport.unserved_versions.
@@ -34,4 +37,23 @@ func (s *Selector) listUnservedVersions(now time.Duration) []uint64 {
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.unservedAt, func(_ uint64, recordedAt time.Duration) bool { return now-recordedAt > timeout })
 	return slices.Sorted(maps.Keys(s.unservedAt))
+}
+
+// takeServingWorkers returns nil unless the list is due.
+func (s *Selector) takeServingWorkers(now time.Duration) *pb.ServingWorkers {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now < s.servingReportAt {
+		return nil
+	}
+	s.servingReportAt = now + nodeprotocol.ServingReportHeartbeats*s.getHeartbeatInterval()
+	serving := &pb.ServingWorkers{}
+	for id, health := range s.workers {
+		if health.hasServed {
+			serving.Workers, health.hasServed = append(serving.Workers, id), false
+			s.workers[id] = health
+		}
+	}
+	slices.Sort(serving.Workers)
+	return serving
 }

@@ -97,6 +97,14 @@ func (p *Pool) IsConnected(target Target) bool {
 	return worker != nil && worker.isConnected()
 }
 
+// IsInUse reports whether any caller holds a connection to the worker, or waits for one.
+func (p *Pool) IsInUse(target Target) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	worker := p.workers[target]
+	return worker != nil && worker.busyCount+len(worker.waiters) > 0
+}
+
 func (w *workerPool) isConnected() bool { return len(w.idle)+w.busyCount+w.dialCount > 0 }
 
 func (p *Pool) getWorker(target Target) *workerPool {

@@ -31,6 +31,9 @@ func (g *gateway) Send(message *pb.GatewayMessage) { g.stream.Send(message) }
 // Probe is never called, because no failed read ejects a worker.
 func (g *gateway) Probe(*snapshot.Worker) {}
 
+// StartTestRead sends nothing, because the benchmark has no data path.
+func (g *gateway) StartTestRead(gatewaycore.TestRead) {}
+
 func (g *gateway) Disconnected(err error) {
 	g.set.disconnectCount.Add(1)
 	g.node.Disconnected(err)

@@ -81,7 +81,7 @@ func (a *attempt) receive(any) {
 	// A read that the replicas have capacity for is refused only in its first round.
 	isFirstRound := a.number < len(q.chunks[q.chunkIndex].Replicas)
 	acceptance := load.getLoad(a.host).acceptance
-	if acceptance < 1 && (q.isOverloaded || isFirstRound && load.random.Float64() > acceptance) {
+	if a.host.refusesGateways || acceptance < 1 && (q.isOverloaded || isFirstRound && load.random.Float64() > acceptance) {
 		a.answer(gatewaycore.Overloaded, 0)
 		return
 	}

@@ -53,8 +53,11 @@ func (p *workerProcess) answerAudit(audit schedulercore.Audit) schedulercore.Aud
 	defer p.armTimer()
 	for _, stored := range audit.Copies {
 		_, isIntact := p.readFile(stored.Version)
-		if !isIntact || p.host.isForging() {
+		if p.host.isForging() {
 			return schedulercore.AuditResult{Outcome: schedulercore.AuditFailed, Version: stored.Version, Err: errInvalidRead}
+		}
+		if !isIntact {
+			return schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Version: stored.Version, Err: errInvalidRead}
 		}
 	}
 	return schedulercore.AuditResult{Outcome: schedulercore.AuditPassed}

@@ -13,7 +13,9 @@ import (
 
 // workerHost is a worker's machine, which outlives its processes.
 type workerHost struct {
-	s *simulation
+	// refusesGateways makes it claim overload to every gateway, while it passes audits. Only tests set it.
+	refusesGateways bool
+	s               *simulation
 	scenario.Worker
 	// process is nil while the worker is down.
 	process             *workerProcess

@@ -9,6 +9,7 @@ package snapshot
 import (
 	"iter"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"unique"
 
@@ -267,6 +268,18 @@ func (s *Snapshot) Versions() iter.Seq[*Chunk] {
 	return func(yield func(*Chunk) bool) {
 		s.versions.scanAll(func(id int64, location versionLocation) bool { return yield(s.resolveLocation(uint64(id), location)) })
 	}
+}
+
+// DrawVersion returns a random visible or retained chunk version, or nil if there is none. The draw is roughly uniform.
+func (s *Snapshot) DrawVersion(random *rand.Rand) *Chunk {
+	for node := s.versions.root; node != nil; {
+		index := random.IntN(int(node.count))
+		if node.children == nil {
+			return s.resolveLocation(uint64(node.keys[index]), node.values[index])
+		}
+		node = node.children[index]
+	}
+	return nil
 }
 
 // VersionCount returns the number of visible and retained chunk versions.

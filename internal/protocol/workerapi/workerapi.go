@@ -41,13 +41,6 @@ const (
 // that is short of memory may abort it.
 const MinPreemptedStall = 2 * time.Second
 
-// MinQueryCapacity is in reads per second, and MinUploadLimit in bytes per second. A worker with
-// a lower limit serves practically no read, so it answers audits with StatusLimitTooLow.
-const (
-	MinQueryCapacity = 0.1
-	MinUploadLimit   = 1000.0
-)
-
 // Error statuses. The caller tries another replica after each.
 const (
 	StatusNotHeld    = http.StatusNotFound
@@ -55,8 +48,6 @@ const (
 	StatusOverloaded = http.StatusTooManyRequests
 	StatusCorrupt    = http.StatusInternalServerError
 	StatusNoEngine   = http.StatusNotImplemented
-	// StatusLimitTooLow is sent only to schedulers.
-	StatusLimitTooLow = http.StatusPreconditionFailed
 )
 
 // GetVersionPath returns the path of a version's bytes.

@@ -41,6 +41,8 @@ type gatewayTracker struct {
 	hasReported bool
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
+	// servedAt is the time of its last list of serving workers that was not empty, or zero.
+	servedAt time.Duration
 	// unreachableWorkers is the last list that was recorded.
 	unreachableWorkers []uint32
 }
@@ -115,6 +117,9 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	tracker.site, tracker.featureLevel = truncateMessage(report.GetSite()), report.GetFeatureLevel()
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported = true
+	if len(report.GetServingWorkers().GetWorkers()) > 0 {
+		tracker.servedAt = now
+	}
 	if report.GetBarrierRequested() && !l.isGatewayLagging(tracker, now) {
 		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
 	}
@@ -163,4 +168,14 @@ func (l *leader) getServedNumber(now time.Duration) uint64 {
 		}
 	}
 	return served
+}
+
+// wasRecentlyServed is false for a gateway whose own network may be at fault.
+func (l *leader) wasRecentlyServed(gateway *gatewayTracker, now time.Duration) bool {
+	const listCount = 6
+	return gateway.servedAt != 0 && now-gateway.servedAt <= max(l.settings.RepairDelay, listCount*nodeprotocol.ServingReportHeartbeats*l.settings.HeartbeatInterval, time.Minute)
+}
+
+func (l *leader) isAnyGatewayServed(now time.Duration) bool {
+	return slices.ContainsFunc(l.gateways.listProcesses(), func(gateway *gatewayTracker) bool { return l.wasRecentlyServed(gateway, now) })
 }

@@ -66,7 +66,8 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	if stream == nil {
 		return
 	}
-	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()), len(report.GetOutvotedWorkers()),
+	longest := max(len(report.GetHotVersions()), len(report.GetUnreachableWorkers()), len(report.GetWorkerFaults()), len(report.GetUnansweredReads()),
+		len(report.GetFailedTestReads()), len(report.GetOutvotedWorkers()),
 		len(report.GetUnservedVersions()), len(report.GetProbeRequests()))
 	if longest > maxListEntries {
 		c.closeStream(id, catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
@@ -154,7 +155,7 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier, now time.Duration) {
 		}
 		stream.unacknowledged = append(stream.unacknowledged[:0], stream.unacknowledged[count:]...)
 		if count > 0 || barrier.GetPeriodic() {
-			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm()}
+			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
 			heartbeat.DisputedWorkers = barrier.GetDisputedWorkers()
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
 		}

@@ -53,8 +53,6 @@ type Audit struct {
 	Session       uint64
 	Name, Address string
 	Copies        []StoredChunk
-	// MayBeOverloaded means that the worker counts audits against its query capacity, so that a refusal for overload is no fault.
-	MayBeOverloaded bool
 }
 
 // AuditOutcome classifies the end of an audit.
@@ -63,9 +61,9 @@ type AuditOutcome string
 // The outcomes of an audit.
 const (
 	AuditPassed AuditOutcome = "passed"
-	// AuditFailed means that the worker refused or ignored a read, or sent an invalid proof.
+	// AuditFailed means that the worker sent an invalid proof.
 	AuditFailed AuditOutcome = "failed"
-	// AuditInconclusive means that the worker was unreachable, or overloaded after it had served a copy.
+	// AuditInconclusive means that the worker did not answer a read, as an honest one with an emptied disk may.
 	AuditInconclusive AuditOutcome = "inconclusive"
 )
 

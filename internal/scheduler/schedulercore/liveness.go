@@ -71,7 +71,6 @@ type workerTracker struct {
 	isChanged      bool
 
 	reachability reachability
-	lastServing  servingEntry
 	// reportedAt is the time of the last report, even if the worker was then unreachable.
 	reportedAt time.Duration
 	// hasWorkingDisk means that the last report of this term had no disk error.

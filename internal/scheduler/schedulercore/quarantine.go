@@ -1,7 +1,6 @@
 package schedulercore
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,16 +8,14 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file decides whose copies count toward no floor. A worker is quarantined on its
-// own statement (a disk error or a false root), after a failed audit, when it serves no gateway
-// (unanswered_reads.go), or when several gateways report it at once. The report of one gateway, or of any number of workers,
-// only starts an audit. Only a passed audit ends the quarantine of a worker that can prove reads.
+// This file decides whose copies count toward no floor. A worker is quarantined for a disk error, for an invalid
+// proof that an audit or several gateways have seen, and for failed test reads (test_reads.go). Any other report
+// only starts an audit. Only a passed audit ends a quarantine.
 
 const (
 	minAccusingGateways = 2
@@ -35,8 +32,6 @@ const (
 	maxVerdictsPerCycle = 128
 	maxRunningAudits    = 16
 	maxAuditedCopies    = 32
-	// From auditExemptionFeatureLevel on, a busy worker still admits audits.
-	auditExemptionFeatureLevel = 2
 )
 
 // faultTable holds a record for each worker that is quarantined or was recently accused, by ID.
@@ -45,19 +40,18 @@ type faultTable struct {
 	// areWorkersNeeded caches needsQuarantinedWorkers until needExpiresAt.
 	areWorkersNeeded bool
 	needExpiresAt    time.Duration
-	servingReports   servingReports
 }
 
 type faultRecord struct {
 	worker *placement.Worker
 	// verdict is the quarantine reason until it is committed: "" for a release.
 	verdict *string
-	// gatewayReports holds when each gateway last reported a fault.
+	// gatewayReports holds when each gateway last reported an invalid proof.
 	gatewayReports map[string]time.Duration
-	// accusedVersion and kind describe the latest fault.
+	// testFailures holds when each gateway process last reported failed test reads.
+	testFailures map[*gatewayTracker]time.Duration
+	// accusedVersion is that of the latest fault.
 	accusedVersion uint64
-	kind           pb.WorkerFaultKind
-	unanswered     unansweredReads
 
 	// Until outvotedUntil, status names the worker for its engine's answer on outvotedVersion.
 	outvotedUntil   time.Duration
@@ -71,7 +65,7 @@ type faultRecord struct {
 func (t *faultTable) getRecord(worker *placement.Worker) *faultRecord {
 	record, found := t.Get(worker.ID)
 	if !found {
-		record = &faultRecord{worker: worker, gatewayReports: map[string]time.Duration{}}
+		record = &faultRecord{worker: worker, gatewayReports: map[string]time.Duration{}, testFailures: map[*gatewayTracker]time.Duration{}}
 		t.Set(worker.ID, record)
 	}
 	return record
@@ -103,7 +97,7 @@ func (l *leader) requestAudit(fault *pb.WorkerFault, applied uint64) *faultRecor
 		return nil
 	}
 	record := l.faults.getRecord(tracker.worker)
-	record.isAuditRequested, record.accusedVersion, record.kind = true, fault.GetVersion(), cmp.Or(fault.GetKind(), record.kind)
+	record.isAuditRequested, record.accusedVersion = true, fault.GetVersion()
 	return record
 }
 
@@ -116,22 +110,14 @@ func (l *leader) receiveGatewayFaults(gateway *gatewayTracker, report *pb.Gatewa
 	}
 	for _, read := range report.GetUnansweredReads() {
 		l.requestAudit(read, report.GetApplied())
-		if tracker := l.findAccusedWorker(read.GetWorker(), report.GetApplied()); tracker != nil {
-			l.countUnansweredRead(l.faults.getRecord(tracker.worker), gateway, now)
-		}
 	}
-	l.receiveServingWorkers(report, now)
 	for _, fault := range report.GetWorkerFaults() {
 		record := l.requestAudit(fault, report.GetApplied())
-		if record == nil {
-			continue
-		}
-		record.gatewayReports[report.GetName()] = now
-		if record.unanswered.reportCount > 0 {
-			// An ejected worker gets few reads. A repeated fault adds to the count, but not to the duration.
-			record.unanswered.reportCount++
+		if record != nil && fault.GetKind() == pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF {
+			record.gatewayReports[report.GetName()] = now
 		}
 	}
+	l.receiveFailedTestReads(gateway, report, now)
 }
 
 func (l *leader) receiveWorkerFaults(tracker *workerTracker, report *pb.WorkerReport) {
@@ -148,18 +134,17 @@ func (l *leader) receiveWorkerFaults(tracker *workerTracker, report *pb.WorkerRe
 func (l *leader) addQuarantineOperations(step *planner.Step) {
 	fleetSize := len(l.workers.byName) - l.workers.byLiveness[placement.Dead].Len()
 	remainingCount := max(int(maxUnauditedShare*float64(fleetSize)), 1) - l.faults.countQuarantined()
-	l.expireServingReports(step.Now)
 	operationLimit := len(step.Operations) + maxVerdictsPerCycle
 	for _, record := range l.faults.Values() {
 		if len(step.Operations) == operationLimit {
 			return
 		}
 		expireGatewayReports(record.gatewayReports, l.settings.HeartbeatInterval, step.Now)
-		reason := l.reviewUnansweredReads(record)
+		reason := l.explainTestFailures(record.worker, step.Now)
 		if len(record.gatewayReports) >= minAccusingGateways {
-			reason = describeGatewayReports(record)
+			reason = fmt.Sprintf("%d gateways report that it sends invalid proofs, last for version %d", len(record.gatewayReports), record.accusedVersion)
 		}
-		if reason != "" && record.verdict == nil && remainingCount > 0 {
+		if reason != "" && record.verdict == nil && !record.worker.IsQuarantined() && remainingCount > 0 {
 			l.quarantineWorker(record.worker, reason)
 			remainingCount--
 		}
@@ -181,14 +166,6 @@ func (t *faultTable) explainOutvoting(worker *placement.Worker) string {
 	return fmt.Sprintf("two operators outvoted its engine on version %d: the engine is wrong, or the query was nondeterministic", record.outvotedVersion)
 }
 
-func describeGatewayReports(record *faultRecord) string {
-	fault := "refuses reads that other replicas serve"
-	if record.kind == pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF {
-		fault = "sends invalid proofs"
-	}
-	return fmt.Sprintf("%d gateways report that it %s, last for version %d", len(record.gatewayReports), fault, record.accusedVersion)
-}
-
 func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 	worker, now := record.worker, step.Now
 	if record.verdict != nil && worker.IsQuarantined() == (*record.verdict != "") {
@@ -203,18 +180,13 @@ func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 	case record.verdict != nil:
 		l.addVerdict(step, record)
 	case record.isAuditing || now < record.nextAuditAt:
-	case worker.IsQuarantined() && isOutdated(worker):
-		// It cannot pass an audit. Gateways report it again if the fault persists.
-		if !l.state.AreProofsRequired() && worker.QuarantineReason != outdatedReason && worker.IsConnected() && l.canRelease(worker, now) {
-			record.verdict = new("")
-		}
 	case worker.IsQuarantined():
 		if l.canRelease(worker, now) {
 			l.startAudit(record, now)
 		}
 	case record.isAuditRequested:
 		l.startAudit(record, now)
-	case now >= max(record.nextAuditAt+l.settings.RepairDelay, record.outvotedUntil):
+	case len(record.testFailures) == 0 && now >= max(record.nextAuditAt+l.settings.RepairDelay, record.outvotedUntil):
 		l.faults.Delete(worker.ID)
 	}
 }
@@ -232,22 +204,19 @@ func (l *leader) addVerdict(step *planner.Step, record *faultRecord) {
 		count++
 	}
 	clear(record.gatewayReports)
-	record.unanswered = unansweredReads{}
 	record.isAuditRequested, record.auditCount, record.nextAuditAt = false, 0, step.Now
 	step.Add(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: worker.ID, Message: *record.verdict, Amount: count})
 }
 
 func (l *leader) startAudit(record *faultRecord, now time.Duration) {
 	worker := record.worker
-	if !worker.IsConnected() || isOutdated(worker) || l.core.runningAuditCount >= maxRunningAudits {
+	if !worker.IsConnected() || l.core.runningAuditCount >= maxRunningAudits {
 		return
 	}
 	record.isAuditing, record.isAuditRequested = true, false
 	l.core.runningAuditCount++
-	hasNegligibleCapacity := worker.Spec.GetQueryCapacity() > 0 && worker.Spec.GetQueryCapacity() < workerapi.MinQueryCapacity
 	l.core.output.AuditWorker(Audit{
 		Worker: worker.ID, Session: worker.Session, Name: worker.Name, Address: worker.Spec.GetAddress(), Copies: l.sampleCopies(record, now),
-		MayBeOverloaded: worker.Spec.GetFeatureLevel() < auditExemptionFeatureLevel && !hasNegligibleCapacity,
 	})
 }
 

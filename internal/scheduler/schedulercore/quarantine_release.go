@@ -26,7 +26,7 @@ func isDiskError(reason string) bool { return strings.HasPrefix(reason, diskErro
 
 // canRelease reports whether a passed audit would end the worker's quarantine.
 func (l *leader) canRelease(worker *placement.Worker, now time.Duration) bool {
-	if !isDiskError(worker.QuarantineReason) && l.isStillRefusing(worker, now) {
+	if !isDiskError(worker.QuarantineReason) && (l.explainTestFailures(worker, now) != "" || !l.haveAllGatewaysReported()) {
 		return false
 	}
 	return l.workers.byName[worker.Name].hasWorkingDisk && l.state.Elapsed()-worker.QuarantineChangedAt >= l.getMinQuarantine(worker, now)

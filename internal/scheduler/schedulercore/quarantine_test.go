@@ -110,31 +110,6 @@ func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
 	assert.True(t, h.getRecord(0).IsEligible())
 }
 
-func TestOutdatedWorkerIsReleasedWithoutAnAudit(t *testing.T) {
-	h := newUpgradedHarness(t)
-	h.reportFaults(h.buildFaults(0), h.machine.State().Number(), "a", "b")
-	h.runFor(20 * time.Second)
-	require.True(t, h.getRecord(0).IsQuarantined())
-	h.runFor(20 * time.Second)
-	assert.False(t, h.getRecord(0).IsQuarantined())
-}
-
-func TestAuditExcusesOverloadOnlyForAnEarlierReleaseWithUsableCapacity(t *testing.T) {
-	for spec, expected := range map[*pb.WorkerSpec]bool{
-		{FeatureLevel: 1}: true, {FeatureLevel: 1, QueryCapacity: 2}: true, {FeatureLevel: 1, QueryCapacity: 0.001}: false, {QueryCapacity: 2}: false,
-	} {
-		h := newServingHarness(t)
-		h.workers[0].findings.Spec = spec
-		h.workers[0].incarnation = 0
-		h.workers[0].session++
-		h.runFor(5 * time.Second)
-		h.reportFaults(h.buildFaults(0), h.machine.State().Number(), "gateway")
-		h.runFor(3 * time.Second)
-		require.Len(t, h.audits, 1)
-		assert.Equal(t, expected, h.audits[0].MayBeOverloaded, "%v", spec)
-	}
-}
-
 func TestRepeatedQuarantineLastsLongerAcrossRestarts(t *testing.T) {
 	h := newServingHarness(t)
 	h.addWorkers(5, false)

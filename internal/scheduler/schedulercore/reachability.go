@@ -232,7 +232,7 @@ func (l *leader) detectPartitionedSites(maxCount int, now time.Duration) {
 			continue
 		}
 		l.gateways.countsBySite[process.site]++
-		if latest := l.faults.servingReports.byGateway[process.name]; latest != nil && l.wasRecentlyServed(latest, now) {
+		if l.wasRecentlyServed(process, now) {
 			isServed[process.site] = true
 		}
 	}

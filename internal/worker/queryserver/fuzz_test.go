@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,7 +27,7 @@ func FuzzRequest(f *testing.F) {
 		require.Less(t, response.Code, http.StatusInternalServerError, response.Body.String())
 		switch response.Code {
 		case http.StatusOK:
-			require.Contains(t, object, response.Body.String())
+			require.True(t, strings.HasSuffix(path, "proof") || strings.Contains(object, response.Body.String()))
 		case http.StatusPartialContent:
 			var first, last int
 			_, err := fmt.Sscanf(response.Header().Get("Content-Range"), "bytes %d-%d/", &first, &last)

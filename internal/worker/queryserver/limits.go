@@ -3,9 +3,11 @@ package queryserver
 import (
 	"context"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
@@ -14,8 +16,8 @@ import (
 const (
 	// burstDuration is the unused allowance that a limiter accumulates.
 	burstDuration = 100 * time.Millisecond
-	// maxQueueDelay is short because another replica can answer sooner.
-	maxQueueDelay = 50 * time.Millisecond
+	// queueDuration sizes the queue of queryLimiter. It is short because another replica can answer sooner.
+	queueDuration = 50 * time.Millisecond
 )
 
 // Statistics are totals since the start of a Server.
@@ -41,22 +43,45 @@ func newLimiter(perSecond float64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(perSecond), int(min(math.Ceil(perSecond*burstDuration.Seconds()), math.MaxInt32)))
 }
 
-// admitQuery waits for the query's turn, or refuses it at once if that is more
-// than maxQueueDelay away.
-func (s *Server) admitQuery(ctx context.Context) error {
-	if s.queryLimiter.Allow() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxQueueDelay)
-	defer cancel()
-	if s.queryLimiter.Wait(ctx) != nil {
-		return newStatusError(workerapi.StatusOverloaded, "the worker is at its query capacity of %g/s", s.config.QueryCapacity)
-	}
-	return nil
+// queryLimiter shares the query capacity round-robin: the queue is served in order, and each gateway has an
+// equal share of it. Only its head takes a token, so a cancelled read delays no other.
+type queryLimiter struct {
+	tokens *rate.Limiter
+	turn   *semaphore.Weighted
+
+	mutex  sync.Mutex
+	queued shareTable
 }
 
-// isLimitTooLow reports whether a passed audit would misrepresent what gateways get.
-func (s *Server) isLimitTooLow() bool {
-	upload := s.uploadLimiter.Load()
-	return s.queryLimiter != nil && s.queryLimiter.Limit() < workerapi.MinQueryCapacity || upload != nil && upload.tokens.Limit() < workerapi.MinUploadLimit
+// admitQuery waits for the read's turn, or refuses it at once if its gateway has its share of the queue.
+func (l *queryLimiter) admitQuery(ctx context.Context, gateway gatewayID) error {
+	isQueued, err := l.admitOrEnqueue(gateway)
+	if !isQueued {
+		return err
+	}
+	defer l.dequeueQuery(gateway)
+	if err := l.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer l.turn.Release(1)
+	return l.tokens.Wait(ctx)
+}
+
+func (l *queryLimiter) admitOrEnqueue(gateway gatewayID) (isQueued bool, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queued.totalCount == 0 && l.tokens.Allow() {
+		return false, nil
+	}
+	if capacity := float64(l.tokens.Limit()); !l.queued.isBelowShare(gateway, int(capacity*queueDuration.Seconds())) {
+		return false, newStatusError(workerapi.StatusOverloaded, "this gateway has its share of the worker's query capacity of %g/s", capacity)
+	}
+	l.queued.addSlot(gateway)
+	return true, nil
+}
+
+func (l *queryLimiter) dequeueQuery(gateway gatewayID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queued.removeSlot(gateway)
 }

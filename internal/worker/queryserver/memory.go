@@ -16,15 +16,19 @@ const (
 	// responseMemory estimates the buffers of one response.
 	responseMemory = 256 << 10
 	// maxPeerMemory exceeds the 64 ranges that a worker requests at once.
-	maxPeerMemory     = 80 * responseMemory
-	maxOperatorMemory = 2 * maxPeerMemory
+	maxPeerMemory       = 80 * responseMemory
+	maxOperatorMemory   = 2 * maxPeerMemory
+	maxGatewayResponses = 1024
+	// An engine query cannot be resumed, and so is not displaced. Instead, a gateway holds
+	// at most maxEngineResponsesPerFree times as many as remain free.
+	maxEngineResponsesPerFree = 7
 )
 
 var (
-	gatewayScopes = []memorybudget.Scope{{Description: "all gateways", Limit: 1024 * responseMemory}}
+	gatewayScopes = []memorybudget.Scope{{Description: "all gateways", Limit: maxGatewayResponses * responseMemory}}
 	peerScope     = memorybudget.Scope{Description: "all workers", Limit: 256 * responseMemory}
-	// engineResponseScopes leaves 128 responses to other reads, because an engine can compute for minutes.
-	engineResponseScopes = []memorybudget.Scope{{Description: "all engine queries", Limit: 896 * responseMemory}, gatewayScopes[0]}
+	// engineResponseScope leaves 128 responses to other reads, because an engine can compute for minutes.
+	engineResponseScope = memorybudget.Scope{Description: "all engine queries", Limit: 896 * responseMemory}
 	// engineScopes has the bodies of queries, and the first batchIncrement of their output.
 	engineScopes = []memorybudget.Scope{{Description: "the engine", Limit: 96 << 20}}
 	// largeBatchScopes has the rest of the output, which a query can do without.
@@ -37,6 +41,8 @@ type responseTable struct {
 	mutex  sync.Mutex
 	// gatewayResponses has a *response for each, the oldest first.
 	gatewayResponses list.List
+	// reads counts those that are no engine queries.
+	reads shareTable
 }
 
 // memoryUse is the part of a response that other goroutines read.
@@ -50,7 +56,8 @@ type memoryUse struct {
 func (r *response) listScopes() []memorybudget.Scope {
 	switch {
 	case r.isGateway() && r.isEngineQuery:
-		return engineResponseScopes
+		ownScope := memorybudget.Scope{Description: r.caller.String(), Limit: engineResponseScope.Limit, MaxHeldPerFree: maxEngineResponsesPerFree}
+		return []memorybudget.Scope{ownScope, gatewayScopes[0], engineResponseScope}
 	case r.isGateway():
 		return gatewayScopes
 	case r.isPeer():
@@ -70,18 +77,60 @@ func (r *response) admitResponse() error {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	r.element = table.gatewayResponses.PushBack(r)
+	if !r.isEngineQuery {
+		table.reads.addSlot(r.gateway)
+	}
 	return nil
 }
 
 func (r *response) releaseMemory() {
 	table := &r.server.responses
-	table.budget.RemoveBytes(r.listScopes(), responseMemory)
 	table.budget.RemoveBytes(engineScopes, int(r.engineBytes.Load()))
-	if r.element != nil {
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		table.gatewayResponses.Remove(r.element)
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.removeResponse(r)
+	if !r.isDisplaced {
+		table.budget.RemoveBytes(r.listScopes(), responseMemory)
 	}
+}
+
+// removeResponse requires the mutex. A second call has no effect.
+func (t *responseTable) removeResponse(r *response) {
+	if r.element == nil {
+		return
+	}
+	t.gatewayResponses.Remove(r.element)
+	r.element = nil
+	if !r.isEngineQuery {
+		t.reads.removeSlot(r.gateway)
+	}
+}
+
+// abortResponse requires the mutex.
+func (t *responseTable) abortResponse(r *response) {
+	t.removeResponse(r)
+	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now()) // Only writers without a connection lack deadlines.
+}
+
+// displaceRead gives a gateway below its share the reservation of the oldest read of the gateway
+// that has most, which resumes that read. It reports whether it has done so.
+func (t *responseTable) displaceRead(gateway gatewayID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.reads.totalCount == 0 || !t.reads.isBelowShare(gateway, t.reads.totalCount) {
+		return false
+	}
+	var displaced *response
+	maxCount := 0
+	for element := t.gatewayResponses.Front(); element != nil; element = element.Next() {
+		r := element.Value.(*response)
+		if count := t.reads.counts[r.gateway]; !r.isEngineQuery && count > maxCount {
+			displaced, maxCount = r, count
+		}
+	}
+	displaced.isDisplaced = true
+	t.abortResponse(displaced)
+	return true
 }
 
 // reserveEngineMemory holds byteCount until the end of the response.
@@ -95,11 +144,11 @@ func (r *response) reserveEngineMemory(byteCount int) error {
 
 func (r *response) reserveMemory(scopes []memorybudget.Scope, byteCount int) error {
 	refusal, isRefused := errors.AsType[*memorybudget.LimitError](r.server.responses.budget.AddBytes(scopes, byteCount))
-	if !isRefused {
+	if !isRefused || r.isGateway() && !r.isEngineQuery && r.server.responses.displaceRead(r.gateway) {
 		return nil
 	}
 	if r.isGateway() {
-		r.server.preemptStalledResponse(refusal.Scope == engineScopes[0] || refusal.Scope == engineResponseScopes[0])
+		r.server.preemptStalledResponse(refusal.Scope != gatewayScopes[0])
 	}
 	return newStatusError(workerapi.StatusOverloaded, "%v", refusal)
 }
@@ -121,8 +170,7 @@ func (s *Server) preemptStalledResponse(needsEngineMemory bool) {
 		}
 	}
 	if stalled != nil {
-		table.gatewayResponses.Remove(stalled.element)
-		_ = http.NewResponseController(stalled.writer).SetWriteDeadline(time.Now()) // Only writers without a connection lack deadlines.
+		table.abortResponse(stalled)
 	}
 }
 

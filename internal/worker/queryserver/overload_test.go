@@ -174,16 +174,3 @@ func TestUnreadEngineOutputHasBoundedMemory(t *testing.T) {
 		require.Less(t, statistics.HeapAlloc, uint64(256<<20))
 	}
 }
-
-func TestWorkerWhoseLimitsAdmitAlmostNoReadRefusesAudits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		audit := func(f fixture) int {
-			return f.observeRequest(t.Context(), http.MethodGet, "1", "scheduler a", func(context.Context) {})
-		}
-		assert.Equal(t, workerapi.StatusLimitTooLow, audit(newFixture(t, queryserver.Config{QueryCapacity: 0.001, GetCaller: getCaller}, "data")))
-		f := newFixture(t, queryserver.Config{QueryCapacity: 0.1, UploadLimit: 10, GetCaller: getCaller}, "data")
-		assert.Equal(t, workerapi.StatusLimitTooLow, audit(f))
-		f.SetUploadLimit(1000)
-		assert.Equal(t, http.StatusOK, audit(f))
-	})
-}

@@ -17,12 +17,14 @@ import (
 // response writes one answer within the server's limits. It withholds the status
 // until the first verified byte, so that an early failure gets an error status.
 type response struct {
-	server        *Server
-	writer        http.ResponseWriter
-	request       *http.Request
-	status        int
-	headerSent    bool
-	caller        pki.Identity
+	server     *Server
+	writer     http.ResponseWriter
+	request    *http.Request
+	status     int
+	headerSent bool
+	caller     pki.Identity
+	// gateway is zero for peers and schedulers.
+	gateway       gatewayID
 	isEngineQuery bool
 	// remainingSize is the unsent part of the Content-Length, or zero if there is none.
 	remainingSize int64
@@ -31,6 +33,8 @@ type response struct {
 	memoryUse
 	// element is in responseTable.gatewayResponses, or nil.
 	element *list.Element
+	// isDisplaced means that another response has taken over its reservation. responseTable.mutex guards it.
+	isDisplaced bool
 }
 
 func (r *response) isPeer() bool    { return r.caller.Role == pki.RoleWorker }

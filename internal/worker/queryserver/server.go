@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -49,7 +49,7 @@ type Server struct {
 	config Config
 	// The limiters and the engine are nil if they are not configured.
 	uploadLimiter atomic.Pointer[uploadLimiter]
-	queryLimiter  *rate.Limiter
+	queryLimiter  *queryLimiter
 	engine        *engine
 	counters      counters
 	responses     responseTable
@@ -76,7 +76,7 @@ func New(config Config) (*Server, error) {
 	}
 	server.SetUploadLimit(config.UploadLimit)
 	if config.QueryCapacity > 0 {
-		server.queryLimiter = newLimiter(config.QueryCapacity)
+		server.queryLimiter = &queryLimiter{tokens: newLimiter(config.QueryCapacity), turn: semaphore.NewWeighted(1)}
 	}
 	var err error
 	if config.EngineURL != "" {
@@ -116,15 +116,17 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	if s.config.GetCaller != nil {
 		response.caller = s.config.GetCaller(request)
 	}
-	if response.caller.Role == pki.RoleScheduler && s.isLimitTooLow() {
-		return version, newStatusError(workerapi.StatusLimitTooLow, "the query capacity or the upload limit is too low to serve gateways")
+	if response.isGateway() {
+		response.gateway = getGatewayID(response.caller.Name, request)
 	}
 	response.isEngineQuery = suffix == workerapi.QuerySuffix
 	if s.queryLimiter != nil && response.isGateway() {
-		if err := s.admitQuery(request.Context()); err != nil {
+		if err := s.queryLimiter.admitQuery(request.Context(), response.gateway); err != nil {
 			return version, err
 		}
 	}
+	// A later deadline would undo a preemption.
+	response.startDeadline()
 	if err := response.admitResponse(); err != nil {
 		return version, err
 	}
@@ -134,7 +136,6 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 		return version, err
 	}
 	defer pin.Release()
-	response.startDeadline()
 	switch suffix {
 	case workerapi.ProofSuffix:
 		return version, serveProof(response, pin)

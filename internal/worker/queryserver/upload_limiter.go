@@ -26,8 +26,8 @@ type uploadLimiter struct {
 	turn, peerTurn *semaphore.Weighted
 
 	mutex sync.Mutex
-	// queuedCount responses, with queuedBytes left to send, wait for tokens. One that waits for its reader does not count.
-	queuedCount int
+	// The queued responses, with queuedBytes left to send, wait for tokens. One that waits for its reader does not count.
+	queued      shareTable
 	queuedBytes int64
 }
 
@@ -68,16 +68,17 @@ func (l *uploadLimiter) waitForTokens(ctx context.Context, r *response, count in
 func (l *uploadLimiter) enqueueResponse(r *response) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !r.headerSent && r.isGateway() && l.queuedCount > 0 {
+	if !r.headerSent && r.isGateway() && l.queued.totalCount > 0 {
 		limit := float64(l.tokens.Limit())
-		isFull := float64(l.queuedCount) >= max(limit/minResponseRate, minQueueLength)
-		// An answer of under a second is negligible beside the deadline.
-		isTooLong := float64(r.remainingSize) > limit && !r.deadline.IsZero() && float64(l.queuedBytes+r.remainingSize) > limit*time.Until(r.deadline).Seconds()
+		isFull := !l.queued.isBelowShare(r.gateway, max(int(limit/minResponseRate), minQueueLength))
+		// It ends once the queue has drained, or sooner at its gateway's share of the limit.
+		sentBytes := min(float64(l.queuedBytes+r.remainingSize), float64(r.remainingSize)*float64((len(l.queued.counts)+1)*(l.queued.counts[r.gateway]+1)))
+		isTooLong := !r.deadline.IsZero() && sentBytes > limit*time.Until(r.deadline).Seconds()
 		if isFull || isTooLong {
 			return newStatusError(workerapi.StatusOverloaded, "the worker is at its upload limit of %.0f B/s", limit)
 		}
 	}
-	l.queuedCount++
+	l.queued.addSlot(r.gateway)
 	l.queuedBytes += r.remainingSize
 	return nil
 }
@@ -85,16 +86,16 @@ func (l *uploadLimiter) enqueueResponse(r *response) error {
 func (l *uploadLimiter) dequeueResponse(r *response) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.queuedCount--
+	l.queued.removeSlot(r.gateway)
 	l.queuedBytes -= r.remainingSize
 }
 
-// getGrantSize gives an audit, and the peers, as much as all gateways together.
+// getGrantSize gives each gateway the same bytes in a round, and an audit, or the peers, as much as all gateways together.
 func (l *uploadLimiter) getGrantSize(r *response) int {
 	if !r.isGateway() {
 		return l.tokens.Burst()
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(l.tokens.Burst()/l.queuedCount, 1)
+	return max(l.tokens.Burst()/(len(l.queued.counts)*l.queued.counts[r.gateway]), 1)
 }

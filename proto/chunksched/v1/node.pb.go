@@ -28,7 +28,7 @@ const (
 	WorkerFaultKind_WORKER_FAULT_KIND_UNSPECIFIED WorkerFaultKind = 0
 	// Its answer failed verification.
 	WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF WorkerFaultKind = 1
-	// It keeps refusing reads that other replicas serve.
+	// It keeps refusing reads that other replicas serve. An emptied disk causes this too, so it only starts an audit.
 	WorkerFaultKind_WORKER_FAULT_KIND_REFUSAL WorkerFaultKind = 2
 )
 
@@ -369,8 +369,10 @@ type Heartbeat struct {
 	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
 	// Gateways only: as in Barrier. A gateway probes those that it has not tried recently.
 	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Gateways only: the leader takes GatewayReport.failed_test_reads.
+	RequestsTestReads bool `protobuf:"varint,160,opt,name=requests_test_reads,json=requestsTestReads,proto3" json:"requests_test_reads,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -443,6 +445,13 @@ func (x *Heartbeat) GetDisputedWorkers() []uint32 {
 		return x.DisputedWorkers
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetRequestsTestReads() bool {
+	if x != nil {
+		return x.RequestsTestReads
+	}
+	return false
 }
 
 type WorkerMessage struct {
@@ -2209,6 +2218,8 @@ type GatewayReport struct {
 	// Further workers that the gateway cannot connect to. Its own network may be the
 	// cause, so these only start the schedulers' probes.
 	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
+	// Workers that have failed most test reads for repair_delay, repeated while they do.
+	FailedTestReads []*WorkerFault `protobuf:"bytes,160,rep,name=failed_test_reads,json=failedTestReads,proto3" json:"failed_test_reads,omitempty"`
 	// As in Hello.
 	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
 	// Set with former_revocations, unless the gateway's snapshot is older than the retention.
@@ -2363,6 +2374,13 @@ func (x *GatewayReport) GetProbeRequests() []uint32 {
 	return nil
 }
 
+func (x *GatewayReport) GetFailedTestReads() []*WorkerFault {
+	if x != nil {
+		return x.FailedTestReads
+	}
+	return nil
+}
+
 func (x *GatewayReport) GetAppliedChecksum() uint64 {
 	if x != nil {
 		return x.AppliedChecksum
@@ -2437,7 +2455,7 @@ func (x *RevokedNames) GetIncomplete() bool {
 	return false
 }
 
-// ServingWorkers have admitted a read of the gateway, or sent it bytes, since its previous list.
+// ServingWorkers have answered a read of the gateway since its previous list. That shows which links work.
 type ServingWorkers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workers       []uint32               `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
@@ -3778,7 +3796,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xf1\x01\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xa2\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
@@ -3786,7 +3804,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"report_now\x18\x03 \x01(\bR\treportNow\x12\x1c\n" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12/\n" +
 	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknown\x12)\n" +
-	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\"\x7f\n" +
+	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12/\n" +
+	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\"\x7f\n" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerReportH\x00R\x06reportB\t\n" +
@@ -3924,7 +3943,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xd4\a\n" +
+	"\x06update\"\x9d\b\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3943,7 +3962,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
 	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12F\n" +
 	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12%\n" +
-	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12)\n" +
+	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
+	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12)\n" +
 	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\x125\n" +
 	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01\x120\n" +
 	"\x14former_recent_number\x18F \x01(\x04R\x12formerRecentNumberB\x17\n" +
@@ -4218,46 +4238,47 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	27, // 42: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
 	15, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	28, // 44: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	46, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	55, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	32, // 47: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	33, // 48: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	31, // 49: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	52, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	56, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	52, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	37, // 53: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	13, // 54: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	26, // 55: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	35, // 56: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	57, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	52, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	44, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	45, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	49, // 61: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	49, // 62: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 63: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 64: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 65: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 66: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 67: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	34, // 68: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	39, // 69: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	41, // 70: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	42, // 71: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 72: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 73: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 74: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 75: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	38, // 76: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	40, // 77: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	35, // 78: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	43, // 79: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	72, // [72:80] is the sub-list for method output_type
-	64, // [64:72] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	15, // 45: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	46, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	55, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	32, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	33, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	31, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	52, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	56, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	52, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	37, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	13, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	26, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	35, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	57, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	52, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	44, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	45, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	49, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	49, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 64: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 65: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 67: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 68: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	34, // 69: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	39, // 70: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	41, // 71: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	42, // 72: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 73: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 74: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 75: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 76: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	38, // 77: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	40, // 78: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	35, // 79: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	43, // 80: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	73, // [73:81] is the sub-list for method output_type
+	65, // [65:73] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }

@@ -1,0 +1,68 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxTestReadBytes ends the test read of a key whose rows are long. It has room for several verified blocks.
+const maxTestReadBytes = 64 << 10
+
+// StartTestRead implements gatewaycore.Output.
+func (s *subscription) StartTestRead(test gatewaycore.TestRead) {
+	s.probes.Go(func() {
+		result := (*Router)(s).runTestRead(s.runCtx, test)
+		s.metrics.testReads[result].Inc()
+		s.handleEvent(func(now time.Duration) { s.core.TestReadFinished(test.Worker.ID, result, now) })
+	})
+}
+
+func (r *Router) runTestRead(ctx context.Context, test gatewaycore.TestRead) gatewaycore.TestResult {
+	ctx, cancel := context.WithTimeout(ctx, test.Timeout)
+	defer cancel()
+	isInsideShare := !r.pool.IsInUse(getTarget(test.Worker))
+	uri, newVerifier := drawTestRequest(test)
+	a := &attempt{worker: test.Worker, request: httpcodec.Request{Method: http.MethodGet, URI: uri}}
+	if hasFinished := a.runExchange(ctx, r.pool); !hasFinished {
+		return gatewaycore.TestFailed
+	}
+	defer a.releaseConnection()
+	switch {
+	case a.outcome == gatewaycore.Unreachable, a.outcome == gatewaycore.Overloaded && !isInsideShare:
+		return gatewaycore.TestNotMade
+	case a.outcome != gatewaycore.Succeeded:
+		return gatewaycore.TestFailed
+	}
+	a.connection.AbortOnCancel(ctx)
+	_, err := io.Copy(io.Discard, newVerifier(http.MaxBytesReader(nil, io.NopCloser(a.connection), maxTestReadBytes)))
+	if _, isCut := errors.AsType[*http.MaxBytesError](err); err != nil && !isCut {
+		return gatewaycore.TestFailed
+	}
+	return gatewaycore.TestPassed
+}
+
+// drawTestRequest selects a random byte or, in every second read of JSON Lines, a random key. Clients' queries send the same requests.
+func drawTestRequest(test gatewaycore.TestRead) (uri string, newVerifier func(body io.Reader) io.Reader) {
+	chunk := test.Chunk
+	if chunk.Format == pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES && rand.IntN(2) == 0 {
+		key := chunk.Start + int64(rand.Uint64N(uint64(chunk.End-chunk.Start)))
+		return workerapi.GetRowsProofPath(chunk.Version, key, key+1), func(body io.Reader) io.Reader {
+			return rows.NewVerifier(body, rows.Query{Root: chunk.Root, Size: chunk.Size, KeyField: test.KeyField, From: key, To: key + 1})
+		}
+	}
+	offset := rand.Int64N(chunk.Size)
+	return workerapi.GetProofPath(chunk.Version, offset, offset+1), func(body io.Reader) io.Reader {
+		return proof.NewVerifier(body, chunk.Root, chunk.Size, offset, offset+1)
+	}
+}
