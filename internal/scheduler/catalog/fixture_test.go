@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -97,13 +96,12 @@ func (f *fixture) mustSubmit(request *pb.ChangeRequest) *pb.Change {
 	return status
 }
 
-func (f *fixture) requireRefusal(request *pb.ChangeRequest, code ErrorCode, text string) *Error {
+func (f *fixture) requireRefusal(request *pb.ChangeRequest, code ErrorCode, text string) *pb.CallOutcome {
 	f.t.Helper()
 	_, err := f.submitRequest(request)
 	require.ErrorContains(f.t, err, text)
 	require.Equal(f.t, code, getErrorCode(err))
-	refusal, _ := errors.AsType[*Error](err)
-	return refusal
+	return EncodeRefusal(err)
 }
 
 func getErrorCode(err error) ErrorCode { return ErrorCode(EncodeRefusal(err).GetErrorCode()) }

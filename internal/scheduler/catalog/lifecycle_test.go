@@ -124,7 +124,7 @@ func TestEveryAttemptOfACallHasTheFirstOutcome(t *testing.T) {
 	f.mustApply(drain)
 	f.mustApply(NewDrainEffect("worker-1", false))
 	f.publishRequest(newAddition(newChunk("A", 0, 10)))
-	refusal := f.requireRefusal(newDeletion(0, 10), KeyConflict, "--based-on")
+	refusal := DecodeRefusal(f.requireRefusal(newDeletion(0, 10), KeyConflict, "--based-on"))
 	refusedCall := &pb.Call{ReceiptKey: []byte("delete"), Owner: "pipeline"}
 	require.Error(t, f.applyEffect(NewRefusalEffect(refusedCall, refusal)).Err)
 	f.Catalog = f.copyCatalog()
