@@ -6,7 +6,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -92,11 +91,11 @@ func (t *changeTracker) addVersions(firstID uint64, chunks []scenario.Chunk) {
 }
 
 // checkSubmissions sees every committed submission, also one whose answer is lost.
-func (c *checker) checkSubmissions(command *pb.SubmitChanges, submissions []placement.Submission) {
-	for index, submission := range submissions {
-		change := c.changesByKey[command.Requests[index].IdempotencyKey]
+func (c *checker) checkSubmissions(changes []*trackedChange, outcomes []catalog.Outcome) {
+	for index, change := range changes {
+		submission := outcomes[index]
 		switch {
-		case submission.Err != nil || change == nil:
+		case submission.Err != nil:
 		case change.id == 0:
 			change.id = submission.Change.Id
 			c.addVersions(submission.Change.FirstVersion, change.Add)
@@ -196,7 +195,7 @@ func (c *checker) checkFinalState() {
 	for _, change := range c.changes {
 		// An unfinished change counts with its time until now. A finished one has no bound left.
 		change.batch.finishChange(c.s)
-		if _, err := c.newestState.GetChange(change.id); change.isAcknowledged && err != nil {
+		if _, err := c.newestState.Catalog().GetChange(change.id); change.isAcknowledged && err != nil {
 			c.addViolation("P8", "acknowledged change %d is lost: %v", change.id, err)
 		}
 	}

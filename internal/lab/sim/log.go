@@ -17,8 +17,9 @@ type logEntry struct {
 	command     *pb.Command
 	committedAt time.Duration
 	// backup makes the entry a restore, which has no command.
-	backup         []byte
-	restoreOptions *pb.RestoreOptions
+	backup []byte
+	// submitted holds the change of each effect that the command applies.
+	submitted []*trackedChange
 	// answer is called if the entry commits in the term of its proposal.
 	answer func(commit *schedulercore.Commit)
 	// wallTime is the time that the leader took to plan a Cycle.

@@ -36,7 +36,7 @@ func (s *simulation) preloadCluster() error {
 	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
 	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: placement.New()}
 	initialize := &pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
-	for _, command := range append([]*pb.Command{initialize}, s.buildDatasetCommands()...) {
+	for _, command := range []*pb.Command{initialize, s.buildDatasetCommand(p.state)} {
 		if err := p.state.Apply(0, command).Err; err != nil {
 			return err
 		}
@@ -83,8 +83,11 @@ func estimateHeapBytes(chunkCount int) int { return 256<<20 + 2500*chunkCount }
 
 func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chunk) error {
 	request := (&scenario.Change{Dataset: dataset.Name, Add: chunks}).BuildRequest(describeObject)
-	submit := &pb.SubmitChanges{Requests: []*pb.ChangeRequest{request}}
-	submission := p.state.Apply(0, &pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: submit}}).Submissions[0]
+	resolution, err := p.state.Catalog().ResolveChange(request, publisherName, p.state.Number())
+	if err != nil {
+		return err
+	}
+	submission := p.state.Apply(0, placement.NewEffectCommand(resolution.Effect)).Effects[0]
 	if submission.Err != nil {
 		return submission.Err
 	}
@@ -133,7 +136,8 @@ func (p *preloader) findHolders(version uint64, chunk scenario.Chunk) []int {
 }
 
 func (p *preloader) applyCycle(operations []*pb.Operation) error {
-	result := p.state.Apply(0, &pb.Command{Command: &pb.Command_Cycle{Cycle: &pb.Cycle{Base: p.state.Number(), Operations: operations}}})
+	cycle := &pb.Cycle{Base: p.state.Number(), Operations: operations}
+	result := p.state.Apply(0, &pb.Command{ArchivedSequence: p.state.Catalog().Sequence(), Command: &pb.Command_Cycle{Cycle: cycle}})
 	if len(result.Skipped) > 0 {
 		return fmt.Errorf("the state machine refused the preload operation %v", result.Skipped[0])
 	}
@@ -178,5 +182,8 @@ func (p *preloader) publishBatch(batch preloadBatch) error {
 			&pb.Operation{Kind: placement.OpAssign, Version: version, Worker: worker, Reason: pb.Reason_REASON_BULK_CHANGE},
 			&pb.Operation{Kind: placement.OpRecordComplete, Version: version, Worker: worker, Incarnation: incarnation, Applied: p.state.Number() + 1})
 	}
-	return p.applyCycle(append(operations, &pb.Operation{Kind: placement.OpPublishChange, Change: batch.change.Id}))
+	if err := p.applyCycle(append(operations, &pb.Operation{Kind: placement.OpDecideChange, Change: batch.change.Id})); err != nil {
+		return err
+	}
+	return p.applyCycle([]*pb.Operation{{Kind: placement.OpPublishChange, Change: batch.change.Id}})
 }

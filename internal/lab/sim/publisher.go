@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,8 @@ import (
 // repeatOneIn is the share of acknowledged changes that the publisher submits
 // again much later, as a rerun job would.
 const repeatOneIn = 10
+
+const publisherName = "publisher"
 
 // publisher is the API client. It has one call in flight, and repeats that call
 // until it is acknowledged.
@@ -30,9 +33,9 @@ type publisher struct {
 }
 
 type apiCall struct {
-	commands []*pb.Command
-	// acknowledge receives the results of all commands.
-	acknowledge func(commits []*schedulercore.Commit)
+	datasets []scenario.Dataset
+	// changes holds those that have no answer yet.
+	changes []*trackedChange
 }
 
 // publishEvent submits the changes of an event of the timeline.
@@ -126,22 +129,10 @@ func (p *publisher) submitQueued() {
 		p.pollPredecessors()
 		return
 	}
-	requests := make([]*pb.ChangeRequest, len(changes))
-	for index, change := range changes {
-		requests[index] = p.buildRequest(change)
-	}
-	p.lastStagingID++
-	p.startCall(placement.BuildSubmitCommands(requests, p.lastStagingID), func(commits []*schedulercore.Commit) {
-		for _, commit := range commits {
-			for _, submission := range commit.Submissions {
-				p.acknowledgeChange(changes[0], submission)
-				changes = changes[1:]
-			}
-		}
-	})
+	p.startCall(&apiCall{changes: changes})
 }
 
-func (p *publisher) acknowledgeChange(change *trackedChange, submission placement.Submission) {
+func (p *publisher) acknowledgeChange(change *trackedChange, submission catalog.Outcome) {
 	s := p.s
 	if submission.Err != nil {
 		if change.isAcknowledged {
@@ -161,11 +152,11 @@ func (p *publisher) acknowledgeChange(change *trackedChange, submission placemen
 }
 
 func (p *publisher) createDatasets() {
-	p.startCall(p.s.buildDatasetCommands(), func([]*schedulercore.Commit) {})
+	p.startCall(&apiCall{datasets: p.s.scenario.Datasets})
 }
 
-func (p *publisher) startCall(commands []*pb.Command, acknowledge func([]*schedulercore.Commit)) {
-	p.call = &apiCall{commands, acknowledge}
+func (p *publisher) startCall(call *apiCall) {
+	p.call = call
 	p.sendCall(p.call)
 }
 
@@ -180,23 +171,82 @@ func (p *publisher) sendCall(call *apiCall) {
 	if !acceptsChanges || s.areSitesPartitioned(scenario.OriginSite, leader.site) {
 		return
 	}
-	var commits []*schedulercore.Commit
-	answer := func(commit *schedulercore.Commit) {
-		commits = append(commits, commit)
-		if len(commits) < len(call.commands) {
-			return
-		}
-		s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {
-			if p.call == call && !leader.hasCrashed {
-				p.call = nil
-				call.acknowledge(commits)
-				p.submitQueued()
-			}
-		})
+	changes, requests := call.changes, make([]*pb.ChangeRequest, len(call.changes))
+	for index, change := range changes {
+		requests[index] = p.buildRequest(change)
 	}
 	leader.runAfter(s.drawLatency(scenario.OriginSite, leader.site), func() {
-		for _, command := range call.commands {
-			s.log.propose(leader, &logEntry{command: command, answer: answer})
+		if leader != s.log.leader {
+			return
 		}
+		outcomes := map[*trackedChange]catalog.Outcome{}
+		entries := p.resolveChanges(leader.state, changes, requests, outcomes)
+		if len(call.datasets) > 0 {
+			entries = append(entries, &logEntry{command: s.buildDatasetCommand(leader.state)})
+		}
+		p.proposeEntries(leader, entries, outcomes, func() {
+			s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {
+				if p.call == call && !leader.hasCrashed {
+					p.finishCall(outcomes)
+				}
+			})
+		})
 	})
+}
+
+// resolveChanges adds to outcomes the answers that need no commit.
+func (p *publisher) resolveChanges(
+	current *placement.State, changes []*trackedChange, requests []*pb.ChangeRequest, outcomes map[*trackedChange]catalog.Outcome,
+) (entries []*logEntry) {
+	var effects []*pb.CatalogEffect
+	var submitted []*trackedChange
+	for index, change := range changes {
+		if resolution, err := current.Catalog().ResolveChange(requests[index], publisherName, current.Number()); resolution.Effect == nil {
+			outcomes[change] = catalog.Outcome{Change: resolution.Change, Err: err}
+		} else {
+			effects, submitted = append(effects, resolution.Effect), append(submitted, change)
+		}
+	}
+	p.lastStagingID++
+	for _, command := range placement.BuildEffectCommands(effects, p.lastStagingID) {
+		count := len(command.GetEffects().GetEffects())
+		if command.GetStageEffect().GetLast() {
+			count = 1
+		}
+		entries, submitted = append(entries, &logEntry{command: command, submitted: submitted[:count]}), submitted[count:]
+	}
+	return entries
+}
+
+// proposeEntries calls onCommitted once outcomes has those of every entry.
+func (p *publisher) proposeEntries(leader *schedulerProcess, entries []*logEntry, outcomes map[*trackedChange]catalog.Outcome, onCommitted func()) {
+	remainingCount := len(entries)
+	if remainingCount == 0 {
+		onCommitted()
+	}
+	for _, entry := range entries {
+		entry.answer = func(commit *schedulercore.Commit) {
+			for index, change := range entry.submitted {
+				outcomes[change] = commit.Effects[index]
+			}
+			if remainingCount--; remainingCount == 0 {
+				onCommitted()
+			}
+		}
+		p.s.log.propose(leader, entry)
+	}
+}
+
+// finishCall submits the changes again whose effects were stale.
+func (p *publisher) finishCall(outcomes map[*trackedChange]catalog.Outcome) {
+	var stale []*trackedChange
+	for _, change := range p.call.changes {
+		if refusal, isRefusal := errors.AsType[*catalog.Error](outcomes[change].Err); isRefusal && refusal.Code == catalog.Stale {
+			stale = append(stale, change)
+		} else {
+			p.acknowledgeChange(change, outcomes[change])
+		}
+	}
+	p.call, p.queued = nil, append(stale, p.queued...)
+	p.submitQueued()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -15,11 +16,13 @@ import (
 // entry, and its Commit has no Command.
 
 func (l *replicatedLog) decodeBackup(entry *logEntry, current *placement.State) *placement.State {
-	restored, err := placement.DecodeBackupWithOptions(bytes.NewReader(entry.backup), current, entry.restoreOptions)
+	stored, err := checkpoint.DecodeCatalog(bytes.NewReader(entry.backup))
 	if err != nil {
 		l.s.abort(fmt.Errorf("decode a backup: %w", err))
 		return current
 	}
+	restored := placement.NewFromCatalog(stored)
+	l.s.abort(restored.BeginRecovery(nodeprotocol.GetEpoch(current.Number())+1, stored.LastNumber()))
 	return restored
 }
 
@@ -59,12 +62,12 @@ func (c *checker) observeRestore(restored replica) {
 // publisher then repeats all of its requests, in their first order.
 func (c *checker) rewindChanges() {
 	for _, change := range c.changes {
-		status, err := c.newestState.GetChange(change.id)
+		status, err := c.newestState.Catalog().GetChange(change.id)
 		if err != nil {
 			change.id, change.isAcknowledged = 0, false
 		}
 		for status.GetState() == pb.ChangeState_CHANGE_STATE_SUPERSEDED {
-			status, _ = c.newestState.GetChange(status.SupersededBy)
+			status, _ = c.newestState.Catalog().GetChange(status.SupersededBy)
 		}
 		if status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE {
 			continue

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -50,14 +51,14 @@ func (s *simulation) startCluster() error {
 	return nil
 }
 
-func (s *simulation) buildDatasetCommands() []*pb.Command {
-	var commands []*pb.Command
+func (s *simulation) buildDatasetCommand(current *placement.State) *pb.Command {
+	var effects []*pb.CatalogEffect
 	for _, dataset := range s.scenario.Datasets {
-		commands = append(commands, &pb.Command{Command: &pb.Command_CreateDataset{
-			CreateDataset: &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas)},
-		}})
+		effect, err := current.Catalog().ResolveCreateDataset(&pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas)})
+		s.abort(err)
+		effects = append(effects, effect)
 	}
-	return commands
+	return placement.NewEffectCommand(effects...)
 }
 
 // submitInitialChunks loads an empty cluster as a publisher would.

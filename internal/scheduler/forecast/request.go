@@ -21,7 +21,7 @@ const (
 
 func applyCycle(current *placement.State, expiredNumber uint64, operations []*pb.Operation) *placement.Result {
 	cycle := &pb.Cycle{Term: term, Base: current.Number(), ExpiredNumber: expiredNumber, Operations: operations}
-	return current.Apply(term, &pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}})
+	return current.Apply(term, &pb.Command{ArchivedSequence: current.Catalog().Sequence(), Command: &pb.Command_Cycle{Cycle: cycle}})
 }
 
 // applyOperations requires every operation to take effect.
@@ -34,7 +34,7 @@ func applyOperations(current *placement.State, operations []*pb.Operation) error
 }
 
 func applySettings(current *placement.State, values map[string]string) error {
-	return current.Apply(term, &pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: values}}}).Err
+	return current.Apply(term, placement.NewEffectCommand(catalog.NewSettingsEffect(values))).Effects[0].Err
 }
 
 // applyRequest commits the hypothetical change, and returns the workers that it drains.
@@ -76,7 +76,7 @@ func buildSpec(current *placement.State, request Request) (*pb.WorkerSpec, error
 		Capacity:       cmp.Or(request.Capacity, getMedian(current, (*pb.WorkerSpec).GetCapacity)),
 		DownloadBudget: cmp.Or(request.DownloadBudget, getMedian(current, (*pb.WorkerSpec).GetDownloadBudget)),
 		Site:           request.Site,
-		FeatureLevel:   getMedian(current, (*pb.WorkerSpec).GetFeatureLevel),
+		BlockSize:      getMedian(current, (*pb.WorkerSpec).GetBlockSize),
 	}
 	spec.UploadLimit = spec.DownloadBudget
 	switch count := request.AddedWorkerCount; {

@@ -142,7 +142,7 @@ func (s *simulation) runCycle(interval time.Duration) (hasCommitted bool, err er
 	for len(s.commits) > 0 && s.now-s.commits[0].appliedAt >= s.state.Retention() {
 		s.expiredNumber, s.commits = s.commits[0].number, s.commits[1:]
 	}
-	step := &planner.Step{Now: s.now, ExpiredNumber: s.expiredNumber}
+	step := &planner.Step{Now: s.now, ExpiredNumber: s.expiredNumber, ArchivedSequence: s.state.Catalog().Sequence()}
 	s.runWorkers(interval, step)
 	s.state.Apply(term, &pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Watermark: s.state.Number()}}})
 	s.planner.Plan(step)

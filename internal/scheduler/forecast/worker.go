@@ -62,7 +62,7 @@ func (w *idealWorker) observeEntry(current *placement.State, version *placement.
 
 func (w *idealWorker) getTransferSize(current *placement.State, version *placement.Version) int64 {
 	for _, source := range current.FindLocalSources(version) {
-		if source.Worker == w.record && w.record.Spec.GetFeatureLevel() > 0 {
+		if source.Worker == w.record {
 			return source.TransferSize
 		}
 	}

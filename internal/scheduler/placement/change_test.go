@@ -2,103 +2,92 @@ package placement_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func TestInvalidRequestsAreRefused(t *testing.T) {
+func newDecidedChange(t *testing.T) (*placementtest.Fixture, *placement.Change, []*placement.Worker) {
 	f := placementtest.New(t, nil)
-	existing := f.AddVisible(0, 10, 10, f.AddWorkers(3, 100)...)
-	badHash := f.NewChunk(20, 30, 1)
-	badHash.Sha256 = "abc"
-	for expected, request := range map[string]*pb.ChangeRequest{
-		"invalid range 5:5":                 {Add: []*pb.ChunkSpec{f.NewChunk(5, 5, 1)}},
-		"chunk 5:15 overlaps chunk 0:10":    {Add: []*pb.ChunkSpec{f.NewChunk(5, 15, 1)}},
-		"chunks 20:30 and 29:40":            {Add: []*pb.ChunkSpec{f.NewChunk(29, 40, 1), f.NewChunk(20, 30, 1)}},
-		"covers only part of chunk 0:10":    {Replace: []*pb.KeyRange{{Start: 0, End: 9}}},
-		"no chunk in range 50:60":           {Replace: []*pb.KeyRange{{Start: 50, End: 60}}},
-		`sha256 "abc"`:                      {Add: []*pb.ChunkSpec{badHash}},
-		"size -1":                           {Add: []*pb.ChunkSpec{f.NewChunk(20, 30, -1)}},
-		"no chunk to add":                   {},
-		"expected to replace versions [99]": {Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}, ExpectedVersions: []uint64{99}},
-		"expected to replace versions []":   {Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 1)}, ExpectedVersions: []uint64{0}},
-	} {
-		_, err := f.Submit(request)
-		assert.ErrorContains(t, err, expected)
+	workers := f.AddWorkers(4, 100)
+	f.AddVisible(0, 10, 10, workers[:3]...)
+	change := f.Put(f.NewChunk(0, 10, 10))
+	f.Start(change)
+	f.Place(change.Adds[0], workers[:3]...)
+	f.IsArchiveDown = true
+	require.False(t, f.TryPublish(change), "its decision is not archived")
+	require.True(t, change.IsDecided())
+	f.IsArchiveDown = false
+	return f, change, workers
+}
+
+func TestDecidedChangeEndsOnlyByItsPublicationAtItsFloor(t *testing.T) {
+	f, change, workers := newDecidedChange(t)
+	version := change.Adds[0]
+	assert.False(t, f.TryCycle(&pb.Operation{Kind: placement.OpFailChange, Change: change.ID}))
+	assert.False(t, f.TryCycle(&pb.Operation{Kind: placement.OpSuspendChange, Change: change.ID}))
+	require.Error(t, f.RunEffect(catalog.NewCancelEffect(change.ID, "admin")).Err)
+	f.SetLiveness(workers[0], placement.Dead)
+	require.Error(t, f.RunEffect(catalog.NewPublishEffect(change.ID)).Err)
+	assert.False(t, f.TryPublish(change), "it has lost a replica")
+	f.Place(version, workers[3])
+	assert.True(t, f.TryPublish(change))
+	assert.Equal(t, 3, version.CountEligible(placement.Listed))
+}
+
+func TestRecoveryPublishesDecisionsAndRestartsEveryRetention(t *testing.T) {
+	for _, source := range []string{"disk", "archive"} {
+		t.Run(source, func(t *testing.T) {
+			f, decided, workers := newDecidedChange(t)
+			replacedID, addedID, pendingID := decided.Removes[0].ID, decided.Adds[0].ID, f.Put(f.NewChunk(10, 20, 10)).ID
+			if source == "archive" {
+				f.State = placement.NewFromCatalog(copyCatalog(t, f.State))
+			}
+			require.Error(t, f.BeginRecovery(0, 0))
+			require.NoError(t, f.BeginRecovery(2, 0))
+			reloadCheckpoint(f)
+			assert.Equal(t, catalog.Visible, f.Version(addedID).Phase)
+			assert.NotNil(t, f.PendingChange(pendingID))
+			assert.Zero(t, f.Totals().UsedBytes)
+			assert.EqualValues(t, 2, nodeprotocol.GetEpoch(f.Put(f.NewChunk(20, 30, 1)).Adds[0].ID))
+
+			worker, replaced := f.Register(workers[0].Name, workers[0].Operator, 100), f.Version(replacedID)
+			f.RunCycle(f.NewOperation(placement.OpRecordUnknown, replaced, worker))
+			f.Connect(worker)
+			f.AdvanceWatermark()
+			f.ExpiredNumber = f.Number()
+			f.RunCycle(&pb.Operation{Kind: placement.OpEndRestore})
+			expiry, drop := &pb.Operation{Kind: placement.OpExpireVersion, Version: replacedID}, f.NewOperation(placement.OpDrop, replaced, worker)
+			assert.False(t, f.TryCycle(expiry))
+			assert.False(t, f.TryCycle(drop))
+			f.ExpiredNumber = f.Number()
+			f.RunCycle(expiry, drop)
+		})
 	}
-	assert.Zero(t, f.PendingChangeCount())
-	assert.Equal(t, catalog.Visible, existing.Phase)
 }
 
-func TestRetryIsAppliedOnceEvenAfterALaterCorrection(t *testing.T) {
-	f := placementtest.New(t, nil)
-	workers := f.AddWorkers(3, 100)
-	request := &pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 10)}, IdempotencyKey: "job"}
-	first, err := f.Submit(request)
-	require.NoError(t, err)
-	require.True(t, rerunFixture{f, workers}.tryComplete(f.PendingChange(first.GetId())))
-	f.AddVisible(0, 10, 10, workers...)
-
-	retried, err := f.Submit(request)
-	require.NoError(t, err)
-	assert.Equal(t, first.GetId(), retried.GetId())
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, retried.GetState())
-	assert.Zero(t, f.PendingChangeCount())
-
-	_, err = f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 10)}, IdempotencyKey: "job"})
-	assert.ErrorContains(t, err, "other contents")
-}
-
-func TestIdenticalChunkChangesNothing(t *testing.T) {
-	f := placementtest.New(t, nil)
-	version := f.AddVisible(0, 10, 10, f.AddWorkers(3, 100)...)
-	status, err := f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{version.ToSpec()}, ExpectedVersions: []uint64{0}})
-	require.NoError(t, err)
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, status.GetState())
-	assert.Zero(t, status.GetAddedCount())
-	assert.Equal(t, catalog.Visible, version.Phase)
-}
-
-func TestSuccessorInheritsRemovalsOfAnUnstartedChangeOnly(t *testing.T) {
-	f := placementtest.NewAtVersion(t, 2, nil)
-	workers := f.AddWorkers(3, 100)
-	original := f.AddVisible(0, 10, 10, workers...)
-	unstarted := f.Put(f.NewChunk(0, 10, 10))
-	started := f.Put(f.NewChunk(0, 10, 10))
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_SUPERSEDED, unstarted.State)
-	assert.Equal(t, []*placement.Version{original}, started.Removes)
-
-	f.Start(started)
-	last := f.Put(f.NewChunk(0, 10, 10))
-	f.Start(last)
-	f.Place(last.Adds[0], workers...)
-	assert.False(t, f.TryPublish(last), "the started change comes first")
-	f.Place(started.Adds[0], workers...)
-	assert.True(t, f.TryPublish(started))
-	assert.True(t, f.TryPublish(last))
-}
-
-func TestFailureFailsDependentsAndKeepsTheOldVersion(t *testing.T) {
-	f := placementtest.New(t, nil)
-	original := f.AddVisible(0, 20, 10, f.AddWorkers(3, 100)...)
-	shrink, err := f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 5)}, Replace: []*pb.KeyRange{{Start: 0, End: 20}}})
-	require.NoError(t, err)
-	intoVacatedKeys, unrelated := f.Put(f.NewChunk(10, 20, 5)), f.Put(f.NewChunk(20, 30, 5))
-
-	f.RunCycle(&pb.Operation{Kind: placement.OpFailChange, Change: shrink.GetId(), Message: "object is missing"})
-	status, err := f.GetChange(intoVacatedKeys.ID)
-	require.NoError(t, err)
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, status.GetState())
-	assert.Contains(t, status.GetError(), "object is missing")
-	assert.True(t, unrelated.IsPending())
-	assert.Equal(t, catalog.Visible, original.Phase)
+func TestDatasetIsRoutedOnceItsCreationIsArchived(t *testing.T) {
+	var routedNames []string
+	f := placementtest.New(t, func(_ *pb.Command, result *placement.Result) {
+		for _, dataset := range result.Delta.GetDatasets() {
+			routedNames = append(routedNames, dataset.GetName())
+		}
+	})
+	f.IsArchiveDown = true
+	f.CreateDataset(&pb.Dataset{Name: "blocks"})
+	assert.NotContains(t, routedNames, "blocks")
+	require.True(t, f.HasUnroutedDataset(f.Catalog().Sequence()))
+	f.MustRun(&pb.Command{ArchivedSequence: f.Catalog().Sequence()})
+	assert.Contains(t, routedNames, "blocks")
+	assert.Empty(t, f.UnarchivedRecords())
 }
 
 func TestLargeChangeIsStagedInBoundedEntries(t *testing.T) {
@@ -107,39 +96,24 @@ func TestLargeChangeIsStagedInBoundedEntries(t *testing.T) {
 	for i := range int64(10_000) {
 		request.Add = append(request.Add, f.NewChunk(i, i+1, 1))
 	}
-	commands := placement.BuildSubmitCommands([]*pb.ChangeRequest{request}, 7)
+	resolution, err := f.Catalog().ResolveChange(request, "publisher", f.Number())
+	require.NoError(t, err)
+	commands := placement.BuildEffectCommands([]*pb.CatalogEffect{resolution.Effect}, 7)
 	require.Greater(t, len(commands), 3)
-	for _, command := range commands {
-		assert.Less(t, proto.Size(command), 512<<10)
+	runCommands := func(interrupt func()) catalog.Outcome {
+		result := f.MustRun(commands[0])
+		interrupt()
+		for _, command := range commands[1:] {
+			assert.Less(t, proto.Size(command), 512<<10)
+			result = f.MustRun(command)
+		}
+		return result.Effects[0]
 	}
-
-	f.MustRun(commands[0])
-	f.Term++
-	var result *placement.Result
-	for _, command := range commands[1:] {
-		result = f.Run(command)
-	}
-	require.ErrorContains(t, result.Err, "leader changed")
+	require.ErrorContains(t, runCommands(func() { commitInterval(f, time.Hour, f.Number()) }).Err, "have expired")
 	assert.Zero(t, f.PendingChangeCount())
-
-	status, err := f.Submit(request)
-	require.NoError(t, err)
-	assert.EqualValues(t, 10_000, status.GetAddedCount())
-}
-
-func TestReplacedRangeWaitsForAPendingDeletionInsideIt(t *testing.T) {
-	f := placementtest.New(t, nil)
-	workers := f.AddWorkers(3, 100)
-	f.AddVisible(10, 20, 10, workers...)
-	deletion, err := f.Submit(&pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 10, End: 20}}})
-	require.NoError(t, err)
-	status, err := f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunk(0, 10, 10)}, Replace: []*pb.KeyRange{{Start: 0, End: 20}}})
-	require.NoError(t, err)
-	replacement := f.PendingChange(status.GetId())
-	f.Start(replacement)
-	f.Place(replacement.Adds[0], workers...)
-
-	assert.False(t, f.TryPublish(replacement), "its snapshot would still show keys 10:20")
-	assert.True(t, f.TryPublish(f.PendingChange(deletion.GetId())))
-	assert.True(t, f.TryPublish(replacement))
+	assert.EqualValues(t, 10_000, runCommands(func() {
+		reloadCheckpoint(f)
+		f.Term++
+		f.MustRun(commands[0])
+	}).Change.GetAddedCount())
 }

@@ -1,89 +1,58 @@
 package placement
 
 import (
-	"bufio"
-	"fmt"
-	"io"
 	"iter"
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/tidwall/btree"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// A checkpoint or backup is a line that names the format and its version, followed
-// by a gzip stream of length-delimited pb.CheckpointRecord. The format version is the
-// command version, so that every scheduler of a cluster can read it.
-const (
-	formatLine       = "chunksched %s %d\n"
-	checkpointFormat = "checkpoint"
-	backupFormat     = "backup"
-)
+// encodeBatchSize is the number of versions read for each acquisition of the lock.
+const encodeBatchSize = 512
 
-// Checkpoint is a copy-on-write view of the state at one moment. It is encoded
-// while the state goes on applying commands.
+// Checkpoint is a copy-on-write view of the state at one moment. It is read
+// while the state goes on applying commands. Package checkpoint has its stored formats.
 type Checkpoint struct {
-	state          *State
-	commandVersion uint32
-	header         *pb.CheckpointHeader
-	workers        []*pb.WorkerRecord
-	versions       *btree.Map[uint64, *Version]
+	state    *State
+	catalog  *catalog.Checkpoint
+	sequence uint64
+	header   *pb.CheckpointHeader
+	workers  []*pb.WorkerRecord
+	versions *btree.Map[uint64, *Version]
 	// preserved holds the original of each version that has changed since.
-	preserved map[*Version]*Version
-	changes   []Change
-	history   changeHistory
-	uploads   *btree.Map[string, upload]
-	staged    *btree.Map[uint64, staging]
-	calls     *btree.BTreeG[*callReceipt]
+	preserved  map[*Version]versionCopy
+	unarchived []*pb.CatalogRecord
+	staged     []*pb.StagedEffect
+}
+
+// versionCopy needs no lock: of the catalog's version, it reads only the ID, unless that is expired and so immutable.
+type versionCopy struct {
+	Version
+	isExpired bool
 }
 
 // BeginCheckpoint takes time in proportion to the workers and pending changes, not
 // to the catalog. Like Release, it needs the exclusive access that Apply needs.
 func (s *State) BeginCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{
-		state:          s,
-		commandVersion: s.commandVersion,
+		state: s, catalog: s.catalog.BeginCheckpoint(), sequence: s.catalog.Sequence(),
 		header: &pb.CheckpointHeader{
-			ClusterId: s.clusterID, Number: s.number, Term: s.term, Watermark: s.watermark,
-			LastVersion: s.lastVersion, LastChange: s.lastChange, LastWorker: s.lastWorker, HistoryStart: s.historyStart,
-			Settings: s.encodeSettings(), HeldRetentionNanoseconds: int64(s.heldRetention), HeldSince: s.heldSince,
-			Restoring: s.restoring, LostNumber: s.lostNumber, RevokedNodes: s.revoked, Gateways: s.gateways, SilentGateways: s.silentGateways, DrainedWorkers: s.drainedWorkers,
-			LastAmbiguousChange: s.lastAmbiguousChange, RestoreForced: s.isRestoreForced, RevocationsUnknown: s.areRevocationsUnknown, EpochChanges: s.epochChanges,
-			PublishersPaused: s.arePublishersPaused, RestoreStart: s.restoreStart, RestoreEnd: s.restoreEnd, LastUndatedChange: s.lastUndatedChange,
-			ProofsRequired: s.proofsRequired, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
+			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring,
+			Gateways: s.gateways, SilentGateways: s.silentGateways, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},
-		versions:  s.versions.ordered.Copy(),
-		preserved: map[*Version]*Version{},
-		history:   s.history.clone(),
-		uploads:   s.uploads.Copy(),
-		staged:    s.staged.Copy(),
-		calls:     s.calls.byAge.Copy(),
-	}
-	for dataset := range iterateValues(s.datasets.Scan) {
-		checkpoint.header.DatasetDeletions = append(checkpoint.header.DatasetDeletions, dataset.deletedBy)
-		checkpoint.header.Datasets = append(checkpoint.header.Datasets, dataset.ToProto())
-		if s.HasVersion3() {
-			checkpoint.header.DatasetKeyGenerations = append(checkpoint.header.DatasetKeyGenerations, dataset.keyGeneration)
-			checkpoint.header.DatasetExplicitFormats = append(checkpoint.header.DatasetExplicitFormats, dataset.hasExplicitFormat)
-			checkpoint.header.FormerKeyFields = append(checkpoint.header.FormerKeyFields, dataset.formerKeyFields...)
-		}
+		versions: s.versions.ordered.Copy(), preserved: map[*Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),
 	}
 	for worker := range s.Workers() {
-		checkpoint.workers = append(checkpoint.workers, &pb.WorkerRecord{
-			Id: worker.ID, Incarnation: worker.Incarnation, Status: worker.ToStatus(), LastRemoval: worker.LastRemoval,
-			SuspectSince: worker.suspectSince, SuspectNanoseconds: int64(worker.SuspectDuration),
-			QuarantineCount: worker.QuarantineCount, QuarantineChangedAtNanoseconds: int64(worker.QuarantineChangedAt),
-			DrainStartedAtNanoseconds: int64(worker.DrainStartedAt),
-			Registration:              &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session, Spec: worker.Spec},
-		})
+		checkpoint.workers = append(checkpoint.workers, worker.toRecord())
 	}
 	for change := range s.PendingChanges() {
-		checkpoint.changes = append(checkpoint.changes, *change)
+		if change.Started {
+			checkpoint.header.StartedChanges = append(checkpoint.header.StartedChanges, change.ID)
+		}
 	}
 	s.checkpoints = append(s.checkpoints, checkpoint)
 	return checkpoint
@@ -91,113 +60,121 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 
 // Release stops preserving the checkpoint. The caller holds the state's lock.
 func (c *Checkpoint) Release() {
+	c.catalog.Release()
 	c.state.checkpoints = slices.DeleteFunc(c.state.checkpoints, func(other *Checkpoint) bool { return other == c })
 }
 
-// Encode writes the whole state for Decode. The caller does not hold lock, which
-// excludes Apply; Encode takes it briefly, many times.
-func (c *Checkpoint) Encode(writer io.Writer, lock sync.Locker) error {
-	return c.encode(writer, lock, checkpointFormat)
+// Sequence is that of the catalog's last record.
+func (c *Checkpoint) Sequence() uint64 { return c.sequence }
+
+// Number is the newest commit number.
+func (c *Checkpoint) Number() uint64 { return c.header.GetNumber() }
+
+// CatalogRecords yields the catalog. A record is valid until the next one. The caller does not
+// hold lock, which excludes Apply; the iteration takes it briefly, many times.
+func (c *Checkpoint) CatalogRecords(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRecord] {
+	return c.catalog.Records(lock)
 }
 
-// EncodeBackup is like Encode, but writes no replica records, for DecodeBackup.
-func (c *Checkpoint) EncodeBackup(writer io.Writer, lock sync.Locker) error {
-	return c.encode(writer, lock, backupFormat)
-}
-
-func (c *Checkpoint) encode(writer io.Writer, lock sync.Locker, format string) error {
-	return encodeFormat(writer, format, c.commandVersion, c.iterateRecords(lock, format == backupFormat))
-}
-
-// EncodeRecords writes a checkpoint that has the given records, for Decode.
-func EncodeRecords(writer io.Writer, records iter.Seq[*pb.CheckpointRecord]) error {
-	return encodeFormat(writer, checkpointFormat, CommandVersion, records)
-}
-
-func encodeFormat(writer io.Writer, format string, formatVersion uint32, records iter.Seq[*pb.CheckpointRecord]) error {
-	if _, err := fmt.Fprintf(writer, formatLine, format, formatVersion); err != nil {
-		return err
-	}
-	compressor, err := gzip.NewWriterLevel(writer, gzip.BestSpeed)
-	if err != nil {
-		return err
-	}
-	buffer := bufio.NewWriterSize(compressor, 1<<16)
-	for record := range records {
-		// Unlike protodelim.MarshalTo, this allocates nothing for a record that fits the buffer.
-		data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(buffer.AvailableBuffer(), uint64(proto.Size(record))), record)
-		if err == nil {
-			_, err = buffer.Write(data)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := buffer.Flush(); err != nil {
-		return err
-	}
-	return compressor.Close()
-}
-
-func (c *Checkpoint) iterateRecords(lock sync.Locker, isBackup bool) iter.Seq[*pb.CheckpointRecord] {
+// Records is like CatalogRecords, for the rest of the state.
+func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CheckpointRecord] {
 	return func(yield func(*pb.CheckpointRecord) bool) {
-		active := true
+		isActive := true
 		emit := func(record *pb.CheckpointRecord) bool {
-			active = active && yield(record)
-			return active
+			isActive = isActive && yield(record)
+			return isActive
 		}
 		emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Header{Header: c.header}})
 		for _, worker := range c.workers {
 			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Worker{Worker: worker}})
 		}
-		c.iterateVersionRecords(lock, isBackup)(emit)
-		for i := range c.changes {
-			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_PendingChange{PendingChange: c.changes[i].toRecord()}})
+		c.emitPlacements(lock, emit)
+		for _, record := range c.unarchived {
+			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Unarchived{Unarchived: record}})
 		}
-		c.history.recent.Scan(func(_ uint64, details changeDetails) bool { return emit(details.toRecord(c.commandVersion)) })
-		c.uploads.Scan(func(_ string, entry upload) bool {
-			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Upload{Upload: entry.toRecord()}})
-		})
-		c.history.outcomes.Scan(func(id uint64, ending outcome) bool {
-			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Outcome{Outcome: ending.toProto(id)}})
-		})
-		c.history.receipts.Scan(func(entry receipt) bool {
-			record := &pb.ReceiptRecord{KeyHigh: entry.keyHigh, KeyLow: entry.keyLow, RequestHash: entry.requestHash, Change: entry.change}
-			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Receipt{Receipt: record}})
-		})
-		c.history.tombstones.Scan(func(entry tombstone) bool {
-			record := &pb.TombstoneRecord{Key: entry.key[:], Change: entry.change, Version: entry.version, Sequence: entry.sequence, UnixMicroseconds: entry.unixMicroseconds}
-			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Tombstone{Tombstone: record}})
-		})
-		c.history.deletions.Scan(func(changeID uint64, entry deletion) bool {
-			return emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Deletion{Deletion: entry.toRecord(changeID)}})
-		})
-		iterateCallReceiptRecords(c.calls)(emit)
-		c.staged.Scan(func(id uint64, entry staging) bool {
-			for index := range entry.parts {
-				emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Staged{Staged: entry.toRecord(id, index)}})
-			}
-			return active
-		})
-		emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_End{End: true}})
+		for _, staged := range c.staged {
+			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Staged{Staged: staged}})
+		}
 	}
 }
 
-func (c *Change) toRecord() *pb.PendingChangeRecord {
-	record := &pb.PendingChangeRecord{
-		Id: c.ID, Dataset: c.Dataset.Name, Priority: c.Priority, Started: c.Started, Held: c.isHeld,
-		SkippedCount: c.skippedCount, SkipReason: c.skipReason, NewObjects: c.NewObjects, NeedsRows: c.needsRows,
-		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, RevertTargets: c.revertTargets, Irreversible: c.isIrreversible,
-		RequestedRanges: encodeRanges(c.requestedKeys), AlteredRanges: encodeRanges(c.alteredKeys), Conditional: c.isConditional, FirstProtectedVersion: c.firstProtectedID,
+func (c *Checkpoint) preserveVersion(version *Version) {
+	if _, isPreserved := c.preserved[version]; !isPreserved {
+		original := versionCopy{*version, version.Phase == catalog.Expired}
+		original.Replicas = slices.Clone(version.Replicas)
+		c.preserved[version] = original
 	}
-	for _, version := range c.Adds {
-		record.Adds = append(record.Adds, version.ID)
+}
+
+// versionBatch holds copies of versions. Their replicas are slices of replicas. It is reused, because
+// an allocation under the lock would have to assist the garbage collector, and so delay Apply.
+type versionBatch struct {
+	versions []versionCopy
+	replicas []Replica
+}
+
+// readVersions replaces the batch by the next versions with IDs from first on.
+func (c *Checkpoint) readVersions(lock sync.Locker, first uint64, batch *versionBatch) {
+	batch.versions, batch.replicas = batch.versions[:0], batch.replicas[:0]
+	lock.Lock()
+	defer lock.Unlock()
+	c.versions.Ascend(first, func(_ uint64, version *Version) bool {
+		copied, isPreserved := c.preserved[version]
+		if !isPreserved {
+			copied = versionCopy{*version, version.Phase == catalog.Expired}
+			offset := len(batch.replicas)
+			batch.replicas = append(batch.replicas, version.Replicas...)
+			copied.Replicas = batch.replicas[offset:]
+		}
+		batch.versions = append(batch.versions, copied)
+		return len(batch.versions) < encodeBatchSize
+	})
+}
+
+// emitPlacements passes one record repeatedly, with the contents of each version.
+func (c *Checkpoint) emitPlacements(lock sync.Locker, emit func(*pb.CheckpointRecord) bool) {
+	var batch versionBatch
+	contents := &pb.PlacementRecord{}
+	record := &pb.CheckpointRecord{Record: &pb.CheckpointRecord_Placement{Placement: contents}}
+	for c.readVersions(lock, 0, &batch); len(batch.versions) > 0; c.readVersions(lock, batch.versions[len(batch.versions)-1].ID+1, &batch) {
+		for i := range batch.versions {
+			if batch.versions[i].fillRecord(contents); !emit(record) {
+				return
+			}
+		}
 	}
-	for _, version := range c.Removes {
-		record.Removes = append(record.Removes, version.ID)
+}
+
+// fillRecord reuses the record's replicas.
+func (v *versionCopy) fillRecord(record *pb.PlacementRecord) {
+	*record = pb.PlacementRecord{
+		Version: v.ID, ExtraReplicas: uint32(v.ExtraReplicas), SchedulerChecksObject: v.hasSchedulerCheck,
+		Replicas: slices.Grow(record.Replicas[:0], len(v.Replicas))[:len(v.Replicas)],
 	}
-	for _, dependency := range c.dependencies {
-		record.Dependencies = append(record.Dependencies, dependency.ID)
+	switch {
+	case !v.isExpired:
+	case v.Dataset == nil:
+		record.Expired = &pb.CatalogVersion{Size: v.Size}
+	default:
+		record.Expired = catalog.EncodeVersion(v.Version.Version)
 	}
-	return record
+	for i, replica := range v.Replicas {
+		if record.Replicas[i] == nil {
+			record.Replicas[i] = &pb.ReplicaRecord{}
+		}
+		*record.Replicas[i] = pb.ReplicaRecord{
+			Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since, SourceWorker: replica.Source,
+			SizeDifference: replica.sizeDifference,
+		}
+	}
+}
+
+func (w *Worker) toRecord() *pb.WorkerRecord {
+	return &pb.WorkerRecord{
+		Id: w.ID, Incarnation: w.Incarnation, Status: w.ToStatus(), LastRemoval: w.LastRemoval,
+		SuspectSince: w.suspectSince, SuspectNanoseconds: int64(w.SuspectDuration),
+		QuarantineCount: w.QuarantineCount, QuarantineChangedAtNanoseconds: int64(w.QuarantineChangedAt),
+		DrainStartedAtNanoseconds: int64(w.DrainStartedAt),
+		Registration:              &pb.Registration{Name: w.Name, Operator: w.Operator, Session: w.Session, Spec: w.Spec},
+	}
 }

@@ -16,11 +16,11 @@ func TestCommandOfANewerReleaseIsRefused(t *testing.T) {
 	// A newer client's field reaches the log inside its request, and must not stop a scheduler.
 	dataset := &pb.Dataset{Name: "blocks"}
 	dataset.ProtoReflect().SetUnknown(newField)
-	data, err := proto.Marshal(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: dataset}})
+	data, err := proto.Marshal(placement.NewEffectCommand(&pb.CatalogEffect{Effect: &pb.CatalogEffect_CreateDataset{CreateDataset: dataset}}))
 	require.NoError(t, err)
 	command, err := placement.DecodeCommand(data)
 	require.NoError(t, err)
-	require.Equal(t, "blocks", command.GetCreateDataset().GetName())
+	require.Equal(t, "blocks", command.GetEffects().GetEffects()[0].GetCreateDataset().GetName())
 
 	_, err = placement.DecodeCommand(append(data, newField...))
 	require.ErrorContains(t, err, "field 900 comes from a newer release")

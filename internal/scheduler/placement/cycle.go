@@ -20,7 +20,6 @@ const (
 	OpRecordAbsent     = pb.OperationKind_OPERATION_KIND_RECORD_ABSENT
 	OpRecordUnknown    = pb.OperationKind_OPERATION_KIND_RECORD_UNKNOWN
 	OpAssign           = pb.OperationKind_OPERATION_KIND_ASSIGN
-	OpChargeLink       = pb.OperationKind_OPERATION_KIND_CHARGE_LINK
 	OpCancel           = pb.OperationKind_OPERATION_KIND_CANCEL
 	OpList             = pb.OperationKind_OPERATION_KIND_LIST
 	OpRetire           = pb.OperationKind_OPERATION_KIND_RETIRE
@@ -30,16 +29,14 @@ const (
 	OpSetExtraReplicas = pb.OperationKind_OPERATION_KIND_SET_EXTRA_REPLICAS
 	OpStartChange      = pb.OperationKind_OPERATION_KIND_START_CHANGE
 	OpSuspendChange    = pb.OperationKind_OPERATION_KIND_SUSPEND_CHANGE
+	OpDecideChange     = pb.OperationKind_OPERATION_KIND_DECIDE_CHANGE
 	OpPublishChange    = pb.OperationKind_OPERATION_KIND_PUBLISH_CHANGE
 	OpFailChange       = pb.OperationKind_OPERATION_KIND_FAIL_CHANGE
 	OpEndRetentionHold = pb.OperationKind_OPERATION_KIND_END_RETENTION_HOLD
-	OpRaiseEpoch       = pb.OperationKind_OPERATION_KIND_RAISE_EPOCH
 	OpEndRestore       = pb.OperationKind_OPERATION_KIND_END_RESTORE
 	OpSetRoot          = pb.OperationKind_OPERATION_KIND_SET_ROOT
-	OpReplaceRoot      = pb.OperationKind_OPERATION_KIND_REPLACE_ROOT
 	OpSetObjectState   = pb.OperationKind_OPERATION_KIND_SET_OBJECT_STATE
 	OpSetQuarantine    = pb.OperationKind_OPERATION_KIND_SET_QUARANTINE
-	OpRequireProofs    = pb.OperationKind_OPERATION_KIND_REQUIRE_PROOFS
 )
 
 func (s *State) applyCycle(cycle *pb.Cycle) error {
@@ -88,56 +85,31 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 	switch kind := operation.GetKind(); {
 	case kind == OpRegisterWorker:
 		return s.registerWorker(operation.GetRegistration())
-	case kind == OpEndRetentionHold && s.heldSince != 0 && s.heldSince <= expiredNumber:
-		s.heldRetention, s.heldSince = 0, 0
-	case kind == OpRaiseEpoch:
-		return s.raiseEpoch(operation.GetApplied())
+	case kind == OpEndRetentionHold && s.catalog.RetentionHold() <= expiredNumber:
+		return s.tryEffect(catalog.NewEndRetentionHoldEffect())
 	case kind == OpEndRestore && s.restoring:
-		s.endRestore(operation.GetAmount() > 0, operation.GetApplied())
-	case kind == OpRequireProofs && !s.proofsRequired:
-		s.proofsRequired = true
+		s.endRestore()
 	default:
 		return false
 	}
 	return true
 }
 
-// enterEpoch restarts the ID counters in epoch and returns its first number.
-func (s *State) enterEpoch(epoch, counter uint64) uint64 {
-	first := epoch<<epochShift + counter
-	if s.HasVersion3() {
-		s.recordEpochChange(first)
-	}
-	s.lastVersion, s.lastChange, s.historyStart = first, first, first
-	return first
-}
-
 func (s *State) applyVersionOperation(operation *pb.Operation, version *Version, expiredNumber uint64) bool {
 	switch kind, amount := operation.GetKind(), operation.GetAmount(); {
-	case kind == OpExpireVersion && version.Phase == catalog.Replaced && version.ReplacedAt <= expiredNumber:
-		s.expireVersion(version)
+	case kind == OpExpireVersion && version.Phase == catalog.Replaced && version.ReplacedAt <= expiredNumber && !s.IsFormerHistoryRetained(expiredNumber):
+		return s.tryEffect(catalog.NewExpireEffect(version.ID))
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:
 		s.touchVersion(version)
 		version.ExtraReplicas = uint16(amount)
 	case kind == OpSetRoot:
-		return s.setRoot(version, operation.GetRoot(), operation.GetFormat(), operation.GetObjectState() != catalog.ObjectVerified)
-	case kind == OpReplaceRoot:
-		return s.replaceRoot(version, operation.GetRoot())
+		return s.tryEffect(catalog.NewRootEffect(version.ID, operation.GetRoot(), operation.GetFormat()))
 	case kind == OpSetObjectState:
 		return s.setObjectState(version, operation.GetObjectState())
 	default:
 		return false
 	}
 	return true
-}
-
-func (s *State) expireVersion(version *Version) {
-	s.touchVersion(version)
-	s.releaseReplicas(version)
-	version.Phase = catalog.Expired
-	s.addUploadReferences(version, -1)
-	s.replaced.Delete(version.ID)
-	s.historyStart = max(s.historyStart, version.ReplacedAt)
 }
 
 func (s *State) applyWorkerOperation(operation *pb.Operation, worker *Worker) bool {
@@ -171,16 +143,18 @@ func (s *State) applyChangeOperation(operation *pb.Operation, change *Change) bo
 	case kind == OpStartChange && !change.Started:
 		s.touchChange(change)
 		change.Started = true
-	case kind == OpSuspendChange && change.Started:
+	case kind == OpSuspendChange && change.Started && !change.IsDecided():
 		s.touchChange(change)
 		change.Started = false
 		for _, version := range change.Adds {
 			s.releaseReplicas(version)
 		}
-	case kind == OpPublishChange && s.canPublish(change) && s.trySupersession(change):
-		s.publishChange(change)
+	case kind == OpDecideChange && s.hasFloors(change):
+		return s.tryEffect(catalog.NewDecideEffect(change.ID))
+	case kind == OpPublishChange && s.catalog.CanPublish(change.Change, s.ArchivedSequence()) && s.hasFloors(change):
+		return s.tryEffect(catalog.NewPublishEffect(change.ID))
 	case kind == OpFailChange:
-		s.abortChange(change, pb.ChangeState_CHANGE_STATE_FAILED, operation.GetMessage())
+		return s.tryEffect(catalog.NewFailEffect(change.ID, operation.GetMessage()))
 	default:
 		return false
 	}

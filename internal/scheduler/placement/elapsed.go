@@ -20,27 +20,14 @@ func (s *State) Elapsed() time.Duration { return s.elapsed }
 
 // GetExpiredNumber returns the highest number that is known to be older than the retention.
 func (s *State) GetExpiredNumber() uint64 {
-	if count := s.countExpiredCommitTimes(s.Retention()); count > 0 {
+	if count := s.countExpiredCommitTimes(); count > 0 {
 		return s.commitTimes[count-1].GetNumber()
 	}
 	return 0
 }
 
-// ListCommitAges samples the numbers of the retention, in ascending order.
-func (s *State) ListCommitAges() (ages []*pb.CommitAge) {
-	const samplesPerRetention = 64
-	width := max(int64(s.Retention()/samplesPerRetention), 1)
-	for index, sample := range s.commitTimes {
-		// The last sample of each interval covers the numbers of the others. Only the first is beyond every horizon.
-		if index == 0 || index+1 == len(s.commitTimes) || s.commitTimes[index+1].GetElapsedNanoseconds()/width > sample.GetElapsedNanoseconds()/width {
-			ages = append(ages, &pb.CommitAge{Number: sample.GetNumber(), AgeNanoseconds: int64(s.elapsed) - sample.GetElapsedNanoseconds()})
-		}
-	}
-	return ages
-}
-
-func (s *State) countExpiredCommitTimes(maxAge time.Duration) int {
-	limit := int64(s.elapsed - maxAge)
+func (s *State) countExpiredCommitTimes() int {
+	limit := int64(s.elapsed - s.Retention())
 	return sort.Search(len(s.commitTimes), func(i int) bool { return s.commitTimes[i].GetElapsedNanoseconds() > limit })
 }
 
@@ -51,12 +38,7 @@ func (s *State) addElapsedTime(interval time.Duration, since uint64) {
 	}
 	s.recordCommitTime(min(since, s.number))
 	s.elapsed += interval
-	maxAge := s.Retention()
-	if s.HasVersion3() {
-		// ListCommitAges must cover the horizon of a stale query.
-		maxAge += s.settings.AttemptTimeout()
-	}
-	s.commitTimes = s.commitTimes[max(s.countExpiredCommitTimes(maxAge)-1, 0):]
+	s.commitTimes = s.commitTimes[max(s.countExpiredCommitTimes()-1, 0):]
 	for worker := range s.suspects {
 		if worker.suspectSince <= since {
 			worker.SuspectDuration += interval
@@ -73,4 +55,14 @@ func (s *State) recordCommitTime(number uint64) {
 		}
 	}
 	s.commitTimes = append(s.commitTimes, &pb.CommitTime{Number: number, ElapsedNanoseconds: int64(s.elapsed)})
+}
+
+// GetCommitAge returns a lower bound of the committed time since the commit number. It
+// is at most about one retention.
+func (s *State) GetCommitAge(number uint64) time.Duration {
+	index := sort.Search(len(s.commitTimes), func(i int) bool { return s.commitTimes[i].GetNumber() >= number })
+	if index == len(s.commitTimes) {
+		return 0
+	}
+	return s.elapsed - time.Duration(s.commitTimes[index].GetElapsedNanoseconds())
 }

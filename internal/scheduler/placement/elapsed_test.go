@@ -16,17 +16,18 @@ func commitInterval(f *placementtest.Fixture, interval time.Duration, since uint
 }
 
 func TestOnlyLaterIntervalsCountAndSurviveARestart(t *testing.T) {
-	f := newRerunFixture(t)
+	f := placementtest.New(t, nil)
+	f.AddWorkers(1, 100)
 	before := f.Number()
 	f.SetLiveness(f.Worker(1), placement.Suspect)
-	commitInterval(f.Fixture, f.Retention(), before)
+	commitInterval(f, f.Retention(), before)
 	assert.Equal(t, before, f.GetExpiredNumber())
 	assert.Zero(t, f.Worker(1).SuspectDuration)
 
-	commitInterval(f.Fixture, f.Retention()-time.Second, f.Number())
-	f.reloadCheckpoint()
+	commitInterval(f, f.Retention()-time.Second, f.Number())
+	reloadCheckpoint(f)
 	assert.Equal(t, before, f.GetExpiredNumber())
-	commitInterval(f.Fixture, time.Second, f.Number())
+	commitInterval(f, time.Second, f.Number())
 	assert.Equal(t, f.Number(), f.GetExpiredNumber())
 	assert.Equal(t, f.Retention(), f.Worker(1).SuspectDuration)
 }

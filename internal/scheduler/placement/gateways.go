@@ -13,15 +13,10 @@ func (s *State) setGateways(names []string) {
 		return found
 	}
 	lost := slices.DeleteFunc(slices.Clone(s.gateways), isInContact)
-	// A new number starts the grace window of a lost gateway's snapshot, even in
-	// a quiet cluster. At its end, workers refuse that gateway replaced versions.
-	s.transaction.numbered = s.transaction.numbered || len(lost) > 0
 	s.gateways = gateways
-	if s.HasVersion2() {
-		silent := slices.DeleteFunc(slices.Concat(lost, s.silentGateways), func(name string) bool { return isInContact(name) || s.IsRevoked(name) })
-		s.silentGateways = silent[:min(len(silent), maxSilentGateways)]
-		slices.Sort(s.silentGateways)
-	}
+	silent := slices.DeleteFunc(slices.Concat(lost, s.silentGateways), func(name string) bool { return isInContact(name) || s.IsRevoked(name) })
+	s.silentGateways = silent[:min(len(silent), maxSilentGateways)]
+	slices.Sort(s.silentGateways)
 }
 
 func (s *State) forgetSilentGateways(names ...string) {

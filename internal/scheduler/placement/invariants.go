@@ -11,7 +11,7 @@ import (
 // CheckInvariants recomputes everything that Apply maintains incrementally, and
 // returns the first inconsistency. It scans the whole state.
 func (s *State) CheckInvariants() error {
-	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkCatalog(), s.checkDependencies(), s.checkUploads())
+	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkChanges(), s.catalog.CheckInvariants())
 }
 
 func (s *State) checkWorkers() error {
@@ -19,17 +19,19 @@ func (s *State) checkWorkers() error {
 	for worker := range s.Workers() {
 		var usage Usage
 		var checksum uint64
+		isCharged := map[contentKey]bool{}
 		for index, version := range worker.Versions {
 			replica := version.FindReplica(worker)
 			if replica == nil || int(replica.index) != index || s.Version(version.ID) != version {
 				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.Name, version.ID)
 			}
-			isCharged := func(other *Version) bool { return other.SHA256 == version.SHA256 && !other.FindReplica(worker).isLink }
-			if replica.isLink != slices.Contains(worker.links[version.SHA256], version) || replica.isLink && !slices.ContainsFunc(worker.Versions, isCharged) {
-				return fmt.Errorf("worker %s has a wrong link record for version %d", worker.Name, version.ID)
+			if version.Dataset == nil || !isCharged[version.getContentKey()] {
+				isCharged[version.getContentKey()] = true
+				usage.UsedBytes += version.getCopyCharge(replica)
+				totals.UsedBytes += version.getCopyCharge(replica)
 			}
-			usage.add(replica, version.GetCopySize(replica), +1)
-			totals.add(replica, version.GetCopySize(replica), +1)
+			usage.addRecord(version, replica, +1)
+			totals.addRecord(version, replica, +1)
 			checksum += version.hashEntry(replica.State)
 		}
 		if usage != worker.Usage || checksum != worker.checksum || s.workersByName[worker.Name] != worker {
@@ -48,6 +50,8 @@ func (s *State) checkVersions() error {
 		switch {
 		case (version.Phase == catalog.Pending) != (version.Change != nil), version.Change != nil && !version.Change.IsPending():
 			return fmt.Errorf("%s version %d has a wrong change", version.Phase, version.ID)
+		case (version.Phase != catalog.Expired) != (s.catalog.Version(version.ID) == version.Version):
+			return fmt.Errorf("%s version %d differs from the catalog's", version.Phase, version.ID)
 		case version.Phase == catalog.Expired && len(version.Replicas) == 0, (version.Phase == catalog.Replaced) != isRetained:
 			return fmt.Errorf("%s version %d is in a wrong index", version.Phase, version.ID)
 		}
@@ -70,102 +74,25 @@ func (s *State) checkIrregular() error {
 	return nil
 }
 
-// checkCatalog replays the pending changes, in order, on the visible versions. No
-// step may overlap, and the result must be the head.
-func (s *State) checkCatalog() error {
-	replayed := map[*Dataset]*Dataset{}
-	for dataset := range s.Datasets() {
-		replayed[dataset] = &Dataset{}
-	}
-	insert := func(version *Version) error {
-		for other := range replayed[version.Dataset].iterateHead(version.Start, version.End) {
-			return fmt.Errorf("versions %d and %d overlap", version.ID, other.ID)
+func (s *State) checkChanges() error {
+	formerCount := 0
+	for stored := range s.catalog.PendingChanges() {
+		change := s.PendingChange(stored.ID)
+		_, isDecided := s.decidedChanges.Get(stored.ID)
+		if change == nil || isDecided != stored.IsDecided() || isDecided && !change.Started ||
+			!slices.Equal(change.Adds, s.getVersions(stored.Adds)) || !slices.Equal(change.Removes, s.getVersions(stored.Removes)) {
+			return fmt.Errorf("change %d differs from the catalog's", stored.ID)
 		}
-		replayed[version.Dataset].head.Set(version.Start, version)
-		return nil
+		formerCount += len(change.Removes)
 	}
 	for version := range s.Versions() {
-		if version.Phase == catalog.Visible {
-			if err := insert(version); err != nil {
-				return err
-			}
-			replayed[version.Dataset].accountVisible(version, +1)
+		if !version.IsLive() && version.Dataset != nil {
+			formerCount++
 		}
 	}
-	for change := range s.PendingChanges() {
-		for _, version := range change.Removes {
-			if removed, _ := replayed[change.Dataset].head.Delete(version.Start); removed != version {
-				return fmt.Errorf("change %d removes version %d, which is not there", change.ID, version.ID)
-			}
-		}
-		for _, version := range change.Adds {
-			if err := insert(version); err != nil {
-				return err
-			}
-		}
-	}
-	for dataset, expected := range replayed {
-		if !slices.Equal(dataset.head.Values(), expected.head.Values()) || dataset.VisibleChunks != expected.VisibleChunks || dataset.VisibleBytes != expected.VisibleBytes ||
-			dataset.ChunksWithoutRoot != expected.ChunksWithoutRoot {
-			return fmt.Errorf("dataset %s differs from its visible versions with the pending changes applied", dataset.Name)
-		}
-	}
-	return nil
-}
-
-// checkDependencies rebuilds the index of writers in submission order, as loading a checkpoint does.
-func (s *State) checkDependencies() error {
-	rebuilt := map[*Dataset]*writerIndex{}
-	for dataset := range s.Datasets() {
-		rebuilt[dataset] = &writerIndex{}
-	}
-	for change := range s.PendingChanges() {
-		if s.HasVersion3() && (!change.requestedKeys.containsAll(change.alteredKeys) || !change.alteredKeys.containsAll(newKeySet(nil, change.Adds, change.Removes))) {
-			return fmt.Errorf("change %d alters keys outside %v or %v", change.ID, change.alteredKeys, change.requestedKeys)
-		}
-		for _, writer := range rebuilt[change.Dataset].findWriters(change.requestedKeys) {
-			if _, found := slices.BinarySearchFunc(change.dependencies, writer, compareChanges); !found {
-				return fmt.Errorf("change %d does not depend on change %d, which alters its keys", change.ID, writer.ID)
-			}
-		}
-		for _, keys := range change.alteredKeys {
-			rebuilt[change.Dataset].addWriter(keys, change)
-		}
-	}
-	for dataset, expected := range rebuilt {
-		if !slices.Equal(dataset.writers.joinSegments(), expected.joinSegments()) {
-			return fmt.Errorf("dataset %s has a wrong index of writers", dataset.Name)
-		}
-	}
-	return nil
-}
-
-// joinSegments returns the same segments for equal indexes, however they were split.
-func (w *writerIndex) joinSegments() []writerSegment {
-	var joined []writerSegment
-	for segment := range iterateValues(w.segments.Scan) {
-		if last := len(joined) - 1; last >= 0 && joined[last].change == segment.change && joined[last].keys.end == segment.keys.start {
-			joined[last].keys.end = segment.keys.end
-		} else {
-			joined = append(joined, segment)
-		}
-	}
-	return joined
-}
-
-func (s *State) checkUploads() error {
-	expected := map[string]int{}
-	for version := range s.Versions() {
-		for _, objectURL := range version.listURLs() {
-			if version.Phase != catalog.Expired {
-				expected[getObjectName(objectURL)]++
-			}
-		}
-	}
-	for name, entry := range s.uploads.Scan {
-		if entry.referenceCount != expected[name] {
-			return fmt.Errorf("upload %s has %d references, expected %d", entry.url, entry.referenceCount, expected[name])
-		}
+	if s.former.Len() != formerCount || s.pendingChanges.Len() != s.catalog.PendingChangeCount() {
+		return fmt.Errorf("there are %d former versions and %d pending changes, expected %d and %d",
+			s.former.Len(), s.pendingChanges.Len(), formerCount, s.catalog.PendingChangeCount())
 	}
 	return nil
 }

@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/hex"
 	"iter"
 	"math"
 	"slices"
 
 	"github.com/tidwall/btree"
 
-	chunkpatch "github.com/fathom-archive/chunksched/internal/chunk/patch"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file finds the workers that can build a version from copies they already hold:
@@ -23,45 +20,6 @@ import (
 // maxSameContents bounds a search among many versions with equal bytes, such as empty ones.
 const maxSameContents = 8
 
-// Patch is the decoded pb.Patch. It is never modified.
-type Patch struct {
-	Bases [][sha256.Size]byte
-	URL   string
-	Size  int64
-}
-
-func parsePatch(message *pb.Patch) (*Patch, error) {
-	if message == nil {
-		return nil, nil
-	}
-	patch := &Patch{URL: message.GetUrl(), Size: message.GetSize(), Bases: make([][sha256.Size]byte, len(message.GetBaseSha256()))}
-	switch {
-	case len(patch.Bases) == 0 || len(patch.Bases) > chunkpatch.MaxBaseCount:
-		return nil, catalog.Errorf(catalog.Invalid, "the patch has %d bases, expected 1 to %d", len(patch.Bases), chunkpatch.MaxBaseCount)
-	case patch.URL == "" || len(patch.URL) > maxURLLength:
-		return nil, catalog.Errorf(catalog.Invalid, "the patch's url must have 1 to %d characters", maxURLLength)
-	case patch.Size <= 0 || patch.Size > maxChunkSize:
-		return nil, catalog.Errorf(catalog.Invalid, "the patch's size %d must be from 1 to %d bytes", patch.Size, maxChunkSize)
-	}
-	for i, text := range message.GetBaseSha256() {
-		if err := parseDigest(&patch.Bases[i], "base_sha256", text); err != nil {
-			return nil, err
-		}
-	}
-	return patch, nil
-}
-
-func (p *Patch) toProto() *pb.Patch {
-	if p == nil {
-		return nil
-	}
-	message := &pb.Patch{Url: p.URL, Size: p.Size}
-	for _, base := range p.Bases {
-		message.BaseSha256 = append(message.BaseSha256, hex.EncodeToString(base[:]))
-	}
-	return message
-}
-
 func newFormerIndex() *btree.BTreeG[*Version] {
 	isLess := func(a, b *Version) bool {
 		return cmp.Or(bytes.Compare(a.SHA256[:], b.SHA256[:]), cmp.Compare(a.ID, b.ID)) < 0
@@ -69,22 +27,13 @@ func newFormerIndex() *btree.BTreeG[*Version] {
 	return btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
 }
 
-// enterHead and leaveHead keep the index of former versions in step with a dataset's head.
-
-func (s *State) enterHead(version *Version) {
-	version.Dataset.head.Set(version.Start, version)
-	s.former.Delete(version)
-}
-
-func (s *State) leaveHead(version *Version) {
-	version.Dataset.head.Delete(version.Start)
-	s.former.Set(version)
-}
-
 // listFormerVersions returns the newest former versions that have this hash.
 func (s *State) listFormerVersions(digest [sha256.Size]byte) []*Version {
+	if s.former.Len() == 0 {
+		return nil
+	}
 	var versions []*Version
-	s.former.Descend(&Version{SHA256: digest, ID: math.MaxUint64}, func(version *Version) bool {
+	s.former.Descend(&Version{Version: &catalog.Version{SHA256: digest, ID: math.MaxUint64}}, func(version *Version) bool {
 		if version.SHA256 != digest {
 			return false
 		}

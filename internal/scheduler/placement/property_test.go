@@ -11,6 +11,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -65,7 +66,7 @@ func (s *subscriber) requireEqual(t *rapid.T, current *placement.State) {
 // dumpState is independent of map order, unlike an encoded checkpoint.
 func dumpState(current *placement.State) string {
 	var text bytes.Buffer
-	fmt.Fprintln(&text, current.Number(), current.Watermark(), current.Retention(), current.LastVersion(), *current.Totals())
+	fmt.Fprintln(&text, current.Number(), current.ArchivedSequence(), current.Watermark(), current.Retention(), current.LastVersion(), *current.Totals())
 	for worker := range current.Workers() {
 		fmt.Fprintln(&text, worker.ID, worker.Name, worker.Incarnation, worker.LastRemoval, worker.ToStatus(), worker.Usage)
 	}
@@ -75,8 +76,8 @@ func dumpState(current *placement.State) string {
 			fmt.Fprintln(&text, replica.Worker.ID, replica.State, replica.Since, replica.Reason)
 		}
 	}
-	for id := range current.RecentChangeIDs(0, false) {
-		status, err := current.GetChange(id)
+	for id := range current.Catalog().RecentChangeIDs(0, false) {
+		status, err := current.Catalog().GetChange(id)
 		fmt.Fprintln(&text, status, err)
 	}
 	return text.String()
@@ -84,29 +85,37 @@ func dumpState(current *placement.State) string {
 
 func drawRequest(t *rapid.T, f *placementtest.Fixture) *pb.ChangeRequest {
 	request := &pb.ChangeRequest{IdempotencyKey: rapid.SampledFrom([]string{"", "", "", "a", "b"}).Draw(t, "key")}
+	request.BasedOn = new(f.Number())
 	start := rapid.Int64Range(0, 5).Draw(t, "start")
 	if rapid.Bool().Draw(t, "replaces") {
 		request.Replace = []*pb.KeyRange{{Start: start, End: start + rapid.Int64Range(1, 4).Draw(t, "replaced length")}}
 	}
 	for range rapid.IntRange(0, 2).Draw(t, "add count") {
 		end := start + rapid.Int64Range(1, 2).Draw(t, "length")
-		request.Add, start = append(request.Add, f.NewChunk(start, end, 1)), end
+		chunk := f.NewChunk(start, end, 1)
+		chunk.Sha256 = fmt.Sprintf("%064x", rapid.IntRange(1, 4).Draw(t, "contents"))
+		request.Add, start = append(request.Add, chunk), end
 	}
 	return request
 }
 
 // TestArbitraryCommands applies commands that no planner would propose. The
 // invariants hold, deltas reproduce both views, and a checkpoint that is encoded
-// later still gives a state that follows the same log to the same result.
+// later still gives a state that follows the same log to the same result. The catalog's
+// records alone reproduce the catalog.
 func TestArbitraryCommands(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		views := &subscriber{snapshot.Empty(), map[uint32]map[uint64]uint64{}}
 		var log []*pb.Command
+		archived := catalog.New()
 		f := placementtest.New(t, func(command *pb.Command, result *placement.Result) {
 			log = append(log, command)
 			views.apply(t, result)
+			for _, record := range result.Records {
+				require.NoError(t, archived.Replay(record))
+			}
 		})
-		f.MustRun(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: placementtest.DatasetName, Replicas: 2}}})
+		f.SetFloor(2)
 		workers := f.AddWorkers(3, 1000)
 		checkpoint := f.BeginCheckpoint()
 		log = nil
@@ -138,7 +147,7 @@ func TestArbitraryCommands(t *testing.T) {
 				var operations []*pb.Operation
 				for range rapid.IntRange(1, 8).Draw(t, "count") {
 					kind := pb.OperationKind(rapid.Int32Range(int32(placement.OpRecordComplete), int32(placement.OpSetExtraReplicas)).Draw(t, "kind"))
-					version := &placement.Version{ID: rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), Size: 1}
+					version := &placement.Version{Version: &catalog.Version{ID: rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), Size: 1}}
 					operations = append(operations, f.NewOperation(kind, version, rapid.SampledFrom(workers).Draw(t, "worker")))
 					if kind >= placement.OpExpireVersion {
 						operations[len(operations)-1].Worker = 0
@@ -147,7 +156,7 @@ func TestArbitraryCommands(t *testing.T) {
 				f.TryCycle(operations...)
 			},
 			"revert": func(t *rapid.T) {
-				_, _ = f.Submit(&pb.ChangeRequest{RevertChange: rapid.Uint64Range(1, 8).Draw(t, "change"), SkipOutdated: rapid.Bool().Draw(t, "skips")})
+				_, _ = f.Submit(&pb.ChangeRequest{RevertChange: rapid.Uint64Range(1, 8).Draw(t, "change"), SkipConflicts: rapid.Bool().Draw(t, "skips")})
 			},
 			"set root": func(t *rapid.T) {
 				format := pb.ChunkFormat(rapid.Int32Range(1, 2).Draw(t, "format"))
@@ -157,9 +166,11 @@ func TestArbitraryCommands(t *testing.T) {
 				if rapid.IntRange(0, 4).Draw(t, "rarity") < 4 {
 					t.Skip()
 				}
-				deleteDataset(f)
+				if !deleteDataset(f) {
+					return
+				}
 				views.requireEqual(t, f.State)
-				f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: placementtest.DatasetName, Replicas: 2}}})
+				f.CreateDataset(&pb.Dataset{Name: placementtest.DatasetName, Replicas: 2})
 			},
 			"worker event": func(t *rapid.T) {
 				switch worker := rapid.SampledFrom(workers).Draw(t, "worker"); rapid.IntRange(0, 3).Draw(t, "event") {
@@ -171,6 +182,8 @@ func TestArbitraryCommands(t *testing.T) {
 					f.Connect(worker)
 				}
 			},
+			"archive outage": func(*rapid.T) { f.IsArchiveDown = !f.IsArchiveDown },
+			"cancel":         func(t *rapid.T) { f.RunEffect(catalog.NewCancelEffect(drawChange(t).ID, "admin")) },
 			"pass time": func(*rapid.T) {
 				f.ExpiredNumber = f.Number()
 				f.AdvanceWatermark()
@@ -182,12 +195,12 @@ func TestArbitraryCommands(t *testing.T) {
 			"": func(t *rapid.T) { views.requireEqual(t, f.State) },
 		})
 
-		follower, err := placement.Decode(bytes.NewReader(encodeCheckpoint(t, checkpoint)))
-		require.NoError(t, err)
+		follower := copyState(t, checkpoint)
 		for _, command := range log {
 			follower.Apply(f.Term, command)
 		}
 		require.NoError(t, follower.CheckInvariants())
 		require.Equal(t, dumpState(f.State), dumpState(follower))
+		require.Equal(t, dumpState(placement.NewFromCatalog(copyCatalog(t, f.State))), dumpState(placement.NewFromCatalog(archived)))
 	})
 }

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"slices"
-
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -29,14 +27,11 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 		next = Retired
 	case kind == OpRecordAbsent && isCurrentReport && current != Assigned:
 		next = Gone
-	case kind == OpChargeLink && version.CanChargeLink(worker):
-		s.chargeLink(version, worker)
-		return true
 	case kind == OpCancel && current == Assigned:
 		next = Cancelling
 	case kind == OpList && version.Phase == catalog.Visible && worker.IsEligible() && (current == Confirmed || current == Retired):
 		next = Listed
-	case kind == OpRetire && (current == Confirmed || (current == Listed && s.canUnlist(version, worker))):
+	case kind == OpRetire && (current == Confirmed || (current == Listed && CanUnlist(version, worker))):
 		next = Retired
 	case kind == OpDrop && namesIncarnation && s.CanDrop(version, replica, expiredNumber):
 		next = Dropping
@@ -50,23 +45,17 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 	if operation.GetKind() == OpRecordComplete && worker.Spec.GetAdopts() {
 		s.recordAdoption(version)
 	}
-	if operation.GetKind() == OpRecordComplete {
-		s.recordUnvalidatedCopy(version, worker)
-	}
 	s.setReplica(version, worker, next)
 	return true
 }
 
 func (s *State) assignReplica(version *Version, worker *Worker, replica *Replica, reason pb.Reason, source uint32) bool {
-	isPlaceable := version.Phase == catalog.Visible || (version.Phase == catalog.Pending && version.Change.Started) || (version.Phase == catalog.Replaced && s.HasVersion3())
+	isPlaceable := version.Phase == catalog.Visible || (version.Phase == catalog.Pending && version.Change.Started) || version.Phase == catalog.Replaced
 	if !isPlaceable || !worker.IsEligible() {
 		return false
 	}
 	switch {
-	case replica == nil && slices.Contains(s.ListLinkHolders(version), worker):
-		s.touchEntry(version, worker)
-		s.addRecord(version, Replica{Worker: worker, State: Assigned, Since: s.transaction.number, isLink: true})
-	case replica == nil && version.Size <= worker.Spec.GetCapacity()-worker.Usage.UsedBytes, replica != nil && replica.State == Retired:
+	case replica == nil && s.hasSpace(worker, version), replica != nil && replica.State == Retired:
 		s.setReplica(version, worker, Assigned)
 	case replica != nil && replica.State == Assigned && (replica.Reason != reason || replica.Source != source):
 		s.touchEntry(version, worker)
@@ -81,10 +70,6 @@ func (s *State) assignReplica(version *Version, worker *Worker, replica *Replica
 // CanUnlist reports whether the worker's listed replica may be retired.
 func CanUnlist(version *Version, worker *Worker) bool {
 	return isSurplus(version, worker) && keepsOperators(version, worker)
-}
-
-func (s *State) canUnlist(version *Version, worker *Worker) bool {
-	return isSurplus(version, worker) && (!s.HasVersion2() || keepsOperators(version, worker))
 }
 
 // keepsOperators reports whether the eligible listed replicas, without the worker's,
@@ -111,58 +96,47 @@ func isSurplus(version *Version, worker *Worker) bool {
 // CanDrop checks the three conditions of a delete order. Commits up to
 // expiredNumber are older than the retention.
 func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64) bool {
-	// A restore may need the space of the copies that it does not list. Their records follow its start.
-	isReclaimable := s.restoring && s.HasVersion3()
-	return s.IsSurplusCopy(version, replica) && !s.settings.AreDeletionsPaused() &&
-		(isReclaimable || !s.IsFormerHistoryRetained(expiredNumber)) &&
-		replica.Since <= expiredNumber &&
-		replica.Since <= s.watermark
-}
-
-// IsSurplusCopy reports whether CanDrop will hold once deletions run and the retention has ended.
-func (s *State) IsSurplusCopy(version *Version, replica *Replica) bool {
 	// A worker can have more copies outside the catalog than are recorded at once, and so
 	// completes its inventory only after deletions.
-	isInventorySufficient := replica.Worker.Reconciled || s.HasVersion2() && version.Dataset == nil
-	return replica.State == Retired && isInventorySufficient && (version.Phase != catalog.Visible || version.CountEligible(Listed) >= version.Floor())
+	isInventorySufficient := replica.Worker.Reconciled || version.Dataset == nil
+	isSurplusCopy := replica.State == Retired && (version.Phase != catalog.Visible || version.CountEligible(Listed) >= version.Floor())
+	return isSurplusCopy && isInventorySufficient && !s.Settings().AreDeletionsPaused() && !s.IsFormerHistoryRetained(expiredNumber) &&
+		replica.Since <= expiredNumber &&
+		replica.Since <= s.watermark
 }
 
 // recordUnknownCopy retires a copy that the records lack.
 func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool {
 	id, size := operation.GetVersion(), operation.GetAmount()
 	if operation.GetIncarnation() != worker.Incarnation || operation.GetApplied() < worker.LastRemoval ||
-		id > s.lastVersion || size < 0 || size > maxChunkSize {
+		id > s.LastVersion() || size < 0 || size > catalog.MaxChunkSize {
 		return false
 	}
 	version := s.Version(id)
 	if version == nil {
-		version = &Version{ID: id, Size: size, Phase: catalog.Expired}
-		s.versions.Set(id, version)
+		version = s.addVersion(&catalog.Version{ID: id, Size: size, Phase: catalog.Expired})
 	} else if version.FindReplica(worker) != nil {
 		return false
 	}
 	s.recordAdoption(version)
 	record := Replica{Worker: worker, State: Retired, Since: s.transaction.number}
-	if s.HasVersion3() && version.Dataset == nil {
+	if version.Dataset == nil {
 		record.sizeDifference = size - version.Size
-	}
-	if s.HasVersion3() && s.restoring {
-		record.FormerState = operation.GetFormerState()
 	}
 	s.touchEntry(version, worker)
 	s.addRecord(version, record)
 	return true
 }
 
-// canPublish checks the visibility rule, apart from the order of changes: each
+// hasFloors checks the visibility rule, at the decision and again at the publication: each
 // addition has its floor of confirmed replicas on eligible workers of distinct operators.
-func (s *State) canPublish(change *Change) bool {
-	if s.restoring || change.isHeld {
+func (s *State) hasFloors(change *Change) bool {
+	if s.restoring {
 		return false
 	}
 	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed && replica.Worker.IsEligible() }
 	for _, version := range change.Adds {
-		if version.CountOperators(isConfirmed) < version.Floor() || s.ExplainUnverified(version) != "" {
+		if version.CountOperators(isConfirmed) < version.Floor() {
 			return false
 		}
 	}

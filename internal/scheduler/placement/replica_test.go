@@ -152,17 +152,8 @@ func TestLoweredRetentionKeepsItsOldValueForOnePeriod(t *testing.T) {
 	assert.Equal(t, 11*time.Minute, f.Retention())
 }
 
-func TestOnlyABarrierThatLosesAGatewayTakesANumber(t *testing.T) {
-	f := placementtest.New(t, nil)
-	setGateways := func(names ...string) *pb.SnapshotDelta {
-		return f.MustRun(&pb.Command{Command: &pb.Command_Barrier{Barrier: &pb.Barrier{Gateways: &pb.NameList{Names: names}}}}).Delta
-	}
-	assert.Nil(t, setGateways("b", "a"))
-	assert.NotNil(t, setGateways("a", "c"))
-}
-
 func TestEachWorkerIsChargedItsOwnSizeOfAnExpiredVersion(t *testing.T) {
-	f := newRerunFixture(t)
+	f := placementtest.New(t, nil)
 	change := f.Put(f.NewChunk(0, 1, 24))
 	version := change.Adds[0]
 	f.RunCycle(&pb.Operation{Kind: placement.OpFailChange, Change: change.ID})
@@ -176,14 +167,14 @@ func TestEachWorkerIsChargedItsOwnSizeOfAnExpiredVersion(t *testing.T) {
 		for i, worker := range workers {
 			assert.Equal(t, sizes[i], f.Worker(worker.ID).Usage.UsedBytes)
 		}
-		f.reloadCheckpoint()
+		reloadCheckpoint(f)
 	}
 }
 
 func TestDrainOutlastsTheRemovalOfADeadWorker(t *testing.T) {
-	f := newRerunFixture(t)
+	f := placementtest.New(t, nil)
 	setDraining := func(name string, isDraining bool) {
-		f.MustRun(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: name, Draining: isDraining}}})
+		f.MustRunEffect(catalog.NewDrainEffect(name, isDraining))
 	}
 	workers := f.AddWorkers(3, 100)
 	setDraining(workers[0].Name, true)
@@ -193,7 +184,7 @@ func TestDrainOutlastsTheRemovalOfADeadWorker(t *testing.T) {
 		f.SetLiveness(worker, placement.Dead)
 		f.RunCycle(f.NewOperation(placement.OpRemoveWorker, nil, worker))
 	}
-	f.reloadCheckpoint()
+	reloadCheckpoint(f)
 	assert.True(t, f.Register(workers[0].Name, "operator", 100).Draining)
 	setDraining(workers[1].Name, false)
 	assert.False(t, f.Register(workers[1].Name, "operator", 100).Draining)

@@ -1,5 +1,5 @@
-// Package placement is the replicated state machine of the schedulers: the catalog,
-// its pending changes, the workers and their replicas.
+// Package placement is the replicated state machine of the schedulers: the workers, their
+// replicas and the retention, on top of the catalog.
 //
 // It has no I/O and no clock. Apply is deterministic and is the only mutator;
 // callers treat every exported field as read-only. The planner only proposes:
@@ -8,81 +8,51 @@ package placement
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const (
-	epochShift = nodeprotocol.EpochShift
-	// maxEpoch keeps numbers below 2^53.
-	maxEpoch = 1<<(53-epochShift) - 1
-)
+// GetLastNumber returns the highest number of an epoch.
+func GetLastNumber(epoch uint64) uint64 { return (epoch+1)<<nodeprotocol.EpochShift - 1 }
 
-// GetLastNumber returns the highest number of a restore epoch.
-func GetLastNumber(epoch uint64) uint64 { return (epoch+1)<<epochShift - 1 }
+// Dataset has no state outside the catalog.
+type Dataset = catalog.Dataset
 
 // State is the state machine. It is not safe for concurrent use.
 type State struct {
-	clusterID string
-	number    uint64
+	catalog *catalog.Catalog
+	// unarchived holds the catalog's last records. Its elements are never modified.
+	unarchived []*pb.CatalogRecord
+
+	number uint64
 	// term is the Raft term of the last command.
 	term      uint64
 	watermark uint64
 	restoring bool
-
-	isRestoreForced, areRevocationsUnknown, arePublishersPaused bool
-	// restoreStart and restoreEnd mirror pb.CheckpointHeader, and are never modified.
-	restoreStart, restoreEnd *pb.HistoryPosition
-	// lastUndatedChange is the last change below command version 3.
-	lastUndatedChange uint64
-	epochChanges      []*pb.EpochChange
-
-	// lostNumber is described in lost_commits.go.
-	lostNumber uint64
-
-	commandVersion uint32
-	proofsRequired bool
-	// usesSecondReleaseRules is not in a checkpoint: it follows from the entries after it.
-	usesSecondReleaseRules bool
-	// These are not in a checkpoint either; see digest.go.
-	hasUsedFirstReleaseRule, contradictsLeader bool
+	// contradictsLeader is not in a checkpoint; see digest.go.
+	contradictsLeader bool
 
 	// See elapsed.go. The elements of commitTimes are never modified.
 	elapsed     time.Duration
 	commitTimes []*pb.CommitTime
 	suspects    map[*Worker]bool
 
-	settings settings.Settings
-	// heldRetention is a former, longer retention that is still in force. It was
-	// lowered by commit heldSince.
-	heldRetention time.Duration
-	heldSince     uint64
-
-	datasets     btree.Map[string, *Dataset]
 	versions     idMap[uint64, *Version]
 	replaced     btree.Map[uint64, *Version]
 	irregular    btree.Map[uint64, *Version] // see unsettled.go
 	former       *btree.BTreeG[*Version]     // see local_sources.go
-	lastVersion  uint64
+	contents     contentIndex                // see charge.go
 	historyStart uint64
 
 	pendingChanges btree.Map[uint64, *Change]
-	history        changeHistory
-	lastChange     uint64
-	staged         btree.Map[uint64, staging]
-
-	// See calls.go.
-	calls               callReceipts
-	lastAmbiguousChange uint64
-
-	// uploads is by the last segment of the URL; see uploads.go.
-	uploads btree.Map[string, upload]
+	decidedChanges btree.Map[uint64, *Change]
+	staged         btree.Map[uint64, *pb.StagedEffect]
 
 	workers       idMap[uint32, *Worker]
 	workersByName map[string]*Worker
@@ -90,29 +60,20 @@ type State struct {
 	totals        Usage
 
 	// These are sorted, and replaced rather than modified.
-	revoked, gateways, silentGateways []string
-	// drainedWorkers is replaced rather than modified; see pb.CheckpointHeader.
-	drainedWorkers []string
+	gateways, silentGateways []string
 
 	transaction transaction
 	checkpoints []*Checkpoint
 }
 
 // New returns the state of a cluster that is not yet initialized.
-func New() *State {
-	return &State{
-		commandVersion: firstCommandVersion,
-		suspects:       map[*Worker]bool{},
-		former:         newFormerIndex(),
-		settings:       settings.Default(),
-		history:        newChangeHistory(),
-		calls:          newCallReceipts(),
-		workersByName:  map[string]*Worker{},
-	}
-}
+func New() *State { return NewFromCatalog(catalog.New()) }
+
+// Catalog returns the catalog, which only Apply may modify.
+func (s *State) Catalog() *catalog.Catalog { return s.catalog }
 
 // ClusterID is empty until the cluster is initialized.
-func (s *State) ClusterID() string { return s.clusterID }
+func (s *State) ClusterID() string { return s.catalog.ClusterID() }
 
 // Number is the newest commit number.
 func (s *State) Number() uint64 { return s.number }
@@ -121,29 +82,19 @@ func (s *State) Number() uint64 { return s.number }
 func (s *State) Watermark() uint64 { return s.watermark }
 
 // LastVersion is the highest version ID issued.
-func (s *State) LastVersion() uint64 { return s.lastVersion }
+func (s *State) LastVersion() uint64 { return s.catalog.LastVersion() }
 
 // Settings returns the cluster settings.
-func (s *State) Settings() settings.Settings { return s.settings }
-
-// IsRestoring reports whether replica records are still being rebuilt after a restore.
-func (s *State) IsRestoring() bool { return s.restoring }
+func (s *State) Settings() settings.Settings { return s.catalog.Settings() }
 
 // Retention is the retention in force, which lags behind a lowered setting.
-func (s *State) Retention() time.Duration { return max(s.settings.Retention(), s.heldRetention) }
-
-// RetentionHold returns the commit that lowered the retention, or zero if no
-// former value is in force.
-func (s *State) RetentionHold() uint64 { return s.heldSince }
+func (s *State) Retention() time.Duration { return s.catalog.Retention() }
 
 // IsRevoked reports whether the node name is revoked.
-func (s *State) IsRevoked(name string) bool {
-	_, found := slices.BinarySearch(s.revoked, name)
-	return found
-}
+func (s *State) IsRevoked(name string) bool { return s.catalog.IsRevoked(name) }
 
 // RevokedNodes returns the revoked names, sorted. The slice is never modified.
-func (s *State) RevokedNodes() []string { return s.revoked }
+func (s *State) RevokedNodes() []string { return s.catalog.RevokedNodes() }
 
 // Gateways returns the sorted names of the gateways that were last in contact.
 func (s *State) Gateways() []string { return s.gateways }
@@ -156,12 +107,10 @@ func (s *State) SilentGateways() []string { return s.silentGateways }
 func (s *State) Totals() *Usage { return &s.totals }
 
 // Dataset returns the named dataset, or nil.
-func (s *State) Dataset(name string) *Dataset {
-	if dataset, found := s.datasets.Get(name); found && !dataset.isDeleted {
-		return dataset
-	}
-	return nil
-}
+func (s *State) Dataset(name string) *Dataset { return s.catalog.Dataset(name) }
+
+// Datasets iterates in name order over those that are not deleted.
+func (s *State) Datasets() iter.Seq[*Dataset] { return s.catalog.Datasets() }
 
 // Version returns the version with this ID, or nil.
 func (s *State) Version(id uint64) *Version {
@@ -186,13 +135,6 @@ func (s *State) PendingChange(id uint64) *Change {
 
 // PendingChangeCount returns the number of pending changes.
 func (s *State) PendingChangeCount() int { return s.pendingChanges.Len() }
-
-// Datasets iterates in name order over those that are not deleted.
-func (s *State) Datasets() iter.Seq[*Dataset] {
-	return func(yield func(*Dataset) bool) {
-		s.datasets.Scan(func(_ string, dataset *Dataset) bool { return dataset.isDeleted || yield(dataset) })
-	}
-}
 
 // Versions iterates in ID order.
 func (s *State) Versions() iter.Seq[*Version] { return iterateValues(s.versions.ordered.Scan) }

@@ -18,6 +18,8 @@ type transaction struct {
 	unixMilliseconds int64
 	result           *Result
 	workers          []*Worker
+	// addedVersions are those of the current effect.
+	addedVersions []*Version
 	// routed holds the routing entry of each of result.Versions before the command.
 	routed []routingDigest
 }
@@ -100,8 +102,7 @@ func (s *State) commitTransaction() {
 	for _, version := range result.Versions {
 		version.touched = false
 		if version.Phase == catalog.Expired && len(version.Replicas) == 0 {
-			s.versions.Delete(version.ID)
-			s.former.Delete(version)
+			s.removeVersion(version)
 		}
 	}
 	for _, worker := range s.transaction.workers {

@@ -15,7 +15,7 @@ func (v *Version) isIrregular() bool {
 	if v.Phase != catalog.Visible {
 		return v.Phase == catalog.Replaced || v.Phase == catalog.Expired && len(v.Replicas) > 0
 	}
-	return v.ExtraReplicas > 0 || v.Object != catalog.ObjectVerified || len(v.Replicas) != v.Floor() ||
+	return v.ExtraReplicas > 0 || v.Object != catalog.ObjectVerified || v.NeedsRoot() || len(v.Replicas) != v.Floor() ||
 		v.CountOperators(func(replica *Replica) bool { return replica.State == Listed }) != v.Floor()
 }
 
@@ -31,7 +31,7 @@ func (s *State) indexIrregular(versions iter.Seq[*Version]) {
 }
 
 // UnsettledVersions iterates in ID order over at least the versions that are not
-// settled. A settled version is visible, has a verified object and no extra replicas, and has exactly its
+// settled. A settled version is visible, has a root, a verified object and no extra replicas, and has exactly its
 // floor of records, all listed on eligible, non-draining workers of distinct
 // operators. The cost is proportional to the result, not to the catalog.
 func (s *State) UnsettledVersions() iter.Seq[*Version] {

@@ -11,12 +11,55 @@ import (
 
 // This file protects the versions whose object in the origin may be missing or wrong.
 
-// AwaitsObjectCheck reports whether the version cannot become visible before a scheduler's check.
-func (v *Version) AwaitsObjectCheck() bool {
-	return v.Object == catalog.ObjectUnchecked || v.Object == catalog.ObjectAdopted || v.Object == catalog.ObjectUnvalidated
+// ExplainUnverified returns what a pending version lacks for its change's decision apart from replicas, or "".
+func (s *State) ExplainUnverified(version *Version) string {
+	switch {
+	case version.Change != nil && version.Change.IsDecided():
+	case version.NeedsRoot():
+		return "the root of its Merkle tree is not yet computed"
+	case version.AwaitsObjectCheck():
+		return "its object in the origin is not yet checked"
+	}
+	return ""
 }
 
-// NeedsObjectHash reports whether that check must cover the object's bytes, and not only its size.
+// requireObjectCheck makes the schedulers check the object of a new version whose bytes workers
+// hold as a former one, since none of them may then read it.
+func (s *State) requireObjectCheck(version *Version) {
+	if len(s.listFormerVersions(version.SHA256)) == 0 || s.catalog.IsOwnUpload(version.URL) && s.wasObjectVerified(version) {
+		return
+	}
+	version.hasSchedulerCheck = true
+	s.applyEffect(catalog.NewObjectStateEffect(version.ID, catalog.ObjectUnchecked))
+}
+
+// wasObjectVerified reports whether a former version has shown that the URL has these bytes.
+func (s *State) wasObjectVerified(version *Version) bool {
+	return !s.wasObjectFoundWrong(version) && slices.ContainsFunc(s.listFormerVersions(version.SHA256), func(former *Version) bool {
+		return former.URL == version.URL && former.Size == version.Size && former.VisibleFrom != 0 && former.Object == catalog.ObjectVerified
+	})
+}
+
+// needsObjectRead reports whether only a worker's download can show that the object exists.
+// A copy with the same bytes does not show it, and may have become a former version after requireObjectCheck.
+func (s *State) needsObjectRead(version *Version) bool {
+	return version.Phase == catalog.Pending && !version.Change.IsDecided() && version.Object == catalog.ObjectVerified &&
+		!version.hasSchedulerCheck && !s.wasObjectVerified(version)
+}
+
+func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
+	isBackward := next == catalog.ObjectUnchecked || (next == catalog.ObjectPresent && version.Object == catalog.ObjectVerified)
+	if !version.IsLive() || version.Object == next || isBackward {
+		return false
+	}
+	if next == catalog.ObjectPresent && version.Object != catalog.ObjectAdopted && s.wasObjectVerified(version) {
+		// The bytes of a URL never change. An adopted version's root still needs its check.
+		next = catalog.ObjectVerified
+	}
+	return s.tryEffect(catalog.NewObjectStateEffect(version.ID, next))
+}
+
+// NeedsObjectHash reports whether a scheduler's check must cover the object's bytes, and not only its size.
 func (s *State) NeedsObjectHash(version *Version) bool {
 	return version.Object == catalog.ObjectUnvalidated || version.Object == catalog.ObjectUnchecked && !s.wasObjectVerified(version)
 }
@@ -27,45 +70,12 @@ func (s *State) wasObjectFoundWrong(version *Version) bool {
 	})
 }
 
-// NeedsRows reports whether the version's change must fail if it has bytes but no row.
-func (v *Version) NeedsRows() bool { return v.Phase == catalog.Pending && v.Change.needsRows }
-
-// canValidate reports whether the worker's release makes every check of the version's format.
-func (w *Worker) canValidate(version *Version) bool {
-	const rowsLevel, parquetLevel = 1, 2
-	level := w.Spec.GetFeatureLevel()
-	return level >= parquetLevel || version.Format == formatOpaque || level >= rowsLevel && version.Format == pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
-}
-
-// recordUnvalidatedCopy precedes the record of a copy. An earlier confirmed copy has
-// either been validated, or been recorded too.
-func (s *State) recordUnvalidatedCopy(version *Version, worker *Worker) {
-	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed }
-	if s.HasVersion3() && version.Phase == catalog.Pending && !worker.canValidate(version) && version.count(isConfirmed) == 0 {
-		s.touchVersion(version)
-		version.Object = catalog.ObjectUnvalidated
-	}
-}
-
 // recordAdoption precedes the record of a copy that may not come from the origin. An
 // earlier confirmed copy has either shown that the object is right, or been recorded too.
 func (s *State) recordAdoption(version *Version) {
 	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed }
-	if s.HasVersion3() && s.needsObjectRead(version) && version.count(isConfirmed) == 0 {
-		s.requireBackgroundHash(version)
-	}
-}
-
-// requireBackgroundHash has a live version's object hashed once the version is visible, unless another hash is due.
-func (s *State) requireBackgroundHash(version *Version) {
-	awaitsOnlySizeCheck := version.Phase == catalog.Pending && version.Object == catalog.ObjectUnchecked && !s.NeedsObjectHash(version)
-	if !version.IsLive() || version.Object != catalog.ObjectVerified && !awaitsOnlySizeCheck {
-		return
-	}
-	s.touchVersion(version)
-	version.Object = catalog.ObjectPresent
-	if version.Phase == catalog.Pending {
-		version.Object = catalog.ObjectAdopted
+	if s.needsObjectRead(version) && version.count(isConfirmed) == 0 {
+		s.applyEffect(catalog.NewObjectStateEffect(version.ID, catalog.ObjectAdopted))
 	}
 }
 
@@ -95,7 +105,7 @@ func (s *State) ExcludeRebuildSources(uploads []*pb.OriginObject) []*pb.OriginOb
 	return slices.DeleteFunc(uploads, func(upload *pb.OriginObject) bool {
 		// The URL ends in DATASET/SHA256 and a suffix.
 		var digest [32]byte
-		name := getObjectName(upload.GetUrl())
+		name := catalog.GetObjectName(upload.GetUrl())
 		_, _ = hex.Decode(digest[:], []byte(name[:min(len(name), 2*len(digest))]))
 		return digests[digest] || datasets[path.Base(path.Dir(upload.GetUrl()))]
 	})

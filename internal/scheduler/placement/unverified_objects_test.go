@@ -38,34 +38,3 @@ func TestSourcesOfAnUnverifiedObjectAreNotCollected(t *testing.T) {
 	setObjectState(catalog.ObjectWrong)
 	assert.Equal(t, uploads[:1], f.ExcludeRebuildSources(slices.Clone(uploads)))
 }
-
-func voteForRoot(f *placementtest.Fixture, version *placement.Version) {
-	root := [32]byte{1}
-	f.RunCycle(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES, ObjectState: catalog.ObjectPresent})
-}
-
-func TestUpgradeChecksTheVotedRootOfAnUpload(t *testing.T) {
-	f := placementtest.NewAtVersion(t, 2, nil)
-	chunk := f.NewChunk(0, 1, 1)
-	chunk.Url = registerUpload(f, "token")
-	change := f.Put(chunk)
-	version := change.Adds[0]
-	f.Start(change)
-	f.Place(version, f.AddWorkers(3, 100)...)
-	voteForRoot(f, version)
-	require.True(t, f.TryPublish(change))
-	raiseCommandVersion(f)
-	assert.Equal(t, catalog.ObjectPresent, version.Object)
-}
-
-func TestVotedRootOfARepeatedImportIsChecked(t *testing.T) {
-	f := newRerunFixture(t)
-	chunk := f.NewChunk(0, 1, 1)
-	f.publishRequest(newAddition(chunk))
-	f.publishRequest(newAddition(f.NewChunk(0, 1, 1)))
-	version := f.submitPending(&pb.ChangeRequest{Add: []*pb.ChunkSpec{chunk}, Force: true}).Adds[0]
-	require.False(t, f.NeedsObjectHash(version))
-	voteForRoot(f.Fixture, version)
-	f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectPresent})
-	assert.Equal(t, catalog.ObjectPresent, version.Object, "a check of the size does not verify the root")
-}

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -23,29 +21,18 @@ const (
 
 // Version is one immutable chunk version and its replicas.
 type Version struct {
-	ID         uint64
-	Start, End int64
-	Size       int64
-	URL        string
-	SHA256     [sha256.Size]byte
-	// Dataset is nil for a copy of a version that the catalog no longer has.
-	Dataset *Dataset
+	// Its Dataset is nil for a copy of a version that the catalog no longer had when a worker reported it.
+	*catalog.Version
 	// Change adds this version. It is nil unless the version is pending.
 	Change *Change
 	// Replicas holds at most one record for each worker.
 	Replicas []Replica
-	// The version is visible in snapshots [VisibleFrom, ReplacedAt).
-	VisibleFrom, ReplacedAt uint64
-	// Root is that of the Merkle tree, or zero if it is not yet known.
-	Root [32]byte
-	// Patch is nil if the version has none.
-	Patch *Patch
-	// Format is declaredFormat or, if the publisher named none, the inherited or detected one.
-	Format, declaredFormat pb.ChunkFormat
-	Object                 pb.ObjectState
+	// shared is described in charge.go.
+	shared *sharedContents
 	// ExtraReplicas is the target number above the floor, for query load.
 	ExtraReplicas uint16
-	Phase         catalog.Phase
+	// hasSchedulerCheck means that the schedulers check or have checked its object, so that no worker has to read it.
+	hasSchedulerCheck bool
 
 	touched bool
 }
@@ -64,34 +51,10 @@ type Replica struct {
 	// sizeDifference is the size that the worker reported, minus Version.Size. It is zero
 	// unless the version has no dataset, and so has the size that its first holder reported.
 	sizeDifference int64
-	// FormerState is the worker's claim of the state before a restore.
-	FormerState pb.ReplicaState
-	// isLink means that another record of the worker is charged for the same file.
-	isLink bool
 }
 
 func (r *Replica) isComplete() bool {
 	return r.State == Confirmed || r.State == Listed || r.State == Retired
-}
-
-// GetCopySize returns the bytes that the replica's worker is charged, unless it is a link.
-func (v *Version) GetCopySize(replica *Replica) int64 { return v.Size + replica.sizeDifference }
-
-// IsLive reports whether the version is or may become visible.
-func (v *Version) IsLive() bool { return v.Phase <= catalog.Visible }
-
-// Floor is the replica floor of a live version.
-func (v *Version) Floor() int { return v.Dataset.Replicas }
-
-// GetKeyField returns the key field that the version was submitted with. It differs
-// from Dataset.KeyField if the dataset has since been created again with another one.
-func (v *Version) GetKeyField() string {
-	for _, former := range v.Dataset.formerKeyFields {
-		if v.ID <= former.GetLastVersion() {
-			return former.GetKeyField()
-		}
-	}
-	return v.Dataset.KeyField
 }
 
 // FindReplica returns the record of the worker, or nil. The pointer is valid
@@ -131,25 +94,9 @@ func (v *Version) CountOperators(matches func(*Replica) bool) int {
 	return len(operators)
 }
 
-// ToSpec describes the version's object and range.
-func (v *Version) ToSpec() *pb.ChunkSpec {
-	spec := &pb.ChunkSpec{
-		Start: v.Start, End: v.End, Url: v.URL, Size: v.Size, Sha256: hex.EncodeToString(v.SHA256[:]), Format: v.Format, Patch: v.Patch.toProto(),
-	}
-	if v.HasRoot() {
-		spec.Root = hex.EncodeToString(v.Root[:])
-	}
-	return spec
-}
-
 // ToDownloadOrder describes a live version to a worker.
 func (v *Version) ToDownloadOrder(reason pb.Reason, number uint64) *pb.DownloadOrder {
 	return &pb.DownloadOrder{Dataset: v.Dataset.Name, KeyField: v.GetKeyField(), Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.HasPublishedBytes()}
-}
-
-// HasPublishedBytes reports whether the version is no longer pending, or restores a chunk that was visible.
-func (v *Version) HasPublishedBytes() bool {
-	return v.Phase != catalog.Pending || v.Change.reverts != 0
 }
 
 func (v *Version) hashEntry(replicaState pb.ReplicaState) uint64 {
@@ -171,9 +118,7 @@ func (s *State) addRecord(version *Version, replica Replica) {
 	}
 	version.Replicas = append(version.Replicas, replica)
 	s.accountRecord(version, &replica, +1)
-	if replica.isLink {
-		worker.addLink(version)
-	}
+	s.addReference(version, &replica, +1)
 }
 
 func (s *State) updateRecord(version *Version, replica *Replica, replicaState pb.ReplicaState) {
@@ -184,7 +129,7 @@ func (s *State) updateRecord(version *Version, replica *Replica, replicaState pb
 
 func (s *State) removeRecord(version *Version, replica *Replica) {
 	worker := replica.Worker
-	s.transferCharge(version, replica)
+	s.addReference(version, replica, -1)
 	s.accountRecord(version, replica, -1)
 	last := len(worker.Versions) - 1
 	moved := worker.Versions[last]
@@ -197,8 +142,8 @@ func (s *State) removeRecord(version *Version, replica *Replica) {
 }
 
 func (s *State) accountRecord(version *Version, replica *Replica, sign int64) {
-	replica.Worker.Usage.add(replica, version.GetCopySize(replica), sign)
-	s.totals.add(replica, version.GetCopySize(replica), sign)
+	replica.Worker.Usage.addRecord(version, replica, sign)
+	s.totals.addRecord(version, replica, sign)
 	replica.Worker.checksum += uint64(sign) * version.hashEntry(replica.State)
 }
 
@@ -228,16 +173,50 @@ func (s *State) releaseReplicas(version *Version) {
 	}
 }
 
-// endVersion moves a live version to the phase Replaced or Expired, and tells its holders.
-func (s *State) endVersion(version *Version, phase catalog.Phase) {
-	s.touchVersion(version)
-	s.releaseReplicas(version)
-	for _, replica := range version.Replicas {
-		s.touchEntry(version, replica.Worker)
-		replica.Worker.checksum += nodeprotocol.HashEntry(version.ID, replica.State, true) - version.hashEntry(replica.State)
+// addVersion enters a version without records into the indexes.
+func (s *State) addVersion(stored *catalog.Version) *Version {
+	version := &Version{Version: stored}
+	s.versions.Set(version.ID, version)
+	s.contents.addVersion(version)
+	s.indexPhase(version)
+	return version
+}
+
+func (s *State) removeVersion(version *Version) {
+	s.versions.Delete(version.ID)
+	s.contents.removeVersion(version)
+	s.former.Delete(version)
+}
+
+func (s *State) indexPhase(version *Version) {
+	if !version.IsLive() && version.Dataset != nil {
+		s.former.Set(version)
 	}
-	version.Phase, version.Change = phase, nil
-	if phase == catalog.Expired {
-		s.addUploadReferences(version, -1)
+	if version.Phase == catalog.Replaced {
+		s.replaced.Set(version.ID, version)
+	}
+}
+
+// enterPhase follows the catalog's change of the version's phase, and tells its holders.
+func (s *State) enterPhase(version *Version, previous catalog.Phase) {
+	version.Change = nil
+	s.indexPhase(version)
+	switch {
+	case version.Phase == catalog.Visible:
+		for _, replica := range version.Replicas {
+			if replica.State == Confirmed && replica.Worker.IsEligible() {
+				s.setReplica(version, replica.Worker, Listed)
+			}
+		}
+	case previous == catalog.Replaced:
+		s.releaseReplicas(version)
+		s.replaced.Delete(version.ID)
+		s.historyStart = max(s.historyStart, version.ReplacedAt)
+	default:
+		for _, replica := range version.Replicas {
+			s.touchEntry(version, replica.Worker)
+			replica.Worker.checksum += version.hashEntry(replica.State) - nodeprotocol.HashEntry(version.ID, replica.State, false)
+		}
+		s.releaseReplicas(version)
 	}
 }

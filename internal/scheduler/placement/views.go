@@ -53,16 +53,14 @@ func (v *Version) toRouting() *pb.RoutingChunk {
 
 func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	result := s.transaction.result
-	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
-	delta.RevocationsUnknown = s.areRevocationsUnknown
-	if s.IsSkippedNumber(base + 1) {
-		delta.SkippedRanges = s.encodeSkippedRanges()
-	}
+	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
 	if result.SettingsChanged {
-		delta.Settings, delta.RevokedNodes = s.encodeSettings(), s.revoked
+		delta.Settings, delta.RevokedNodes = s.Settings().ToProto(), s.RevokedNodes()
 	}
 	for _, dataset := range result.Datasets {
-		delta.Datasets = append(delta.Datasets, dataset.ToProto())
+		if s.catalog.RoutedDataset(dataset.Name, s.ArchivedSequence()) == dataset {
+			delta.Datasets = append(delta.Datasets, dataset.ToProto())
+		}
 	}
 	for _, worker := range s.transaction.workers {
 		if s.Worker(worker.ID) == nil {
@@ -91,12 +89,11 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 	return func(yield func(*pb.SnapshotDelta) bool) {
 		newPage := func() *pb.SnapshotDelta {
-			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired}
+			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
 		}
 		page := newPage()
-		page.RevocationsUnknown = s.areRevocationsUnknown
-		page.Settings, page.RevokedNodes, page.SkippedRanges = s.encodeSettings(), s.revoked, s.encodeSkippedRanges()
-		for dataset := range iterateValues(s.datasets.Scan) {
+		page.Settings, page.RevokedNodes = s.Settings().ToProto(), s.RevokedNodes()
+		for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
 			page.Datasets = append(page.Datasets, dataset.ToProto())
 		}
 		for worker := range s.Workers() {
@@ -116,29 +113,17 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 	}
 }
 
-// iterateRouted yields the visible versions, in key order but for those that a
-// pending change removes, and then the replaced ones. A snapshot is built
-// several times faster from chunks in key order.
+// iterateRouted yields the visible versions in key order, and then the replaced ones. A snapshot
+// is built several times faster from chunks in key order.
 func (s *State) iterateRouted(yield func(*Version) bool) {
-	for dataset := range s.Datasets() {
-		for version := range dataset.iterateHead(math.MinInt64, math.MaxInt64) {
-			if version.Phase == catalog.Visible && !yield(version) {
+	for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
+		for version := range dataset.IterateVisibleVersions(math.MinInt64, math.MaxInt64) {
+			if !yield(s.Version(version.ID)) {
 				return
 			}
 		}
 	}
-	for change := range s.PendingChanges() {
-		for _, version := range change.Removes {
-			if version.Phase == catalog.Visible && !yield(version) {
-				return
-			}
-		}
-	}
-	for version := range s.Versions() {
-		if version.Phase == catalog.Replaced && !yield(version) {
-			return
-		}
-	}
+	s.ReplacedVersions()(yield)
 }
 
 func (s *State) buildAssignmentDeltas() []WorkerAssignment {
@@ -159,11 +144,10 @@ func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignm
 	for i, version := range versions {
 		entry := &pb.AssignmentEntry{Version: version.ID}
 		if replica := version.FindReplica(worker); replica != nil {
-			entry.State, entry.Replaced, entry.NeedsRoot = replica.State, !version.IsLive(), s.NeedsRoot(version)
+			entry.State, entry.Replaced = replica.State, !version.IsLive()
 			if replica.State == Assigned {
 				entry.Download = version.ToDownloadOrder(replica.Reason, replica.Since)
 				entry.Download.NeedsObjectRead = s.needsObjectRead(version)
-				entry.Download.NeedsLink = replica.isLink
 				entry.Download.NeedsRows = version.NeedsRows()
 				if source := s.Worker(replica.Source); source != nil {
 					entry.Download.Source = source.ToRouting()
@@ -174,20 +158,20 @@ func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignm
 	}
 	return &pb.Assignment{
 		Number: s.number, Session: worker.Session, Incarnation: worker.Incarnation,
-		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(), CommandVersion: s.commandVersion,
+		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(), CommandVersion: CommandVersion,
 	}
 }
 
 // BuildFullAssignment returns the pages of the worker's full assignment.
 func (s *State) BuildFullAssignment(worker *Worker) []*pb.Assignment {
 	var pages []*pb.Assignment
-	encodedSettings := s.encodeSettings()
+	encodedSettings := s.Settings().ToProto()
 	for rest := worker.Versions; len(rest) > 0 || len(pages) == 0; {
 		count := min(len(rest), assignmentPageEntries)
 		page := s.BuildAssignment(worker, rest[:count])
 		rest = rest[count:]
 		page.Full, page.MorePages = true, len(rest) > 0
-		page.Settings, page.RevokedNodes = encodedSettings, s.revoked
+		page.Settings, page.RevokedNodes = encodedSettings, s.RevokedNodes()
 		pages = append(pages, page)
 	}
 	return pages

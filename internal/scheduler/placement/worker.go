@@ -1,7 +1,7 @@
 package placement
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,25 +15,6 @@ const (
 	Suspect = pb.Liveness_LIVENESS_SUSPECT
 	Dead    = pb.Liveness_LIVENESS_DEAD
 )
-
-// Usage sums replica records by state.
-type Usage struct {
-	Bytes [Dropping + 1]int64
-	Count [Dropping + 1]int64
-	// UsedBytes is the charge against capacity: every record but a link, at its full size.
-	UsedBytes int64
-}
-
-func (u *Usage) add(replica *Replica, size, sign int64) {
-	u.Bytes[replica.State] += sign * size
-	u.Count[replica.State] += sign
-	if !replica.isLink {
-		u.UsedBytes += sign * size
-	}
-}
-
-// ActiveBytes is the size of the replicas that are not on their way out.
-func (u *Usage) ActiveBytes() int64 { return u.Bytes[Assigned] + u.Bytes[Confirmed] + u.Bytes[Listed] }
 
 // Worker is the committed record of a worker.
 type Worker struct {
@@ -51,8 +32,7 @@ type Worker struct {
 	DrainIsVoluntary                bool
 	QuarantineReason                string
 
-	// DrainStartedAt is the elapsed time at which the last drain began. It is zero if that
-	// was before command version 3, or before this record was created.
+	// DrainStartedAt is the elapsed time at which the last drain began. It is zero if that is unknown.
 	DrainStartedAt time.Duration
 
 	// QuarantineCount and the elapsed time QuarantineChangedAt determine the backoff of a release.
@@ -73,8 +53,6 @@ type Worker struct {
 	LastRemoval uint64
 
 	checksum uint64
-	// links holds, by hash, the versions whose record has isLink.
-	links map[[sha256.Size]byte][]*Version
 	// delta collects the current transaction's changes, or is nil.
 	delta *workerDelta
 }
@@ -110,7 +88,7 @@ func (w *Worker) ToRouting() *pb.RoutingWorker {
 
 // ValidateWorkerSpec refuses a spec that the planner cannot compute with.
 func ValidateWorkerSpec(spec *pb.WorkerSpec) error {
-	const maxTextLength, maxCapacity, maxRate = 300, 1 << 47, 1e13
+	const maxTextLength, maxCapacity, maxRate, maxBlockSize = 300, 1 << 47, 1e13, 1 << 24
 	switch {
 	case spec.GetAddress() == "" || len(spec.GetAddress()) > maxTextLength:
 		return catalog.Errorf(catalog.Invalid, "the advertised address must have 1 to %d characters", maxTextLength)
@@ -120,6 +98,8 @@ func ValidateWorkerSpec(spec *pb.WorkerSpec) error {
 		return catalog.Errorf(catalog.Invalid, "the site must have at most %d characters", maxTextLength)
 	case !(spec.GetUploadLimit() >= 0 && spec.GetUploadLimit() <= maxRate):
 		return catalog.Errorf(catalog.Invalid, "upload limit %g must be from 0 to %g bytes per second", spec.GetUploadLimit(), maxRate)
+	case spec.GetBlockSize() > maxBlockSize:
+		return catalog.Errorf(catalog.Invalid, "block size %d must be at most %d bytes", spec.GetBlockSize(), maxBlockSize)
 	case spec.GetCapacity() <= 0 || spec.GetCapacity() > maxCapacity:
 		return catalog.Errorf(catalog.Invalid, "capacity %d must be from 1 to %d bytes", spec.GetCapacity(), maxCapacity)
 	case !(spec.GetDownloadBudget() >= 1 && spec.GetDownloadBudget() <= maxRate):
@@ -138,7 +118,7 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	worker := s.workersByName[name]
 	if worker == nil {
 		s.lastWorker++
-		worker = &Worker{ID: s.lastWorker, Name: name, Liveness: Alive, Draining: s.removeDrainedName(name)}
+		worker = &Worker{ID: s.lastWorker, Name: name, Liveness: Alive, Draining: s.catalog.IsDrained(name)}
 		s.workers.Set(worker.ID, worker)
 		s.workersByName[name] = worker
 	} else if worker.Session == registration.GetSession() {
@@ -152,7 +132,7 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	if registration.GetSpec().GetAdopts() && !worker.Spec.GetAdopts() {
 		s.beginFirstMigration()
 	}
-	worker.Spec = registration.GetSpec()
+	s.setSpec(worker, registration.GetSpec())
 	worker.Session, worker.Incarnation = registration.GetSession(), s.transaction.number
 	worker.Reconciled, worker.Reachable, worker.ProbeError = false, false, ""
 	// A delete order names an incarnation, and the disk may have been swapped.
@@ -184,7 +164,7 @@ func (s *State) setLiveness(worker *Worker, liveness pb.Liveness) bool {
 func (s *State) setDraining(worker *Worker, draining, isVoluntary bool) {
 	if worker.Draining != draining || worker.DrainIsVoluntary != isVoluntary {
 		s.touchStatus(worker)
-		if s.HasVersion3() && draining && !worker.Draining {
+		if draining && !worker.Draining {
 			worker.DrainStartedAt = s.elapsed
 		}
 		worker.Draining, worker.DrainIsVoluntary = draining, isVoluntary
@@ -198,21 +178,7 @@ func (s *State) removeWorker(worker *Worker) bool {
 	s.touchStatus(worker)
 	s.workers.Delete(worker.ID)
 	delete(s.workersByName, worker.Name)
-	if s.HasVersion3() && worker.Draining && !worker.DrainIsVoluntary {
-		const maxDrainedNames = 10_000
-		names := append(slices.Clone(s.drainedWorkers), worker.Name)
-		s.drainedWorkers = names[max(len(names)-maxDrainedNames, 0):]
-	}
 	return true
-}
-
-// removeDrainedName reports whether a worker of this name was removed during its drain.
-func (s *State) removeDrainedName(name string) bool {
-	index := slices.Index(s.drainedWorkers, name)
-	if index >= 0 {
-		s.drainedWorkers = slices.Concat(s.drainedWorkers[:index], s.drainedWorkers[index+1:])
-	}
-	return index >= 0
 }
 
 func (s *State) requireWorker(name string) (*Worker, error) {
@@ -223,20 +189,21 @@ func (s *State) requireWorker(name string) (*Worker, error) {
 	return worker, nil
 }
 
-func (s *State) applySetDraining(command *pb.SetDraining) error {
-	if !command.GetDraining() && s.removeDrainedName(command.GetName()) {
-		return nil
+func (s *State) applySetDraining(effect *pb.CatalogEffect) catalog.Outcome {
+	name, isDraining := effect.GetSetDraining().GetName(), effect.GetSetDraining().GetDraining()
+	worker, err := s.requireWorker(name)
+	if err != nil && (isDraining || !s.catalog.IsDrained(name)) {
+		effect = catalog.NewRefusalEffect(effect.GetCall(), err)
 	}
-	worker, err := s.requireWorker(command.GetName())
-	if err == nil {
-		s.setDraining(worker, command.GetDraining(), false)
+	outcome := s.applyEffect(effect)
+	if outcome.Err == nil && !outcome.IsRepeated && worker != nil {
+		s.setDraining(worker, isDraining, false)
 	}
-	return err
+	return outcome
 }
 
-func (s *State) applyMarkDead(command *pb.MarkDead) error {
-	var workers []*Worker
-	for _, name := range command.GetNames() {
+func (s *State) checkMarkDead(names []string) error {
+	for _, name := range names {
 		if slices.Contains(s.silentGateways, name) {
 			continue
 		}
@@ -247,34 +214,22 @@ func (s *State) applyMarkDead(command *pb.MarkDead) error {
 		if worker.Liveness == Alive {
 			return catalog.Errorf(catalog.Conflict, "worker %q is alive: drain or revoke it instead", name)
 		}
-		workers = append(workers, worker)
-	}
-	s.forgetSilentGateways(command.GetNames()...)
-	if len(command.GetNames()) == 0 {
-		workers = slices.Collect(s.Workers())
-	}
-	for _, worker := range workers {
-		if worker.Liveness == Suspect {
-			s.setLiveness(worker, Dead)
-		}
 	}
 	return nil
 }
 
-func (s *State) applyRevokeNode(command *pb.RevokeNode) error {
-	name := command.GetName()
-	if name == "" {
-		return catalog.Errorf(catalog.Invalid, "the node name is empty")
+func (s *State) applyMarkDead(command *pb.MarkDead) error {
+	names := command.GetNames()
+	receipt := cmp.Or(catalog.EncodeRefusal(s.checkMarkDead(names)), &pb.CallOutcome{})
+	outcome := s.applyEffect(&pb.CatalogEffect{Call: command.GetCall(), Effect: &pb.CatalogEffect_RecordOutcome{RecordOutcome: receipt}})
+	if outcome.Err != nil || outcome.IsRepeated {
+		return outcome.Err
 	}
-	index, found := slices.BinarySearch(s.revoked, name)
-	if found {
-		return nil
-	}
-	s.revoked = slices.Insert(slices.Clone(s.revoked), index, name)
-	s.forgetSilentGateways(name)
-	s.touchSettings()
-	if worker := s.workersByName[name]; worker != nil {
-		s.setLiveness(worker, Dead)
+	s.forgetSilentGateways(names...)
+	for worker := range s.Workers() {
+		if worker.Liveness == Suspect && (len(names) == 0 || slices.Contains(names, worker.Name)) {
+			s.setLiveness(worker, Dead)
+		}
 	}
 	return nil
 }

@@ -1,8 +1,6 @@
 package placement_test
 
 import (
-	"bytes"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -34,16 +32,12 @@ func TestWorkerEndsOnlyItsOwnDrain(t *testing.T) {
 	id := f.AddWorkers(1, 100)[0].ID
 	tryOperation := func(kind pb.OperationKind) bool { return f.TryCycle(f.NewOperation(kind, nil, f.Worker(id))) }
 	require.True(t, tryOperation(placement.OpDrainWorker))
-	var buffer bytes.Buffer
-	require.NoError(t, f.BeginCheckpoint().Encode(&buffer, new(sync.Mutex)))
-	decoded, err := placement.Decode(&buffer)
-	require.NoError(t, err)
-	f.State = decoded
+	reloadCheckpoint(f)
 	require.True(t, tryOperation(placement.OpUndrainWorker))
 	assert.False(t, f.Worker(id).Draining)
 
 	require.True(t, tryOperation(placement.OpDrainWorker))
-	f.MustRun(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: f.Worker(id).Name, Draining: true}}})
+	f.MustRunEffect(catalog.NewDrainEffect(f.Worker(id).Name, true))
 	assert.False(t, tryOperation(placement.OpUndrainWorker), "the administrator's drain came second")
 	assert.False(t, tryOperation(placement.OpDrainWorker))
 	assert.False(t, tryOperation(placement.OpUndrainWorker), "the administrator's drain came first")

@@ -34,16 +34,12 @@ func (p *Planner) getSpareBytes(isBulk bool) int64 {
 
 // getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
 func (p *Planner) getSpaceForChanges(change *placement.Change) int64 {
-	return p.fleet.capacity - p.state.Totals().Bytes[placement.Listed] - p.getHeadroom(change.IsBulk())
+	return p.fleet.capacity - p.state.Totals().Charges[placement.Listed] - p.getHeadroom(change.IsBulk())
 }
 
 // getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.
 func (p *Planner) getSpaceAfterChange(change *placement.Change) int64 {
-	return p.getSpaceForChanges(change) - getFootprint(change)
-}
-
-func getFootprint(change *placement.Change) int64 {
-	return change.AddedBytes * int64(change.Dataset.Replicas)
+	return p.getSpaceForChanges(change) - p.getFootprint(change)
 }
 
 func findLargestAddition(change *placement.Change) *placement.Version {
@@ -97,7 +93,7 @@ func (p *Planner) startWaitingChanges(waiting waitingChanges, reason pb.Reason) 
 	}
 	for current := range waiting.popOldest(isSkipped) {
 		change := current.change
-		if isQueueFull(change.Dataset) && len(change.Adds) > 0 && countHeldBytes(change) == 0 && !p.canLink(change.Adds[0]) {
+		if isQueueFull(change.Dataset) && len(change.Adds) > 0 && p.countHeldBytes(change) == 0 && !p.isContentHeld(change.Adds[0]) {
 			p.postponeChange(current, "queued behind changes that wait for downloads", p.settings.SilenceTimeout())
 		} else if blocker := p.findStartBlocker(current); blocker != "" {
 			p.postponeChange(current, blocker, p.settings.HeartbeatInterval)
@@ -130,22 +126,12 @@ func (p *Planner) startChange(current *changeTask) {
 	p.setStarted(current, true)
 	p.grantSpares(current)
 	p.admission.clearStarved(current)
-	for _, change := range current.change.Dependents {
-		if dependent := p.admission.changes[change]; dependent != nil && !dependent.isStarted {
-			p.admission.getWaiting(dependent).addChange(dependent)
-		}
-	}
 	p.inheritExtras(current)
 }
 
 // findStartBlocker returns why the change cannot start now, or "".
 func (p *Planner) findStartBlocker(current *changeTask) string {
 	a, change := &p.admission, current.change
-	if p.hasBlockedDependency(change) && !p.state.CanSupersede(change, p.lacksCapacity) {
-		// It cannot use disk space now, so it must not keep others from it.
-		a.releaseClaim(current)
-		return fmt.Sprintf("waiting for change %d, which overlaps it", change.FindPendingDependency().ID)
-	}
 	if len(change.Adds) == 0 {
 		return ""
 	}
@@ -175,8 +161,8 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	if a.starved != nil && a.starved.outranks(current) && p.areSpaceClaimsActive() {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID)
 	}
-	largestSize := findLargestAddition(change).Size
-	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= largestSize }
+	largest := findLargestAddition(change)
+	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= candidate.worker.GetCharge(largest) }
 	// A change whose copies are all held takes none of the headroom.
 	if p.fitsInSpace(change, max(p.getSpareBytes(change.IsBulk()), 0)) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
 		return ""
@@ -197,7 +183,7 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	} else if waited > p.state.Retention() {
 		p.updateStarved(current)
 	}
-	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(getFootprint(change)), change.Dataset.Replicas) +
+	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(p.getFootprint(change)), change.Dataset.Replicas) +
 		p.describeUnusableWorkers()
 }
 
@@ -216,15 +202,6 @@ func (p *Planner) updateStarved(current *changeTask) {
 	}
 }
 
-// hasBlockedDependency reports whether a dependency is unstarted, lacks disk space, or
-// has a lower priority, so that the change would take the space that it waits for.
-func (p *Planner) hasBlockedDependency(change *placement.Change) bool {
-	return change.HasPendingDependency(func(other *placement.Change) bool {
-		dependency := p.admission.changes[other]
-		return !dependency.isStarted || dependency.noSpaceSince != 0 || (other.IsBulk() && !change.IsBulk())
-	})
-}
-
 // noCapacityPrefix begins the waiting reason of a change that cannot fit in the present fleet.
 const noCapacityPrefix = "no capacity: "
 
@@ -232,35 +209,26 @@ func (p *Planner) lacksCapacity(change *placement.Change) bool {
 	return strings.HasPrefix(p.admission.changes[change].waitingReason, noCapacityPrefix)
 }
 
-// isNextInOrder reports whether no dependency keeps a ready change from its publication.
-func (p *Planner) isNextInOrder(change *placement.Change) bool {
-	return change.FindPendingDependency() == nil || p.state.CanSupersede(change, p.isUnstarted)
-}
-
-func (p *Planner) isUnstarted(change *placement.Change) bool {
-	return !p.admission.changes[change].isStarted
-}
-
 // countHeldBytes returns the size of the copies that the change can adopt.
-func countHeldBytes(change *placement.Change) int64 {
+func (p *Planner) countHeldBytes(change *placement.Change) int64 {
 	var size int64
 	for _, version := range change.Adds {
-		size += version.Size * int64(min(version.CountEligible(placement.Retired), version.Floor()))
+		size += p.getCharge(version) * int64(min(version.CountEligible(placement.Retired), version.Floor()))
 	}
 	return size
 }
 
-// fitsInSpace reports whether spareBytes hold the replicas that the change can neither adopt nor link.
+// fitsInSpace reports whether spareBytes hold the replicas that the change has to download.
 func (p *Planner) fitsInSpace(change *placement.Change, spareBytes int64) bool {
-	if getFootprint(change) <= spareBytes+countHeldBytes(change) {
+	if p.getFootprint(change) <= spareBytes+p.countHeldBytes(change) {
 		return true
 	}
 	if !p.fitsWithoutRetiredCopies(change) {
 		return false
 	}
 	for _, version := range change.Adds {
-		heldCount := version.CountEligible(placement.Retired) + len(listOperators(p.listUsableLinkHolders(version)))
-		if spareBytes -= version.Size * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
+		heldCount := version.CountEligible(placement.Retired) + len(listOperators(p.listUsableContentHolders(version)))
+		if spareBytes -= p.getCharge(version) * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
 			return false
 		}
 	}
@@ -271,7 +239,7 @@ func (p *Planner) fitsInSpace(change *placement.Change, spareBytes int64) bool {
 // matching worker in the index or a copy of its largest addition.
 func (p *Planner) countOperators(index nodeIndex, change *placement.Change, matches func(*node) bool) int {
 	largest := findLargestAddition(change)
-	operators := listOperators(p.listUsableLinkHolders(largest))
+	operators := listOperators(p.listUsableContentHolders(largest))
 	addOperator := func(worker *placement.Worker) {
 		if !slices.Contains(operators, worker.Operator) {
 			operators = append(operators, worker.Operator)
@@ -302,11 +270,11 @@ func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *placement.
 // replicas remained, because an operator can take at most one copy of it.
 // releasedBytes is deducted from each worker's listed replicas.
 func (p *Planner) canSpreadOverOperators(change *placement.Change, releasedBytes map[*node]int64) bool {
-	missingBytes, takenBytes := getFootprint(change), map[string]int64{}
+	missingBytes, takenBytes := p.getFootprint(change), map[string]int64{}
 	p.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
 		space := max(getUnlistedSpace(worker)+releasedBytes[item.node], 0)
-		taken := min(space, change.AddedBytes-takenBytes[worker.Operator])
+		taken := min(space, p.getAddedCharge(change)-takenBytes[worker.Operator])
 		takenBytes[worker.Operator] += taken
 		missingBytes -= taken
 		p.visitsLeft--
@@ -322,9 +290,9 @@ func (p *Planner) explainNoCapacity(change *placement.Change) string {
 		return fmt.Sprintf(noCapacityPrefix+"a chunk of %s does not fit on workers of %d distinct operators, only of %d",
 			units.FormatSize(findLargestAddition(change).Size), change.Dataset.Replicas, count)
 	}
-	if space := p.getSpaceForChanges(change); getFootprint(change) > space {
+	if space := p.getSpaceForChanges(change); p.getFootprint(change) > space {
 		return fmt.Sprintf(noCapacityPrefix+"the change needs %s and does not fit in the %s that the fleet has for changes",
-			units.FormatSize(getFootprint(change)), units.FormatSize(space))
+			units.FormatSize(p.getFootprint(change)), units.FormatSize(space))
 	}
 	return ""
 }

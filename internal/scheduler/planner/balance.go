@@ -259,7 +259,7 @@ func (p *Planner) getBandLimit(current *node) float64 {
 // origin_budget, or would take the space that a waiting demand needs.
 func (p *Planner) startMove(version *placement.Version, source, destination *node) bool {
 	freeBytes, blockedSize := destination.getFreeBytes(), p.balancer.largestBlockedSize
-	if freeBytes >= blockedSize && freeBytes-version.Size < blockedSize {
+	if freeBytes >= blockedSize && freeBytes-destination.worker.GetCharge(version) < blockedSize {
 		return false
 	}
 	quoted := p.fleet.model.quoteDownload(balance, destination, float64(version.Size))
@@ -290,8 +290,8 @@ func (p *Planner) keepsSites(version *placement.Version, source, destination *no
 // above its capacity sheds to any destination with room.
 func (p *Planner) isBetterPlacement(version *placement.Version, source, destination *node) bool {
 	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
-	tolerance := 1e-6 * min(source.getShare(version.Size), destination.getShare(version.Size))
-	destinationFill, sourceFill := destination.entry.fill+destination.getShare(version.Size), source.entry.fill-source.getShare(version.Size)
+	tolerance := 1e-6 * min(source.getCopyShare(version), destination.getCopyShare(version))
+	destinationFill, sourceFill := destination.entry.fill+destination.getCopyShare(version), source.entry.fill-source.getCopyShare(version)
 	if version.Size == 0 || destinationFill > sourceFill+tolerance && !source.isAboveCapacity() {
 		return false
 	}
@@ -305,7 +305,7 @@ func (p *Planner) canMove(version *placement.Version, source, destination *node)
 		return false
 	}
 	// The source keeps its copy for a retention, so a move takes spare capacity.
-	return p.canHold(&request{version: version}, destination) && (source.isAboveCapacity() || p.getSpareBytes(true) >= version.Size)
+	return p.canHold(&request{version: version}, destination) && (source.isAboveCapacity() || p.getSpareBytes(true) >= p.getCharge(version))
 }
 
 // finishMove stops counting the version as outgoing once its source no longer lists it.
@@ -317,11 +317,12 @@ func (p *Planner) finishMove(task *task) {
 
 func (p *Planner) setMoveSource(task *task, source *node) {
 	if previous := task.moveSource; previous != nil {
-		previous.outgoingBytes -= task.version.Size
+		previous.outgoingBytes -= task.moveCharge
 		// The balancer runs later in this step, and must not see the chunk subtracted twice.
 		p.fleet.reindex(previous)
 	}
 	if task.moveSource = source; source != nil {
-		source.outgoingBytes += task.version.Size
+		task.moveCharge = source.worker.GetCharge(task.version)
+		source.outgoingBytes += task.moveCharge
 	}
 }

@@ -14,7 +14,7 @@ import (
 // These tests are about small or nearly full fleets, where one chunk matters.
 
 func (h *harness) setFloor(floor uint32) {
-	h.MustRun(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: placementtest.DatasetName, Replicas: floor}}})
+	h.SetFloor(floor)
 }
 
 // fillWorker lists count chunks of floor 1 on the worker, from key start on.

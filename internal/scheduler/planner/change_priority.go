@@ -1,9 +1,6 @@
 package planner
 
 import (
-	"slices"
-
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -42,12 +39,10 @@ func (p *Planner) getTransferShare(change *placement.Change) float64 {
 	for _, version := range change.Adds {
 		sources := p.state.FindLocalSources(version)
 		for _, source := range sources[:min(len(sources), version.Floor())] {
-			if hasCurrentFeatures(source.Worker) {
-				savedBytes += version.Size - source.TransferSize
-			}
+			savedBytes += version.Size - source.TransferSize
 		}
 	}
-	return 1 - float64(savedBytes)/float64(max(getFootprint(change), 1))
+	return 1 - float64(savedBytes)/float64(max(change.AddedBytes*int64(change.Dataset.Replicas), 1))
 }
 
 // updatePriority follows a change of the number of ready versions.
@@ -68,19 +63,4 @@ func (p *Planner) reviewUnready(current *changeTask) {
 			p.markDirty(task)
 		}
 	}
-}
-
-// findPendingBase returns the started change that adds a base of the version's patch, or nil. The
-// version cannot become visible before that change, and can be patched soon after it.
-func findPendingBase(version *placement.Version) *placement.Change {
-	if version.Patch == nil || version.Phase != catalog.Pending {
-		return nil
-	}
-	for _, removed := range placement.FindOverlapping(version.Change.Removes, version.Start, version.End) {
-		isBase := removed.Phase == catalog.Pending && removed.Change.Started && slices.Contains(version.Patch.Bases, removed.SHA256)
-		if isBase && removed.CountEligible(placement.Confirmed) < removed.Floor() {
-			return removed.Change
-		}
-	}
-	return nil
 }

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,6 +26,9 @@ type changeTask struct {
 	// replicaCount and footprint are what it adds to the sums of admission, and
 	// waitingBytes is the footprint while it is unstarted and could fit.
 	replicaCount, footprint, waitingBytes int64
+	// addedCharge caches getAddedCharge for chargedSpec.
+	addedCharge int64
+	chargedSpec *pb.WorkerSpec
 	// transferShare is the share of its bytes that has to be downloaded.
 	transferShare float64
 	// lossCount departures have taken a version's floor, the last at lostAt.
@@ -44,8 +46,7 @@ type changeTask struct {
 	// hadExtras means that an earlier start gave it some.
 	hadExtras bool
 
-	// addCount is the number of additions at its start, of which readyCount have their floor.
-	addCount   int
+	// readyCount of its additions have their floor.
 	readyCount int64
 	// readySince is when every addition first had its floor, or zero.
 	readySince time.Duration
@@ -101,8 +102,8 @@ func (a *admission) getUnplacedBytes() int64 { return a.reservedBytes + a.waitin
 func (p *Planner) updateSums(current *changeTask) {
 	a, change := &p.admission, current.change
 	var replicaCount, footprint, waitingBytes int64
-	if change.IsPending() && (current.isStarted || getFootprint(change) <= p.fleet.freeBytes) {
-		replicaCount, footprint = int64(len(change.Adds)*change.Dataset.Replicas), getFootprint(change)
+	if change.IsPending() && (current.isStarted || p.getFootprint(change) <= p.fleet.freeBytes) {
+		replicaCount, footprint = int64(len(change.Adds)*change.Dataset.Replicas), p.getFootprint(change)
 	}
 	if !current.isStarted && current.waitingReason == "" {
 		waitingBytes = footprint
@@ -136,7 +137,7 @@ func (a *admission) findStarted(change *placement.Change, task *task) *changeTas
 	if task.change != nil {
 		setCountedFlag(&task.isReady, &task.change.readyCount, false)
 		a.setReservation(task, 0)
-		a.missing.setReplicas(task, 0, nil)
+		a.missing.setReplicas(task, 0, 0, nil)
 	}
 	return nil
 }
@@ -151,7 +152,7 @@ func (p *Planner) reserveReplicas(task *task, replicaCount int) {
 	if p.isAdoptionOnly(task) {
 		replicaCount = 0
 	}
-	p.admission.setReservation(task, task.version.Size*int64(replicaCount))
+	p.admission.setReservation(task, p.getCharge(task.version)*int64(replicaCount))
 }
 
 // observeChange brings the bookkeeping in line with the committed change.
@@ -167,12 +168,6 @@ func (p *Planner) observeChange(change *placement.Change) {
 			delete(a.changes, change)
 			a.clearStarved(current)
 		}
-		for _, dependent := range change.Dependents {
-			if waiting := a.changes[dependent]; waiting != nil {
-				a.publishable.Set(dependent.ID, waiting)
-				p.reviewUnready(waiting)
-			}
-		}
 		return
 	}
 	if current == nil {
@@ -183,7 +178,7 @@ func (p *Planner) observeChange(change *placement.Change) {
 	p.setStarted(current, change.Started)
 	p.updateSums(current)
 	if change.Started {
-		// It may have lost a dependency.
+		// It may have been decided.
 		a.publishable.Set(change.ID, current)
 	}
 	if !change.Started && current.waitingReason == "" {
@@ -193,11 +188,10 @@ func (p *Planner) observeChange(change *placement.Change) {
 
 func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	a, change := &p.admission, current.change
-	// A started change can inherit additions from an aborted one.
-	if current.isStarted == isStarted && (!isStarted || current.addCount == len(change.Adds)) {
+	if current.isStarted == isStarted {
 		return
 	}
-	current.isStarted, current.readySince, current.addCount = isStarted, 0, len(change.Adds)
+	current.isStarted, current.readySince = isStarted, 0
 	current.spareReason, current.lossCount = noReason, 0
 	p.updateSums(current)
 	if isStarted {
@@ -217,7 +211,7 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 		if isStarted {
 			task.change, task.isReady = current, task.isReady && task.change == current
 			p.reserveReplicas(task, version.Floor())
-			a.missing.setReplicas(task, version.Floor(), nil)
+			a.missing.setReplicas(task, p.getCharge(version), version.Floor(), nil)
 		}
 		if isStarted && current.reason == smallChange {
 			p.changeSizes.addSize(version.Size)
@@ -265,7 +259,6 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	}
 	// The state skips the publication if this step leaves the version unverified after all.
 	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainUnverified(version) == ""
-	isVerified = isVerified && p.state.ExplainUncheckedAdoption(version) == ""
 	if task.verifiedIn == p.stepCount {
 		p.markDirty(task)
 	}
@@ -273,12 +266,14 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	p.updatePriority(current)
 	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
 	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
-	p.admission.missing.setReplicas(task, version.Floor()-len(operators), operators)
+	p.admission.missing.setReplicas(task, p.getCharge(version), version.Floor()-len(operators), operators)
 	if current.readyCount == int64(len(current.change.Adds)) {
 		p.admission.publishable.Set(current.change.ID, current)
 	}
 }
 
+// publishChanges decides each ready change, and publishes it once that decision is archived.
+// One that has lost a replica in between is published when it is ready again.
 func (p *Planner) publishChanges() {
 	a := &p.admission
 	var deferred []*changeTask
@@ -288,25 +283,17 @@ func (p *Planner) publishChanges() {
 		if !current.isStarted || current.readyCount < int64(len(change.Adds)) {
 			continue
 		}
-		if !p.isNextInOrder(change) {
-			if change.HasPendingDependency(p.isUnstarted) {
-				// It started in order to supersede that change, which may need its space.
-				p.suspendChange(current, fmt.Sprintf("waiting for change %d, which overlaps it", change.FindPendingDependency().ID))
-			}
-			continue
-		}
-		if change.IsHeld() {
-			// Its release makes it publishable again.
-			continue
-		}
 		if current.readySince == 0 {
 			current.readySince = p.now
 		}
-		if p.now-current.readySince < maxExtraWaitCycles*p.settings.Cycle && p.isAwaitingExtras(current) {
+		switch {
+		case change.IsDecisionArchived(p.step.ArchivedSequence):
+			p.proposeOnChange(current, placement.OpPublishChange, "")
+		case change.IsDecided() || p.now-current.readySince < maxExtraWaitCycles*p.settings.Cycle && p.isAwaitingExtras(current):
 			deferred = append(deferred, current)
-			continue
+		default:
+			p.proposeOnChange(current, placement.OpDecideChange, "")
 		}
-		p.proposeOnChange(current, placement.OpPublishChange, "")
 	}
 	for _, current := range deferred {
 		a.publishable.Set(current.change.ID, current)

@@ -58,11 +58,14 @@ func (c *Collector) trackVersion(version *placement.Version, first uint64) {
 
 // Plan adds the operations that are due to step.
 func (c *Collector) Plan(step *Step) {
-	if hold := c.state.RetentionHold(); hold != 0 && hold <= step.ExpiredNumber {
+	if hold := c.state.Catalog().RetentionHold(); hold != 0 && hold <= step.ExpiredNumber {
 		step.Add(&pb.Operation{Kind: placement.OpEndRetentionHold})
 	}
+	if c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
+		return
+	}
 	c.expireVersions(step)
-	if c.state.Settings().AreDeletionsPaused() || c.state.IsFormerHistoryRetained(step.ExpiredNumber) {
+	if c.state.Settings().AreDeletionsPaused() {
 		return
 	}
 	for entry := range c.retries.popDue(step.Now) {

@@ -94,7 +94,7 @@ func (p *Planner) buildCostModel() costModel {
 	f, totals, cycle := &p.fleet, p.state.Totals(), p.settings.Cycle.Seconds()
 	memberCount, capacity := float64(max(f.members.Len(), 1)), float64(max(f.capacity, 1))
 	replicaCount := totals.Count[placement.Listed] + p.admission.pendingReplicaCount
-	meanSize := float64(totals.Bytes[placement.Listed]+p.admission.pendingBytes) / float64(max(replicaCount, 1))
+	meanSize := float64(totals.Charges[placement.Listed]+p.admission.pendingBytes) / float64(max(replicaCount, 1))
 	meanFill, medianFill := f.getMeanFill(), f.getMedianFill()
 	// One chunk is at most one step, or a fleet of small disks would have no typical worker.
 	minFillStep := max(meanSize*memberCount/capacity, math.SmallestNonzeroFloat32)

@@ -51,8 +51,8 @@ type demandQueue struct {
 type demand struct {
 	task    *task
 	dataset *placement.Dataset
-	// linkCheckAt is when serveLinks, having found no worker with its bytes, searches again.
-	linkCheckAt time.Duration
+	// holderCheckAt is when serveHeldContents, having found no worker with its bytes, searches again.
+	holderCheckAt time.Duration
 	// readRate is the version's reported reads per second when it was queued.
 	readRate float64
 	// batch orders demands by age, with spares last, and rank orders those of one batch.
@@ -154,7 +154,7 @@ func (p *Planner) serveQueue(reason pb.Reason) {
 			entry.task.queuedAs = noReason
 			queue.countRemoval(entry)
 		case demandBlocked:
-			p.balancer.largestBlockedSize = max(p.balancer.largestBlockedSize, entry.task.version.Size)
+			p.balancer.largestBlockedSize = max(p.balancer.largestBlockedSize, p.getCharge(entry.task.version))
 			queue.demands[keptCount] = entry
 			keptCount++
 			visitCount := visitsBefore - p.visitsLeft

@@ -68,7 +68,7 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	}
 	r.hasFloorWithDraining = len(c.drainingHolders) > 0 && len(listOperators(c.holders, c.drainingHolders, c.incoming)) >= version.Floor()
 	if r.hasFloorWithDraining {
-		r.minOperatorFreeBytes = p.getMinOperatorFreeBytes(version.Size)
+		r.minOperatorFreeBytes = p.getMinOperatorFreeBytes(p.getCharge(version))
 	}
 	if r.isExtra && reason == hot {
 		p.restrictToPartition(&r, slices.Concat(c.holders, c.incoming))
@@ -90,7 +90,7 @@ func (p *Planner) getAge(task *task) float64 {
 
 // allows checks the rules of placement.
 func (r *request) allows(candidate *node) bool {
-	return candidate.getFreeBytes() >= r.version.Size && r.allowsWorker(candidate)
+	return candidate.getFreeBytes() >= candidate.worker.GetCharge(r.version) && r.allowsWorker(candidate)
 }
 
 // allowsWorker checks all of them but the disk space.
@@ -119,10 +119,10 @@ func (p *Planner) canHold(r *request, candidate *node) bool {
 // relaxUntilFeasible drops preferences until some usable worker, busy or not, can
 // hold the replica, and reports whether one can.
 func (p *Planner) relaxUntilFeasible(r *request) bool {
-	if r.isExtra && (r.reason == hot || r.isSpare) && p.getSpareBytes(r.isSpare) < r.version.Size {
+	if r.isExtra && (r.reason == hot || r.isSpare) && p.getSpareBytes(r.isSpare) < p.getCharge(r.version) {
 		return false
 	}
-	if r.hasFloorWithDraining && !p.fitsBesideMissingReplicas(r.version.Size) {
+	if r.hasFloorWithDraining && !p.fitsBesideMissingReplicas(p.getCharge(r.version)) {
 		// Its change does not need this replica, but may need the reserved space.
 		return false
 	}
@@ -192,11 +192,11 @@ func (p *Planner) getDrainAge(r *request) float64 {
 // allowsAfterDrops reports whether the candidate could take the replica once its retired copies are dropped.
 func (r *request) allowsAfterDrops(candidate *node) bool {
 	worker := candidate.worker
-	return getUnlistedSpace(worker) >= r.version.Size && !slices.Contains(r.excludedOperators, worker.Operator)
+	return getUnlistedSpace(worker) >= worker.GetCharge(r.version) && !slices.Contains(r.excludedOperators, worker.Operator)
 }
 
 func getUnlistedSpace(worker *placement.Worker) int64 {
-	return worker.Spec.GetCapacity() - worker.Usage.Bytes[placement.Listed]
+	return worker.Spec.GetCapacity() - worker.Usage.Charges[placement.Listed]
 }
 
 func (p *Planner) containsNode(index nodeIndex, matches func(*node) bool) (isFound bool) {
@@ -213,7 +213,7 @@ func (p *Planner) isFeasible(r *request) (isFeasible bool) {
 		isFeasible = p.canHold(r, item.node)
 		return !isFeasible && item.key >= float64(r.version.Size)
 	})
-	return isFeasible || slices.ContainsFunc(p.listUsableLinkHolders(r.version), func(worker *placement.Worker) bool {
+	return isFeasible || slices.ContainsFunc(p.listUsableContentHolders(r.version), func(worker *placement.Worker) bool {
 		return p.canBuildLocally(r, placement.LocalSource{Worker: worker})
 	})
 }
@@ -273,8 +273,8 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 func (p *Planner) canBuildLocally(r *request, source placement.LocalSource) bool {
 	worker, holder := source.Worker, p.fleet.getNode(source.Worker)
 	// The worker stores the patch until it has built the copy.
-	hasSpace := holder.getFreeBytes() >= r.version.Size+source.TransferSize && p.canOperatorSpareSpace(r, worker.Operator) ||
-		slices.Contains(p.state.ListLinkHolders(r.version), worker)
+	hasSpace := holder.getFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && p.canOperatorSpareSpace(r, worker.Operator) ||
+		slices.Contains(p.state.ListContentHolders(r.version), worker)
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
-	return isWorking && (!worker.Draining || r.acceptsDraining) && hasCurrentFeatures(worker) && hasSpace && r.allowsWorker(holder)
+	return isWorking && (!worker.Draining || r.acceptsDraining) && hasSpace && r.allowsWorker(holder)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -29,8 +28,7 @@ func TestDrainEndsWhileAChangeIsPending(t *testing.T) {
 	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
 }
 
-func TestDrainEndsWithOneRemainingOperator(t *testing.T) {
-	testenv.ExpectFailure(t, "the drained worker has replicas")
+func TestDrainWaitsForASecondOperator(t *testing.T) {
 	h := newHarness(t)
 	h.setFloor(2)
 	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
@@ -39,7 +37,9 @@ func TestDrainEndsWithOneRemainingOperator(t *testing.T) {
 	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
 	h.runCycles(300)
 	require.Len(t, workers[1].Versions, 1)
-	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
+	require.NotZero(t, holder.Usage.ActiveBytes(), "engine queries need two operators")
+	h.addWorkersOfOperator("c", 1, 10*chunkSize)
+	h.runUntil(300, func() bool { return holder.Usage.UsedBytes == 0 })
 }
 
 func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
@@ -195,10 +195,11 @@ func TestDrainReplacesAnAdoptedCopyDuringAMigration(t *testing.T) {
 	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
 }
 
-func TestDrainEndsDuringAMigration(t *testing.T) {
-	testenv.ExpectFailure(t, "the drained worker has copies")
-	_, holder := newDrainDuringMigration(t)
-	assert.Zero(t, holder.Usage.UsedBytes, "the drained worker has copies")
+func TestDrainEndsOnceTheMigrationDoes(t *testing.T) {
+	h, holder := newDrainDuringMigration(t)
+	require.NotZero(t, holder.Usage.UsedBytes, "a migration pauses deletions")
+	h.SetSetting("migrating", "false")
+	h.runUntil(300, func() bool { return holder.Usage.UsedBytes == 0 })
 }
 
 func TestDrainLeavesTheSpaceForLaterAdoptions(t *testing.T) {

@@ -100,11 +100,8 @@ func (p *Planner) ExplainChange(change *placement.Change) (readyCount int, reaso
 			return readyCount, fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, p.ExplainVersion(version))
 		}
 	}
-	if change.IsHeld() {
-		return readyCount, "waiting for 'resume deletions', because the restore may have discarded its cancellation"
-	}
-	if dependency := change.FindPendingDependency(); dependency != nil {
-		return readyCount, fmt.Sprintf("waiting for change %d, which overlaps it", dependency.ID)
+	if change.IsDecided() {
+		return readyCount, "waiting for the archive to store its decision"
 	}
 	return readyCount, "about to become visible"
 }
@@ -137,7 +134,7 @@ func (p *Planner) ExplainVersion(version *placement.Version) string {
 	case task.failureMessage != "" && p.now < task.retryAt:
 		return task.describeFailure()
 	case version.Phase == catalog.Pending:
-		return cmp.Or(p.state.ExplainUnverified(version), p.state.ExplainUncheckedAdoption(version))
+		return p.state.ExplainUnverified(version)
 	case task.isBelowFloor:
 		return "waiting for silent workers to return, or for repair_delay"
 	}

@@ -55,7 +55,7 @@ func (p *Planner) countExtraBytes() map[*node]int64 {
 			if len(operators) < version.Floor() && !slices.Contains(operators, holder.worker.Operator) {
 				operators = append(operators, holder.worker.Operator)
 			} else {
-				e.bytesByNode[holder] += version.Size
+				e.bytesByNode[holder] += holder.worker.GetCharge(version)
 			}
 		}
 	}
@@ -69,7 +69,7 @@ func (p *Planner) claimWorkersForChange(change *placement.Change) {
 	}
 	largest := findLargestAddition(change)
 	hasSpace := func(candidate *node) bool {
-		return getUnlistedSpace(candidate.worker)+p.countExtraBytes()[candidate] >= largest.Size
+		return getUnlistedSpace(candidate.worker)+p.countExtraBytes()[candidate] >= candidate.worker.GetCharge(largest)
 	}
 	if p.getClaimedBytes(change) <= p.hotspots.spaceAboveFloors && p.canSpreadOverOperators(change, p.countExtraBytes()) &&
 		p.countOperators(p.fleet.members, change, hasSpace) >= change.Dataset.Replicas &&
@@ -84,7 +84,7 @@ func (p *Planner) claimWorkerForReplica(r *request) {
 		return
 	}
 	// Each further reduction would cost a retention, so this one makes space for all repairs.
-	size, missingCount, isBlockedByExtras := max(r.version.Size, 1), max(2*p.belowFloorCount, 1), false
+	size, missingCount, isBlockedByExtras := max(p.getCharge(r.version), 1), max(2*p.belowFloorCount, 1), false
 	fitsAfterDrops := p.containsNode(p.fleet.usable, func(candidate *node) bool {
 		if r.allowsWorker(candidate) {
 			space, extraBytes := candidate.entry.capacity-candidate.entry.activeBytes, p.countExtraBytes()[candidate]

@@ -22,14 +22,14 @@ type spaceClaim struct {
 func (p *Planner) getSpaceAboveFloors() int64 {
 	space := p.fleet.capacity - p.getHeadroom(false)
 	for dataset := range p.state.Datasets() {
-		space -= dataset.VisibleBytes * int64(dataset.Replicas)
+		space -= p.estimateVisibleCharge(dataset) * int64(dataset.Replicas)
 	}
 	return space
 }
 
 // getClaimedBytes returns the part of spaceAboveFloors that the change needs.
 func (p *Planner) getClaimedBytes(change *placement.Change) int64 {
-	return getFootprint(change) + p.getHeadroom(change.IsBulk()) - p.getHeadroom(false)
+	return p.getFootprint(change) + p.getHeadroom(change.IsBulk()) - p.getHeadroom(false)
 }
 
 // claimExtraSpace is called at each postponement of the change.
@@ -56,7 +56,7 @@ func (p *Planner) limitExtraSpace() bool {
 	var usedBytes int64
 	for _, tracked := range h.tracked.Values() {
 		if version := tracked.version; version.Phase == catalog.Visible && version.ExtraReplicas > 0 {
-			visible, usedBytes = append(visible, version), usedBytes+version.Size*int64(version.ExtraReplicas)
+			visible, usedBytes = append(visible, version), usedBytes+p.getCharge(version)*int64(version.ExtraReplicas)
 		}
 	}
 	p.extraReduction.usedBytes, p.extraReduction.bytesByNode = usedBytes, nil
@@ -82,20 +82,20 @@ func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
 			continue
 		}
 		if target := getTarget(version); version.CountEligible(placement.Listed) < target && h.rates[version.ID]/replicaLoad <= float64(target-1) {
-			unplaceable, unplaceableBytes = append(unplaceable, version), unplaceableBytes+version.Size
+			unplaceable, unplaceableBytes = append(unplaceable, version), unplaceableBytes+p.getCharge(version)
 		}
 	}
 	for _, id := range busyIDs {
 		version, needed := p.state.Version(id), h.rates[id]/replicaLoad
-		if version == nil || version.Phase != catalog.Visible || h.unusedBytes+unplaceableBytes < version.Size {
+		if version == nil || version.Phase != catalog.Visible || h.unusedBytes+unplaceableBytes < p.getCharge(version) {
 			continue
 		}
 		if min(needed, float64(p.fleet.members.Len())) <= float64(getTarget(version)) || version.ExtraReplicas >= maxExtraReplicas {
 			continue
 		}
-		for ; h.unusedBytes < version.Size; unplaceable = unplaceable[1:] {
+		for ; h.unusedBytes < p.getCharge(version); unplaceable = unplaceable[1:] {
 			reduced := unplaceable[0]
-			h.unusedBytes, unplaceableBytes = h.unusedBytes+reduced.Size, unplaceableBytes-reduced.Size
+			h.unusedBytes, unplaceableBytes = h.unusedBytes+p.getCharge(reduced), unplaceableBytes-p.getCharge(reduced)
 			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: reduced.ID, Amount: int64(reduced.ExtraReplicas) - 1})
 		}
 		p.resizeExtras(version, needed)
@@ -118,7 +118,7 @@ func (p *Planner) inheritExtras(current *changeTask) {
 			p.hotspots.trackSuccessor(added, removed)
 			count := (extraCount + len(successors) - 1) / len(successors)
 			extras[added] += count
-			extraBytes += int64(count) * added.Size
+			extraBytes += int64(count) * p.getCharge(added)
 		}
 	}
 	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds, func(added *placement.Version) bool { return added.ExtraReplicas > 0 })

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // fleet indexes the workers, so that a destination is found without a scan.
@@ -26,9 +27,10 @@ type fleet struct {
 	// pools holds the destinations: the usable workers that report on time.
 	pools []*pool
 	// available holds the destinations that are about to idle, by fill.
-	available nodeIndex
-	sites     siteTable
-	operators operatorTable
+	available  nodeIndex
+	sites      siteTable
+	operators  operatorTable
+	blockSizes blockSizes
 
 	// Sums over the members.
 	capacity, activeBytes, freeBytes, budget int64
@@ -46,6 +48,7 @@ type indexEntry struct {
 	isMember, isUsable, isDestination, isAvailable bool
 	site                                           *site
 	operator                                       string
+	blockSize                                      uint32
 	fill, budget, queryCapacity                    float64
 	capacity, activeBytes, freeBytes, originRate   int64
 }
@@ -54,6 +57,7 @@ func newFleet() fleet {
 	return fleet{
 		nodes: map[*placement.Worker]*node{}, overdue: map[*placement.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
 		members: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex(), sites: newSiteTable(), operators: newOperatorTable(),
+		blockSizes: blockSizes{memberCounts: map[uint32]int64{}, typical: &pb.WorkerSpec{}},
 	}
 }
 
@@ -123,6 +127,7 @@ func (p *Planner) refreshFleet() {
 	}
 	clear(f.stale)
 	f.stale = f.stale[:0]
+	f.blockSizes.updateTypical()
 
 	if p.now >= f.medianExpiresAt {
 		f.updateMedianShare()
@@ -145,6 +150,7 @@ func (f *fleet) buildEntry(current *node) indexEntry {
 		originRate:    f.model.getOriginRate(current, 0),
 		site:          f.sites.getSite(worker.Spec.GetSite()),
 		operator:      worker.Operator,
+		blockSize:     worker.Spec.GetBlockSize(),
 		budget:        worker.Spec.GetDownloadBudget(),
 		queryCapacity: worker.Spec.GetQueryCapacity(),
 		capacity:      worker.Spec.GetCapacity(),
@@ -193,6 +199,7 @@ func (f *fleet) accumulate(entry *indexEntry, sign int64) {
 	if !entry.isMember {
 		return
 	}
+	f.blockSizes.memberCounts[entry.blockSize] += sign
 	f.capacity += sign * entry.capacity
 	f.activeBytes += sign * entry.activeBytes
 	f.freeBytes += sign * entry.freeBytes

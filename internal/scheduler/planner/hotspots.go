@@ -252,9 +252,9 @@ func (p *Planner) addHotLoad(version *placement.Version, load float64) {
 func (p *Planner) resizeExtras(version *placement.Version, needed float64) {
 	target := int(min(math.Ceil(needed*growthMargin), float64(p.fleet.members.Len())))
 	target = max(target, p.sumHotQuotas(version))
-	fittingCount := int64(version.ExtraReplicas) + p.hotspots.unusedBytes/max(version.Size, 1)
+	fittingCount := int64(version.ExtraReplicas) + p.hotspots.unusedBytes/max(p.getCharge(version), 1)
 	if extra := min(int64(max(target-version.Floor(), 0)), maxExtraReplicas, fittingCount); extra != int64(version.ExtraReplicas) {
-		p.hotspots.unusedBytes -= (extra - int64(version.ExtraReplicas)) * version.Size
+		p.hotspots.unusedBytes -= (extra - int64(version.ExtraReplicas)) * p.getCharge(version)
 		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: extra})
 	}
 }

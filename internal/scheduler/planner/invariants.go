@@ -34,7 +34,7 @@ func (p *Planner) CheckSettled() error {
 		}
 		if worker.IsMember() {
 			capacity += worker.Spec.GetCapacity()
-			activeBytes += worker.Usage.Bytes[placement.Listed]
+			activeBytes += worker.Usage.Charges[placement.Listed]
 			freeBytes += max(worker.Spec.GetCapacity()-worker.Usage.UsedBytes, 0)
 		}
 	}

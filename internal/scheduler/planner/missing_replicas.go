@@ -45,18 +45,18 @@ func (t *missingReplicaTotals) addReplicas(missing *missingReplicas, sign int64)
 	}
 }
 
-func (t *missingReplicaTotals) setReplicas(task *task, count int, holdingOperators []string) {
+func (t *missingReplicaTotals) setReplicas(task *task, charge int64, count int, holdingOperators []string) {
 	t.addReplicas(&task.missing, -1)
 	task.missing = missingReplicas{}
 	if count > 0 {
-		task.missing = missingReplicas{count, task.version.Floor(), task.version.Size, slices.Clone(holdingOperators)}
+		task.missing = missingReplicas{count, task.version.Floor(), charge, slices.Clone(holdingOperators)}
 	}
 	t.addReplicas(&task.missing, +1)
 }
 
 func (t *missingReplicaTotals) recordAssignment(task *task, operator string) {
 	if missing := task.missing; missing.count > 0 && !slices.Contains(missing.holdingOperators, operator) {
-		t.setReplicas(task, missing.count-1, append(missing.holdingOperators, operator))
+		t.setReplicas(task, missing.size, missing.count-1, append(missing.holdingOperators, operator))
 	}
 }
 
@@ -94,5 +94,5 @@ func (p *Planner) canOperatorSpareSpace(r *request, operator string) bool {
 	}
 	missing, freeBytes := &p.admission.missing, p.fleet.operators.freeBytes[operator]
 	maxNeededBytes := missing.versionBytes - missing.heldBytes[operator]
-	return freeBytes >= r.minOperatorFreeBytes || maxNeededBytes == 0 || freeBytes-maxNeededBytes >= p.getSizeWithFragmentation(r.version.Size)
+	return freeBytes >= r.minOperatorFreeBytes || maxNeededBytes == 0 || freeBytes-maxNeededBytes >= p.getSizeWithFragmentation(p.getCharge(r.version))
 }

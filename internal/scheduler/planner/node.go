@@ -199,6 +199,10 @@ func (n *node) getShare(size int64) float64 {
 	return float64(size) / float64(n.worker.Spec.GetCapacity())
 }
 
+func (n *node) getCopyShare(version *placement.Version) float64 {
+	return n.getShare(n.worker.GetCharge(version))
+}
+
 func (p *Planner) observeAssignment(delta placement.WorkerAssignment) {
 	worker := delta.Worker
 	current := p.fleet.getNode(worker)

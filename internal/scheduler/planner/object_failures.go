@@ -45,7 +45,7 @@ func (p *Planner) getFailureQuorum(task *task) int {
 	operators := listOperators(task.objectFailures)
 	p.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
-		hasSpace := item.node.getFreeBytes() >= task.version.Size || task.version.FindReplica(worker) != nil
+		hasSpace := item.node.getFreeBytes() >= worker.GetCharge(task.version) || task.version.FindReplica(worker) != nil
 		if hasSpace && !slices.Contains(operators, worker.Operator) {
 			operators = append(operators, worker.Operator)
 		}
@@ -93,7 +93,7 @@ func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) (isSuspend
 		task.retryCount = task.failedRoundCount
 		task.failedRoundCount++
 		p.backOff(task, message)
-	case task.change != nil:
+	case task.change != nil && !task.change.change.IsDecided():
 		p.failChange(task, message)
 	default:
 		task.objectFailures, task.failedOn = nil, nil

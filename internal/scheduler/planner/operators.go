@@ -81,7 +81,7 @@ func (p *Planner) findRequiredOperator(r *request) string {
 	})
 	finalFreeBytes := t.totalFree - unplacedBytes
 	// The end of each disk may be too small for a chunk.
-	fragmentedBytes := int64(p.fleet.usable.Len()) * r.version.Size
+	fragmentedBytes := int64(p.fleet.usable.Len()) * p.getCharge(r.version)
 	margin := min(copyBytes+fragmentedBytes, finalFreeBytes/2)
 	if count == floor || finalFreeBytes-unusableBytes >= margin {
 		return ""

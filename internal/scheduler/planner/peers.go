@@ -46,7 +46,7 @@ func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds f
 func (p *Planner) selectSource(version *placement.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
 	destination, model := accepted.node, &p.fleet.model
 	needsPeer := p.isObjectSuspect(version)
-	if p.settings.PreferOrigin && !needsPeer && !p.isHostStalled(version) || accepted.isLocal || !hasCurrentFeatures(destination.worker) {
+	if p.settings.PreferOrigin && !needsPeer && !p.isHostStalled(version) || accepted.isLocal {
 		return nil, false
 	}
 	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout
@@ -102,6 +102,3 @@ func (p *Planner) arePeersSaturated(reason pb.Reason) bool {
 	uploadBytes := float64(waitingCount)*f.model.meanSize + float64(p.copyBytes[reason])
 	return uploadBytes/f.getTotalRate() > f.getTolerance()+policies[reason].peerTimeout*f.model.transferSeconds
 }
-
-// hasCurrentFeatures reports whether the worker's release follows a source and builds locally.
-func hasCurrentFeatures(worker *placement.Worker) bool { return worker.Spec.GetFeatureLevel() >= 1 }

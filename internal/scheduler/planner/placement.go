@@ -17,7 +17,7 @@ const stalledRepairDelays = 30
 // placeReplica returns demandContinues if it has assigned the replica.
 func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demandOutcome {
 	if p.settings.PauseDownloads {
-		return p.placeLink(task, c, r)
+		return p.placeOnContentHolder(task, c, r)
 	}
 	isFeasible := p.relaxUntilFeasible(r)
 	task.lacksReachableDestination = !isFeasible && r.partition != nil && len(c.stragglers) == 0
@@ -112,20 +112,20 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 		p.fleet.reindex(source)
 	}
 	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
-	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+version.Size, true
+	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+destination.worker.GetCharge(version), true
 	if p.isHot(task) && !accepted.isLocal {
 		destination.hotLoad += p.getReplicaLoad()
 	}
 	p.fleet.reindex(destination)
 	p.fleet.markStale(destination)
 	if reason != balance && !accepted.isLocal {
-		p.balancer.inflowBytes += float64(version.Size)
+		p.balancer.inflowBytes += float64(p.getCharge(version))
 	}
 	if reason == repair || reason == drain {
 		p.earnSpareCredit(version.Size)
 	}
 	if task.change != nil {
-		p.admission.setReservation(task, max(task.reservedBytes-version.Size, 0))
+		p.admission.setReservation(task, max(task.reservedBytes-p.getCharge(version), 0))
 		p.admission.missing.recordAssignment(task, destination.worker.Operator)
 		task.change.noSpaceSince = 0
 		p.admission.clearStarved(task.change)
@@ -146,7 +146,7 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		p.backOff(task, task.describeFailure())
 		return
 	}
-	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(task.version.Size))
+	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(p.getCharge(task.version)))
 	if len(r.excludedOperators) > 0 {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(r.excludedOperators)))
 	}
@@ -160,7 +160,7 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	}
 	if isEmergency(r.reason) && !task.isAwaitingSpace {
 		task.isAwaitingSpace = true
-		p.awaitingSpace.push(uint64(task.version.Size), task)
+		p.awaitingSpace.push(uint64(p.getCharge(task.version)), task)
 	}
 }
 

@@ -146,8 +146,9 @@ type task struct {
 	// After each, it has no priority before yieldsUntil.
 	objectStallCount int
 	yieldsUntil      time.Duration
-	// moveSource is the worker that a balance move relieves.
+	// moveSource is the worker that a balance move relieves of moveCharge.
 	moveSource *node
+	moveCharge int64
 
 	// These belong to a version of a started change.
 	change                  *changeTask
@@ -260,7 +261,7 @@ func (p *Planner) Plan(step *Step) {
 	p.reviewVersions()
 	p.publishChanges()
 	if p.settings.PauseDownloads {
-		p.serveLinks()
+		p.serveHeldContents()
 		return
 	}
 	p.serveDemands()

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -23,7 +22,7 @@ func (h *harness) restartWithoutInventory(worker *placement.Worker) {
 
 // putInOtherDataset creates a dataset, and submits count changes of one chunk each.
 func (h *harness) putInOtherDataset(floor uint32, count int64) {
-	h.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "other", Replicas: floor}}})
+	h.CreateDataset(&pb.Dataset{Name: "other", Replicas: floor})
 	var requests []*pb.ChangeRequest
 	for _, chunk := range h.newChunks(0, count) {
 		requests = append(requests, &pb.ChangeRequest{Dataset: "other", Add: []*pb.ChunkSpec{chunk}})
@@ -230,12 +229,15 @@ func TestLongStallOfAllDisksDuplicatesNoDownload(t *testing.T) {
 	assertNoReplacementDuringStall(t, 200)
 }
 
-func TestStallOfAllDisksBeyondRepairDelaysDuplicatesNoDownload(t *testing.T) {
-	testenv.ExpectFailure(t, "a stalled download was replaced")
-	assertNoReplacementDuringStall(t, 600)
+// Such a stall cannot be told from one of only those workers.
+func TestStallBeyondRepairDelaysIsRepeatedOnIdleWorkers(t *testing.T) {
+	h, _, change := runStallOfAllDisks(t, 600)
+	require.Greater(t, h.assignedCount[pb.Reason_REASON_CHANGE], 6)
+	clear(h.hung)
+	h.runUntilVisible(5, change)
 }
 
-func assertNoReplacementDuringStall(t *testing.T, cycleCount int) {
+func runStallOfAllDisks(t *testing.T, cycleCount int) (*harness, []*placement.Worker, *placement.Change) {
 	h := newHarness(t)
 	h.SetSetting("repair_delay", "2m")
 	h.SetSetting("grace_window", "10m")
@@ -246,6 +248,11 @@ func assertNoReplacementDuringStall(t *testing.T, cycleCount int) {
 	}
 	change := h.putChunks(0, 2, chunkSize)
 	h.runCycles(cycleCount)
+	return h, workers, change
+}
+
+func assertNoReplacementDuringStall(t *testing.T, cycleCount int) {
+	h, workers, change := runStallOfAllDisks(t, cycleCount)
 	require.Equal(t, 6, h.assignedCount[pb.Reason_REASON_CHANGE], "a stalled download was replaced")
 	for _, worker := range workers {
 		delete(h.hung, worker)

@@ -28,7 +28,7 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 			continue
 		}
 		p.emit(task, placement.OpList, replica.Worker, noReason)
-		destination.relistedBytes += version.Size
+		destination.relistedBytes += replica.Worker.GetCharge(version)
 		p.fleet.reindex(destination)
 		p.fleet.markStale(destination)
 		p.setMoveSource(task, source)

@@ -64,7 +64,7 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 func (p *Planner) isAbandoned(entry *download) bool {
 	worker := entry.destination.worker
 	canDelayDrain := isUrgent(entry.reason) && !p.hasStallTimedOut(entry)
-	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !canDelayDrain && !p.dependsOnLinks(entry.version))
+	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !canDelayDrain && !p.dependsOnContentHolders(entry.version))
 }
 
 func (p *Planner) isStraggling(entry *download) bool {

@@ -78,7 +78,7 @@ func (p *Planner) ObserveReport(worker *placement.Worker, report *pb.WorkerRepor
 		}
 	}
 	for _, failure := range report.GetFailures() {
-		if entry := p.findReported(current, failure.GetVersion(), report); entry != nil && !entry.hasFailed && !awaitsCharge(entry, failure, report) {
+		if entry := p.findReported(current, failure.GetVersion(), report); entry != nil && !entry.hasFailed {
 			p.observeFailure(entry, failure)
 		}
 	}

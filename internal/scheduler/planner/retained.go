@@ -24,7 +24,7 @@ func isRetained(version *placement.Version, replica *placement.Replica) bool {
 
 // isRepairable reports whether the version is a replaced one that can get a copy.
 func (p *Planner) isRepairable(version *placement.Version) bool {
-	return version.Phase == catalog.Replaced && version.Object != catalog.ObjectWrong && p.state.HasVersion3()
+	return version.Phase == catalog.Replaced && version.Object != catalog.ObjectWrong
 }
 
 // getReplacedDeficit leaves an unread version without a copy, because that copy would
@@ -51,8 +51,7 @@ func (p *Planner) observeUnservedVersions(versionIDs []uint64, now time.Duration
 	}
 }
 
-// reviewReadReplacedVersions follows an update of the read rates, which are the only
-// evidence from gateways of earlier releases.
+// reviewReadReplacedVersions follows an update of the read rates.
 func (p *Planner) reviewReadReplacedVersions() {
 	h := &p.hotspots
 	maps.DeleteFunc(h.unservedAt, func(_ uint64, reportedAt time.Duration) bool {

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -52,10 +51,7 @@ func (p *Planner) review(task *task) {
 	}
 
 	reason := p.getDeficit(task, &c, c.incoming)
-	baseChange := findPendingBase(version)
 	switch {
-	case reason != noReason && baseChange != nil:
-		task.queuedAs, task.waitingReason = noReason, fmt.Sprintf("waiting for change %d, which adds the base of its patch", baseChange.ID)
 	case isSuspended:
 		task.queuedAs = noReason
 	case reason != noReason && p.awaitsAdoption(task, reason):

@@ -50,6 +50,10 @@ func (p *Planner) resolveStarvation(current *changeTask, r *request) {
 	if waited < p.settings.RepairDelay || current.proposedIn == p.stepCount {
 		return
 	}
+	if current.change.IsDecided() {
+		// It must become visible, so it keeps its copies.
+		return
+	}
 	if reason := p.explainNoCapacity(current.change); reason != "" {
 		// Admission keeps it suspended for as long as this reason holds.
 		current.backoffCount, current.restartAt, current.hasLostCapacity = 0, 0, true
@@ -68,15 +72,13 @@ func (p *Planner) resolveStarvation(current *changeTask, r *request) {
 		p.suspendWithBackoff(current, "no capacity: the free disk space is too fragmented for its chunks")
 		return
 	}
-	p.suspendDependents(current)
 	p.updateStarved(current)
 	if a.starved != current {
 		return
 	}
 	// Younger changes that cannot finish by themselves give up what they hold.
 	for _, other := range a.started.Values() {
-		isBlocked := other.noSpaceSince != 0 || other.change.FindPendingDependency() != nil
-		if isBlocked && other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount {
+		if other.noSpaceSince != 0 && other.isStarted && !other.change.IsDecided() && current.outranks(other) && other.proposedIn != p.stepCount {
 			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID))
 		}
 	}
@@ -104,15 +106,4 @@ func (p *Planner) suspendChange(current *changeTask, reason string) {
 	p.setStarted(current, false)
 	p.admission.releaseClaim(current)
 	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))
-	p.suspendDependents(current)
-}
-
-// suspendDependents suspends the changes that wait for this one, because they could
-// hold the very space that it needs.
-func (p *Planner) suspendDependents(current *changeTask) {
-	for _, change := range current.change.Dependents {
-		if dependent := p.admission.changes[change]; dependent != nil && dependent.isStarted {
-			p.suspendChange(dependent, fmt.Sprintf("waiting for change %d, which overlaps it", current.change.ID))
-		}
-	}
 }

@@ -21,27 +21,19 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CheckpointRecord is one length-delimited record of a state checkpoint or a
-// backup. The header comes first, and a record refers only to earlier records.
-// This is a stored format: field numbers are never reused.
+// CheckpointRecord is one length-delimited record of a checkpoint, in the order of these fields.
+// A backup has only the catalog and the end. This is a stored format: field numbers are never reused.
 type CheckpointRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Record:
 	//
+	//	*CheckpointRecord_Catalog
 	//	*CheckpointRecord_Header
 	//	*CheckpointRecord_Worker
-	//	*CheckpointRecord_Version
-	//	*CheckpointRecord_PendingChange
-	//	*CheckpointRecord_RecentChange
-	//	*CheckpointRecord_Outcome
-	//	*CheckpointRecord_Receipt
+	//	*CheckpointRecord_Placement
+	//	*CheckpointRecord_Unarchived
 	//	*CheckpointRecord_Staged
 	//	*CheckpointRecord_End
-	//	*CheckpointRecord_Tombstone
-	//	*CheckpointRecord_Deletion
-	//	*CheckpointRecord_ChangeDetails
-	//	*CheckpointRecord_Upload
-	//	*CheckpointRecord_CallReceipt
 	Record        isCheckpointRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -84,6 +76,15 @@ func (x *CheckpointRecord) GetRecord() isCheckpointRecord_Record {
 	return nil
 }
 
+func (x *CheckpointRecord) GetCatalog() *CatalogCheckpointRecord {
+	if x != nil {
+		if x, ok := x.Record.(*CheckpointRecord_Catalog); ok {
+			return x.Catalog
+		}
+	}
+	return nil
+}
+
 func (x *CheckpointRecord) GetHeader() *CheckpointHeader {
 	if x != nil {
 		if x, ok := x.Record.(*CheckpointRecord_Header); ok {
@@ -102,52 +103,25 @@ func (x *CheckpointRecord) GetWorker() *WorkerRecord {
 	return nil
 }
 
-func (x *CheckpointRecord) GetVersion() *VersionRecord {
+func (x *CheckpointRecord) GetPlacement() *PlacementRecord {
 	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_Version); ok {
-			return x.Version
+		if x, ok := x.Record.(*CheckpointRecord_Placement); ok {
+			return x.Placement
 		}
 	}
 	return nil
 }
 
-func (x *CheckpointRecord) GetPendingChange() *PendingChangeRecord {
+func (x *CheckpointRecord) GetUnarchived() *CatalogRecord {
 	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_PendingChange); ok {
-			return x.PendingChange
+		if x, ok := x.Record.(*CheckpointRecord_Unarchived); ok {
+			return x.Unarchived
 		}
 	}
 	return nil
 }
 
-func (x *CheckpointRecord) GetRecentChange() *Change {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_RecentChange); ok {
-			return x.RecentChange
-		}
-	}
-	return nil
-}
-
-func (x *CheckpointRecord) GetOutcome() *Change {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_Outcome); ok {
-			return x.Outcome
-		}
-	}
-	return nil
-}
-
-func (x *CheckpointRecord) GetReceipt() *ReceiptRecord {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_Receipt); ok {
-			return x.Receipt
-		}
-	}
-	return nil
-}
-
-func (x *CheckpointRecord) GetStaged() *StageChunks {
+func (x *CheckpointRecord) GetStaged() *StagedEffect {
 	if x != nil {
 		if x, ok := x.Record.(*CheckpointRecord_Staged); ok {
 			return x.Staged
@@ -165,53 +139,12 @@ func (x *CheckpointRecord) GetEnd() bool {
 	return false
 }
 
-func (x *CheckpointRecord) GetTombstone() *TombstoneRecord {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_Tombstone); ok {
-			return x.Tombstone
-		}
-	}
-	return nil
-}
-
-func (x *CheckpointRecord) GetDeletion() *DeletionRecord {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_Deletion); ok {
-			return x.Deletion
-		}
-	}
-	return nil
-}
-
-func (x *CheckpointRecord) GetChangeDetails() []byte {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_ChangeDetails); ok {
-			return x.ChangeDetails
-		}
-	}
-	return nil
-}
-
-func (x *CheckpointRecord) GetUpload() *UploadRecord {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_Upload); ok {
-			return x.Upload
-		}
-	}
-	return nil
-}
-
-func (x *CheckpointRecord) GetCallReceipt() *CallReceiptRecord {
-	if x != nil {
-		if x, ok := x.Record.(*CheckpointRecord_CallReceipt); ok {
-			return x.CallReceipt
-		}
-	}
-	return nil
-}
-
 type isCheckpointRecord_Record interface {
 	isCheckpointRecord_Record()
+}
+
+type CheckpointRecord_Catalog struct {
+	Catalog *CatalogCheckpointRecord `protobuf:"bytes,14,opt,name=catalog,proto3,oneof"`
 }
 
 type CheckpointRecord_Header struct {
@@ -222,30 +155,17 @@ type CheckpointRecord_Worker struct {
 	Worker *WorkerRecord `protobuf:"bytes,2,opt,name=worker,proto3,oneof"`
 }
 
-type CheckpointRecord_Version struct {
-	Version *VersionRecord `protobuf:"bytes,3,opt,name=version,proto3,oneof"`
+type CheckpointRecord_Placement struct {
+	Placement *PlacementRecord `protobuf:"bytes,16,opt,name=placement,proto3,oneof"`
 }
 
-type CheckpointRecord_PendingChange struct {
-	PendingChange *PendingChangeRecord `protobuf:"bytes,4,opt,name=pending_change,json=pendingChange,proto3,oneof"`
-}
-
-type CheckpointRecord_RecentChange struct {
-	// The full status of a recently ended change.
-	RecentChange *Change `protobuf:"bytes,5,opt,name=recent_change,json=recentChange,proto3,oneof"`
-}
-
-type CheckpointRecord_Outcome struct {
-	// An ended change: id, dataset, state, snapshot and superseded_by only.
-	Outcome *Change `protobuf:"bytes,6,opt,name=outcome,proto3,oneof"`
-}
-
-type CheckpointRecord_Receipt struct {
-	Receipt *ReceiptRecord `protobuf:"bytes,7,opt,name=receipt,proto3,oneof"`
+type CheckpointRecord_Unarchived struct {
+	// The catalog's last records, which the archive may lack.
+	Unarchived *CatalogRecord `protobuf:"bytes,17,opt,name=unarchived,proto3,oneof"`
 }
 
 type CheckpointRecord_Staged struct {
-	Staged *StageChunks `protobuf:"bytes,8,opt,name=staged,proto3,oneof"`
+	Staged *StagedEffect `protobuf:"bytes,18,opt,name=staged,proto3,oneof"`
 }
 
 type CheckpointRecord_End struct {
@@ -253,106 +173,36 @@ type CheckpointRecord_End struct {
 	End bool `protobuf:"varint,9,opt,name=end,proto3,oneof"`
 }
 
-type CheckpointRecord_Tombstone struct {
-	Tombstone *TombstoneRecord `protobuf:"bytes,10,opt,name=tombstone,proto3,oneof"`
-}
-
-type CheckpointRecord_Deletion struct {
-	Deletion *DeletionRecord `protobuf:"bytes,11,opt,name=deletion,proto3,oneof"`
-}
-
-type CheckpointRecord_ChangeDetails struct {
-	// An encoded ChangeDetails. It replaces recent_change from format version 2 on.
-	ChangeDetails []byte `protobuf:"bytes,12,opt,name=change_details,json=changeDetails,proto3,oneof"`
-}
-
-type CheckpointRecord_Upload struct {
-	Upload *UploadRecord `protobuf:"bytes,13,opt,name=upload,proto3,oneof"`
-}
-
-type CheckpointRecord_CallReceipt struct {
-	CallReceipt *CallReceiptRecord `protobuf:"bytes,15,opt,name=call_receipt,json=callReceipt,proto3,oneof"`
-}
+func (*CheckpointRecord_Catalog) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Header) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Worker) isCheckpointRecord_Record() {}
 
-func (*CheckpointRecord_Version) isCheckpointRecord_Record() {}
+func (*CheckpointRecord_Placement) isCheckpointRecord_Record() {}
 
-func (*CheckpointRecord_PendingChange) isCheckpointRecord_Record() {}
-
-func (*CheckpointRecord_RecentChange) isCheckpointRecord_Record() {}
-
-func (*CheckpointRecord_Outcome) isCheckpointRecord_Record() {}
-
-func (*CheckpointRecord_Receipt) isCheckpointRecord_Record() {}
+func (*CheckpointRecord_Unarchived) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Staged) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_End) isCheckpointRecord_Record() {}
 
-func (*CheckpointRecord_Tombstone) isCheckpointRecord_Record() {}
-
-func (*CheckpointRecord_Deletion) isCheckpointRecord_Record() {}
-
-func (*CheckpointRecord_ChangeDetails) isCheckpointRecord_Record() {}
-
-func (*CheckpointRecord_Upload) isCheckpointRecord_Record() {}
-
-func (*CheckpointRecord_CallReceipt) isCheckpointRecord_Record() {}
-
 type CheckpointHeader struct {
-	state                    protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId                string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Number                   uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Term                     uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Watermark                uint64                 `protobuf:"varint,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	LastVersion              uint64                 `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	LastChange               uint64                 `protobuf:"varint,6,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
-	LastWorker               uint32                 `protobuf:"varint,7,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
-	HistoryStart             uint64                 `protobuf:"varint,8,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
-	Settings                 *Settings              `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
-	HeldRetentionNanoseconds int64                  `protobuf:"varint,10,opt,name=held_retention_nanoseconds,json=heldRetentionNanoseconds,proto3" json:"held_retention_nanoseconds,omitempty"`
-	HeldSince                uint64                 `protobuf:"varint,11,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
-	Restoring                bool                   `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	Datasets                 []*Dataset             `protobuf:"bytes,13,rep,name=datasets,proto3" json:"datasets,omitempty"`
-	RevokedNodes             []string               `protobuf:"bytes,14,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
-	Gateways                 []string               `protobuf:"bytes,15,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	SilentGateways           []string               `protobuf:"bytes,16,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
-	ProofsRequired           bool                   `protobuf:"varint,17,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Number         uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Term           uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Watermark      uint64                 `protobuf:"varint,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	LastWorker     uint32                 `protobuf:"varint,7,opt,name=last_worker,json=lastWorker,proto3" json:"last_worker,omitempty"`
+	HistoryStart   uint64                 `protobuf:"varint,8,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
+	Restoring      bool                   `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Gateways       []string               `protobuf:"bytes,15,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	SilentGateways []string               `protobuf:"bytes,16,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
 	// The sum of Barrier.elapsed_nanoseconds.
 	ElapsedNanoseconds int64         `protobuf:"varint,18,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	CommitTimes        []*CommitTime `protobuf:"bytes,19,rep,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
-	// For each of datasets, the last change before its latest deletion, or zero.
-	DatasetDeletions []uint64 `protobuf:"varint,20,rep,packed,name=dataset_deletions,json=datasetDeletions,proto3" json:"dataset_deletions,omitempty"`
-	// The Barrier.gateway_number that showed a loss of commits, or zero.
-	LostNumber uint64 `protobuf:"varint,29,opt,name=lost_number,json=lostNumber,proto3" json:"lost_number,omitempty"`
-	// For each of datasets, its dataset_deletions when command version 3 was committed.
-	DatasetKeyGenerations []uint64 `protobuf:"varint,30,rep,packed,name=dataset_key_generations,json=datasetKeyGenerations,proto3" json:"dataset_key_generations,omitempty"`
-	// For each of datasets, whether an administrator set its format.
-	DatasetExplicitFormats []bool `protobuf:"varint,31,rep,packed,name=dataset_explicit_formats,json=datasetExplicitFormats,proto3" json:"dataset_explicit_formats,omitempty"`
-	// By dataset, and then oldest first.
-	FormerKeyFields []*FormerKeyField `protobuf:"bytes,90,rep,name=former_key_fields,json=formerKeyFields,proto3" json:"former_key_fields,omitempty"`
-	// The last change ID of any other cluster that a restore has replaced.
-	LastAmbiguousChange uint64 `protobuf:"varint,40,opt,name=last_ambiguous_change,json=lastAmbiguousChange,proto3" json:"last_ambiguous_change,omitempty"`
-	// The names of the removed workers that an administrator had drained, oldest first.
-	DrainedWorkers []string `protobuf:"bytes,50,rep,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
-	// RestoreOptions.force of the last restore.
-	RestoreForced bool `protobuf:"varint,60,opt,name=restore_forced,json=restoreForced,proto3" json:"restore_forced,omitempty"`
-	// The last restore could not recover revocations, and deletions have been paused since.
-	RevocationsUnknown bool           `protobuf:"varint,61,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
-	EpochChanges       []*EpochChange `protobuf:"bytes,62,rep,name=epoch_changes,json=epochChanges,proto3" json:"epoch_changes,omitempty"`
-	// A restore has ended, and deletions have not been resumed since.
-	PublishersPaused bool `protobuf:"varint,63,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
-	// The last change of the restored backup, and a time after the submission of every discarded change.
-	RestoreStart *HistoryPosition `protobuf:"bytes,70,opt,name=restore_start,json=restoreStart,proto3" json:"restore_start,omitempty"`
-	// The position at which publishers were admitted after that restore.
-	RestoreEnd *HistoryPosition `protobuf:"bytes,71,opt,name=restore_end,json=restoreEnd,proto3" json:"restore_end,omitempty"`
-	// The last change below command version 3, whose beginning was not recorded.
-	LastUndatedChange uint64 `protobuf:"varint,72,opt,name=last_undated_change,json=lastUndatedChange,proto3" json:"last_undated_change,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	StartedChanges     []uint64      `protobuf:"varint,21,rep,packed,name=started_changes,json=startedChanges,proto3" json:"started_changes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -385,13 +235,6 @@ func (*CheckpointHeader) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *CheckpointHeader) GetClusterId() string {
-	if x != nil {
-		return x.ClusterId
-	}
-	return ""
-}
-
 func (x *CheckpointHeader) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
@@ -413,20 +256,6 @@ func (x *CheckpointHeader) GetWatermark() uint64 {
 	return 0
 }
 
-func (x *CheckpointHeader) GetLastVersion() uint64 {
-	if x != nil {
-		return x.LastVersion
-	}
-	return 0
-}
-
-func (x *CheckpointHeader) GetLastChange() uint64 {
-	if x != nil {
-		return x.LastChange
-	}
-	return 0
-}
-
 func (x *CheckpointHeader) GetLastWorker() uint32 {
 	if x != nil {
 		return x.LastWorker
@@ -441,46 +270,11 @@ func (x *CheckpointHeader) GetHistoryStart() uint64 {
 	return 0
 }
 
-func (x *CheckpointHeader) GetSettings() *Settings {
-	if x != nil {
-		return x.Settings
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetHeldRetentionNanoseconds() int64 {
-	if x != nil {
-		return x.HeldRetentionNanoseconds
-	}
-	return 0
-}
-
-func (x *CheckpointHeader) GetHeldSince() uint64 {
-	if x != nil {
-		return x.HeldSince
-	}
-	return 0
-}
-
 func (x *CheckpointHeader) GetRestoring() bool {
 	if x != nil {
 		return x.Restoring
 	}
 	return false
-}
-
-func (x *CheckpointHeader) GetDatasets() []*Dataset {
-	if x != nil {
-		return x.Datasets
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetRevokedNodes() []string {
-	if x != nil {
-		return x.RevokedNodes
-	}
-	return nil
 }
 
 func (x *CheckpointHeader) GetGateways() []string {
@@ -497,13 +291,6 @@ func (x *CheckpointHeader) GetSilentGateways() []string {
 	return nil
 }
 
-func (x *CheckpointHeader) GetProofsRequired() bool {
-	if x != nil {
-		return x.ProofsRequired
-	}
-	return false
-}
-
 func (x *CheckpointHeader) GetElapsedNanoseconds() int64 {
 	if x != nil {
 		return x.ElapsedNanoseconds
@@ -518,226 +305,11 @@ func (x *CheckpointHeader) GetCommitTimes() []*CommitTime {
 	return nil
 }
 
-func (x *CheckpointHeader) GetDatasetDeletions() []uint64 {
+func (x *CheckpointHeader) GetStartedChanges() []uint64 {
 	if x != nil {
-		return x.DatasetDeletions
+		return x.StartedChanges
 	}
 	return nil
-}
-
-func (x *CheckpointHeader) GetLostNumber() uint64 {
-	if x != nil {
-		return x.LostNumber
-	}
-	return 0
-}
-
-func (x *CheckpointHeader) GetDatasetKeyGenerations() []uint64 {
-	if x != nil {
-		return x.DatasetKeyGenerations
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetDatasetExplicitFormats() []bool {
-	if x != nil {
-		return x.DatasetExplicitFormats
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetFormerKeyFields() []*FormerKeyField {
-	if x != nil {
-		return x.FormerKeyFields
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetLastAmbiguousChange() uint64 {
-	if x != nil {
-		return x.LastAmbiguousChange
-	}
-	return 0
-}
-
-func (x *CheckpointHeader) GetDrainedWorkers() []string {
-	if x != nil {
-		return x.DrainedWorkers
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetRestoreForced() bool {
-	if x != nil {
-		return x.RestoreForced
-	}
-	return false
-}
-
-func (x *CheckpointHeader) GetRevocationsUnknown() bool {
-	if x != nil {
-		return x.RevocationsUnknown
-	}
-	return false
-}
-
-func (x *CheckpointHeader) GetEpochChanges() []*EpochChange {
-	if x != nil {
-		return x.EpochChanges
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetPublishersPaused() bool {
-	if x != nil {
-		return x.PublishersPaused
-	}
-	return false
-}
-
-func (x *CheckpointHeader) GetRestoreStart() *HistoryPosition {
-	if x != nil {
-		return x.RestoreStart
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetRestoreEnd() *HistoryPosition {
-	if x != nil {
-		return x.RestoreEnd
-	}
-	return nil
-}
-
-func (x *CheckpointHeader) GetLastUndatedChange() uint64 {
-	if x != nil {
-		return x.LastUndatedChange
-	}
-	return 0
-}
-
-// EpochChange states that the numbers between its two belong to discarded histories.
-type EpochChange struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	PreviousNumber uint64                 `protobuf:"varint,1,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
-	FirstNumber    uint64                 `protobuf:"varint,2,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
-	// The cause was a node's number from another history, and not a restore.
-	Raised        bool `protobuf:"varint,3,opt,name=raised,proto3" json:"raised,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EpochChange) Reset() {
-	*x = EpochChange{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EpochChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EpochChange) ProtoMessage() {}
-
-func (x *EpochChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EpochChange.ProtoReflect.Descriptor instead.
-func (*EpochChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *EpochChange) GetPreviousNumber() uint64 {
-	if x != nil {
-		return x.PreviousNumber
-	}
-	return 0
-}
-
-func (x *EpochChange) GetFirstNumber() uint64 {
-	if x != nil {
-		return x.FirstNumber
-	}
-	return 0
-}
-
-func (x *EpochChange) GetRaised() bool {
-	if x != nil {
-		return x.Raised
-	}
-	return false
-}
-
-// FormerKeyField is the key field of a deleted dataset that was created again with another one.
-type FormerKeyField struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Dataset  string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	KeyField string                 `protobuf:"bytes,2,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
-	// The cluster's last version ID when the dataset was created again.
-	LastVersion   uint64 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FormerKeyField) Reset() {
-	*x = FormerKeyField{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FormerKeyField) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FormerKeyField) ProtoMessage() {}
-
-func (x *FormerKeyField) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FormerKeyField.ProtoReflect.Descriptor instead.
-func (*FormerKeyField) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *FormerKeyField) GetDataset() string {
-	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *FormerKeyField) GetKeyField() string {
-	if x != nil {
-		return x.KeyField
-	}
-	return ""
-}
-
-func (x *FormerKeyField) GetLastVersion() uint64 {
-	if x != nil {
-		return x.LastVersion
-	}
-	return 0
 }
 
 // CommitTime states that a number had been applied at an elapsed time.
@@ -751,7 +323,7 @@ type CommitTime struct {
 
 func (x *CommitTime) Reset() {
 	*x = CommitTime{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +335,7 @@ func (x *CommitTime) String() string {
 func (*CommitTime) ProtoMessage() {}
 
 func (x *CommitTime) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +348,7 @@ func (x *CommitTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTime.ProtoReflect.Descriptor instead.
 func (*CommitTime) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CommitTime) GetNumber() uint64 {
@@ -811,7 +383,7 @@ type WorkerRecord struct {
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +395,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +408,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *WorkerRecord) GetId() uint32 {
@@ -909,47 +481,35 @@ func (x *WorkerRecord) GetDrainStartedAtNanoseconds() int64 {
 	return 0
 }
 
-type VersionRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Empty for a copy of a version that the catalog no longer has.
-	Dataset string      `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Start   int64       `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	End     int64       `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
-	Size    int64       `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	Url     string      `protobuf:"bytes,6,opt,name=url,proto3" json:"url,omitempty"`
-	Sha256  []byte      `protobuf:"bytes,7,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Format  ChunkFormat `protobuf:"varint,8,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
-	// 0 pending, 1 visible, 2 replaced, 3 expired.
-	Phase         uint32           `protobuf:"varint,9,opt,name=phase,proto3" json:"phase,omitempty"`
-	VisibleFrom   uint64           `protobuf:"varint,10,opt,name=visible_from,json=visibleFrom,proto3" json:"visible_from,omitempty"`
-	ReplacedAt    uint64           `protobuf:"varint,11,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
-	ExtraReplicas uint32           `protobuf:"varint,12,opt,name=extra_replicas,json=extraReplicas,proto3" json:"extra_replicas,omitempty"`
-	Replicas      []*ReplicaRecord `protobuf:"bytes,13,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Root          []byte           `protobuf:"bytes,14,opt,name=root,proto3" json:"root,omitempty"`
-	// Set if it differs from format, which is what the publisher declared.
-	ResolvedFormat ChunkFormat `protobuf:"varint,15,opt,name=resolved_format,json=resolvedFormat,proto3,enum=chunksched.v1.ChunkFormat" json:"resolved_format,omitempty"`
-	Patch          *Patch      `protobuf:"bytes,16,opt,name=patch,proto3" json:"patch,omitempty"`
-	ObjectState    ObjectState `protobuf:"varint,17,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+// PlacementRecord may be omitted for a version whose other fields are all empty.
+type PlacementRecord struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Set unless the catalog has the version. It has only the size if a worker reported an unknown version.
+	Expired       *CatalogVersion  `protobuf:"bytes,2,opt,name=expired,proto3" json:"expired,omitempty"`
+	ExtraReplicas uint32           `protobuf:"varint,3,opt,name=extra_replicas,json=extraReplicas,proto3" json:"extra_replicas,omitempty"`
+	Replicas      []*ReplicaRecord `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The schedulers check or have checked its object, so that no worker has to read it.
+	SchedulerChecksObject bool `protobuf:"varint,5,opt,name=scheduler_checks_object,json=schedulerChecksObject,proto3" json:"scheduler_checks_object,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
-func (x *VersionRecord) Reset() {
-	*x = VersionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+func (x *PlacementRecord) Reset() {
+	*x = PlacementRecord{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VersionRecord) String() string {
+func (x *PlacementRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VersionRecord) ProtoMessage() {}
+func (*PlacementRecord) ProtoMessage() {}
 
-func (x *VersionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
+func (x *PlacementRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,128 +520,44 @@ func (x *VersionRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VersionRecord.ProtoReflect.Descriptor instead.
-func (*VersionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+// Deprecated: Use PlacementRecord.ProtoReflect.Descriptor instead.
+func (*PlacementRecord) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *VersionRecord) GetId() uint64 {
+func (x *PlacementRecord) GetVersion() uint64 {
 	if x != nil {
-		return x.Id
+		return x.Version
 	}
 	return 0
 }
 
-func (x *VersionRecord) GetDataset() string {
+func (x *PlacementRecord) GetExpired() *CatalogVersion {
 	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *VersionRecord) GetStart() int64 {
-	if x != nil {
-		return x.Start
-	}
-	return 0
-}
-
-func (x *VersionRecord) GetEnd() int64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-func (x *VersionRecord) GetSize() int64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *VersionRecord) GetUrl() string {
-	if x != nil {
-		return x.Url
-	}
-	return ""
-}
-
-func (x *VersionRecord) GetSha256() []byte {
-	if x != nil {
-		return x.Sha256
+		return x.Expired
 	}
 	return nil
 }
 
-func (x *VersionRecord) GetFormat() ChunkFormat {
-	if x != nil {
-		return x.Format
-	}
-	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
-}
-
-func (x *VersionRecord) GetPhase() uint32 {
-	if x != nil {
-		return x.Phase
-	}
-	return 0
-}
-
-func (x *VersionRecord) GetVisibleFrom() uint64 {
-	if x != nil {
-		return x.VisibleFrom
-	}
-	return 0
-}
-
-func (x *VersionRecord) GetReplacedAt() uint64 {
-	if x != nil {
-		return x.ReplacedAt
-	}
-	return 0
-}
-
-func (x *VersionRecord) GetExtraReplicas() uint32 {
+func (x *PlacementRecord) GetExtraReplicas() uint32 {
 	if x != nil {
 		return x.ExtraReplicas
 	}
 	return 0
 }
 
-func (x *VersionRecord) GetReplicas() []*ReplicaRecord {
+func (x *PlacementRecord) GetReplicas() []*ReplicaRecord {
 	if x != nil {
 		return x.Replicas
 	}
 	return nil
 }
 
-func (x *VersionRecord) GetRoot() []byte {
+func (x *PlacementRecord) GetSchedulerChecksObject() bool {
 	if x != nil {
-		return x.Root
+		return x.SchedulerChecksObject
 	}
-	return nil
-}
-
-func (x *VersionRecord) GetResolvedFormat() ChunkFormat {
-	if x != nil {
-		return x.ResolvedFormat
-	}
-	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
-}
-
-func (x *VersionRecord) GetPatch() *Patch {
-	if x != nil {
-		return x.Patch
-	}
-	return nil
-}
-
-func (x *VersionRecord) GetObjectState() ObjectState {
-	if x != nil {
-		return x.ObjectState
-	}
-	return ObjectState_OBJECT_STATE_UNSPECIFIED
+	return false
 }
 
 type ReplicaRecord struct {
@@ -1093,17 +569,13 @@ type ReplicaRecord struct {
 	SourceWorker uint32                 `protobuf:"varint,5,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
 	// For a version without a dataset: the size that this worker reported, minus VersionRecord.size.
 	SizeDifference int64 `protobuf:"zigzag64,6,opt,name=size_difference,json=sizeDifference,proto3" json:"size_difference,omitempty"`
-	// For a copy that a restore has recorded: see UnknownCopy.
-	FormerState ReplicaState `protobuf:"varint,7,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
-	// A hard link to another copy on the worker, which is charged for both.
-	Link          bool `protobuf:"varint,8,opt,name=link,proto3" json:"link,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +587,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[7]
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +600,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaRecord) GetWorker() uint32 {
@@ -1173,68 +645,32 @@ func (x *ReplicaRecord) GetSizeDifference() int64 {
 	return 0
 }
 
-func (x *ReplicaRecord) GetFormerState() ReplicaState {
-	if x != nil {
-		return x.FormerState
-	}
-	return ReplicaState_REPLICA_STATE_UNSPECIFIED
+// StagedEffect holds the data of the first EffectFragments.
+type StagedEffect struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	StagingId uint64                 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
+	Fragments [][]byte               `protobuf:"bytes,2,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	// The elapsed time of the last one.
+	StagedAtNanoseconds int64 `protobuf:"varint,3,opt,name=staged_at_nanoseconds,json=stagedAtNanoseconds,proto3" json:"staged_at_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
-func (x *ReplicaRecord) GetLink() bool {
-	if x != nil {
-		return x.Link
-	}
-	return false
-}
-
-type PendingChangeRecord struct {
-	state                       protoimpl.MessageState `protogen:"open.v1"`
-	Id                          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Dataset                     string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Priority                    ChangePriority         `protobuf:"varint,3,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
-	Started                     bool                   `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`
-	Adds                        []uint64               `protobuf:"varint,5,rep,packed,name=adds,proto3" json:"adds,omitempty"`
-	Removes                     []uint64               `protobuf:"varint,6,rep,packed,name=removes,proto3" json:"removes,omitempty"`
-	Dependencies                []uint64               `protobuf:"varint,7,rep,packed,name=dependencies,proto3" json:"dependencies,omitempty"`
-	SkippedCount                uint32                 `protobuf:"varint,8,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
-	SkipReason                  string                 `protobuf:"bytes,9,opt,name=skip_reason,json=skipReason,proto3" json:"skip_reason,omitempty"`
-	NewObjects                  bool                   `protobuf:"varint,10,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
-	Author                      string                 `protobuf:"bytes,11,opt,name=author,proto3" json:"author,omitempty"`
-	SubmittedAtUnixMilliseconds int64                  `protobuf:"varint,12,opt,name=submitted_at_unix_milliseconds,json=submittedAtUnixMilliseconds,proto3" json:"submitted_at_unix_milliseconds,omitempty"`
-	Reverts                     uint64                 `protobuf:"varint,13,opt,name=reverts,proto3" json:"reverts,omitempty"`
-	// Set if it superseded another change: the versions that its request replaced.
-	RevertTargets []*VersionRecord `protobuf:"bytes,14,rep,name=revert_targets,json=revertTargets,proto3" json:"revert_targets,omitempty"`
-	NeedsRows     bool             `protobuf:"varint,15,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
-	// A revert would have to restore part of a chunk.
-	Irreversible bool `protobuf:"varint,16,opt,name=irreversible,proto3" json:"irreversible,omitempty"`
-	// The keys whose contents the request determines, and those that the change alters.
-	RequestedRanges []*KeyRange `protobuf:"bytes,17,rep,name=requested_ranges,json=requestedRanges,proto3" json:"requested_ranges,omitempty"`
-	AlteredRanges   []*KeyRange `protobuf:"bytes,18,rep,name=altered_ranges,json=alteredRanges,proto3" json:"altered_ranges,omitempty"`
-	// It fails with a dependency, even one that it wholly replaces.
-	Conditional bool `protobuf:"varint,19,opt,name=conditional,proto3" json:"conditional,omitempty"`
-	// If not zero, it is a rerun, and must not remove this version or a newer one.
-	FirstProtectedVersion uint64 `protobuf:"varint,20,opt,name=first_protected_version,json=firstProtectedVersion,proto3" json:"first_protected_version,omitempty"`
-	// A restore may have discarded its cancellation, so it is not published yet.
-	Held          bool `protobuf:"varint,30,opt,name=held,proto3" json:"held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingChangeRecord) Reset() {
-	*x = PendingChangeRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+func (x *StagedEffect) Reset() {
+	*x = StagedEffect{}
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PendingChangeRecord) String() string {
+func (x *StagedEffect) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PendingChangeRecord) ProtoMessage() {}
+func (*StagedEffect) ProtoMessage() {}
 
-func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[8]
+func (x *StagedEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,726 +681,66 @@ func (x *PendingChangeRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PendingChangeRecord.ProtoReflect.Descriptor instead.
-func (*PendingChangeRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{8}
+// Deprecated: Use StagedEffect.ProtoReflect.Descriptor instead.
+func (*StagedEffect) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *PendingChangeRecord) GetId() uint64 {
+func (x *StagedEffect) GetStagingId() uint64 {
 	if x != nil {
-		return x.Id
+		return x.StagingId
 	}
 	return 0
 }
 
-func (x *PendingChangeRecord) GetDataset() string {
+func (x *StagedEffect) GetFragments() [][]byte {
 	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *PendingChangeRecord) GetPriority() ChangePriority {
-	if x != nil {
-		return x.Priority
-	}
-	return ChangePriority_CHANGE_PRIORITY_UNSPECIFIED
-}
-
-func (x *PendingChangeRecord) GetStarted() bool {
-	if x != nil {
-		return x.Started
-	}
-	return false
-}
-
-func (x *PendingChangeRecord) GetAdds() []uint64 {
-	if x != nil {
-		return x.Adds
+		return x.Fragments
 	}
 	return nil
 }
 
-func (x *PendingChangeRecord) GetRemoves() []uint64 {
+func (x *StagedEffect) GetStagedAtNanoseconds() int64 {
 	if x != nil {
-		return x.Removes
-	}
-	return nil
-}
-
-func (x *PendingChangeRecord) GetDependencies() []uint64 {
-	if x != nil {
-		return x.Dependencies
-	}
-	return nil
-}
-
-func (x *PendingChangeRecord) GetSkippedCount() uint32 {
-	if x != nil {
-		return x.SkippedCount
+		return x.StagedAtNanoseconds
 	}
 	return 0
-}
-
-func (x *PendingChangeRecord) GetSkipReason() string {
-	if x != nil {
-		return x.SkipReason
-	}
-	return ""
-}
-
-func (x *PendingChangeRecord) GetNewObjects() bool {
-	if x != nil {
-		return x.NewObjects
-	}
-	return false
-}
-
-func (x *PendingChangeRecord) GetAuthor() string {
-	if x != nil {
-		return x.Author
-	}
-	return ""
-}
-
-func (x *PendingChangeRecord) GetSubmittedAtUnixMilliseconds() int64 {
-	if x != nil {
-		return x.SubmittedAtUnixMilliseconds
-	}
-	return 0
-}
-
-func (x *PendingChangeRecord) GetReverts() uint64 {
-	if x != nil {
-		return x.Reverts
-	}
-	return 0
-}
-
-func (x *PendingChangeRecord) GetRevertTargets() []*VersionRecord {
-	if x != nil {
-		return x.RevertTargets
-	}
-	return nil
-}
-
-func (x *PendingChangeRecord) GetNeedsRows() bool {
-	if x != nil {
-		return x.NeedsRows
-	}
-	return false
-}
-
-func (x *PendingChangeRecord) GetIrreversible() bool {
-	if x != nil {
-		return x.Irreversible
-	}
-	return false
-}
-
-func (x *PendingChangeRecord) GetRequestedRanges() []*KeyRange {
-	if x != nil {
-		return x.RequestedRanges
-	}
-	return nil
-}
-
-func (x *PendingChangeRecord) GetAlteredRanges() []*KeyRange {
-	if x != nil {
-		return x.AlteredRanges
-	}
-	return nil
-}
-
-func (x *PendingChangeRecord) GetConditional() bool {
-	if x != nil {
-		return x.Conditional
-	}
-	return false
-}
-
-func (x *PendingChangeRecord) GetFirstProtectedVersion() uint64 {
-	if x != nil {
-		return x.FirstProtectedVersion
-	}
-	return 0
-}
-
-func (x *PendingChangeRecord) GetHeld() bool {
-	if x != nil {
-		return x.Held
-	}
-	return false
-}
-
-// TombstoneRecord lets the state recognize a request that repeats earlier contents.
-type TombstoneRecord struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Change  uint64                 `protobuf:"varint,2,opt,name=change,proto3" json:"change,omitempty"`
-	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// Orders the beginnings of uploads.
-	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// As in HistoryPosition.
-	UnixMicroseconds int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *TombstoneRecord) Reset() {
-	*x = TombstoneRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TombstoneRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TombstoneRecord) ProtoMessage() {}
-
-func (x *TombstoneRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TombstoneRecord.ProtoReflect.Descriptor instead.
-func (*TombstoneRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *TombstoneRecord) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *TombstoneRecord) GetChange() uint64 {
-	if x != nil {
-		return x.Change
-	}
-	return 0
-}
-
-func (x *TombstoneRecord) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *TombstoneRecord) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *TombstoneRecord) GetUnixMicroseconds() int64 {
-	if x != nil {
-		return x.UnixMicroseconds
-	}
-	return 0
-}
-
-// DeletionRecord holds the key ranges that a change emptied.
-type DeletionRecord struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Change  uint64                 `protobuf:"varint,1,opt,name=change,proto3" json:"change,omitempty"`
-	Dataset string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Ranges  []*KeyRange            `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// The last version issued at the submission and at the abort, if there was one.
-	SubmittedAt uint64 `protobuf:"varint,4,opt,name=submitted_at,json=submittedAt,proto3" json:"submitted_at,omitempty"`
-	AbortedAt   uint64 `protobuf:"varint,5,opt,name=aborted_at,json=abortedAt,proto3" json:"aborted_at,omitempty"`
-	// The aborted change that this one retries, or zero.
-	PreviousRun uint64 `protobuf:"varint,6,opt,name=previous_run,json=previousRun,proto3" json:"previous_run,omitempty"`
-	// Set for a deletion that found no chunk. It made no change, so change is a unique number from 2^63 on.
-	Beginning     *HistoryPosition `protobuf:"bytes,7,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeletionRecord) Reset() {
-	*x = DeletionRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeletionRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeletionRecord) ProtoMessage() {}
-
-func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
-func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *DeletionRecord) GetChange() uint64 {
-	if x != nil {
-		return x.Change
-	}
-	return 0
-}
-
-func (x *DeletionRecord) GetDataset() string {
-	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *DeletionRecord) GetRanges() []*KeyRange {
-	if x != nil {
-		return x.Ranges
-	}
-	return nil
-}
-
-func (x *DeletionRecord) GetSubmittedAt() uint64 {
-	if x != nil {
-		return x.SubmittedAt
-	}
-	return 0
-}
-
-func (x *DeletionRecord) GetAbortedAt() uint64 {
-	if x != nil {
-		return x.AbortedAt
-	}
-	return 0
-}
-
-func (x *DeletionRecord) GetPreviousRun() uint64 {
-	if x != nil {
-		return x.PreviousRun
-	}
-	return 0
-}
-
-func (x *DeletionRecord) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
-}
-
-type ReceiptRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyHigh       uint64                 `protobuf:"fixed64,1,opt,name=key_high,json=keyHigh,proto3" json:"key_high,omitempty"`
-	KeyLow        uint64                 `protobuf:"fixed64,2,opt,name=key_low,json=keyLow,proto3" json:"key_low,omitempty"`
-	RequestHash   uint64                 `protobuf:"fixed64,3,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
-	Change        uint64                 `protobuf:"varint,4,opt,name=change,proto3" json:"change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReceiptRecord) Reset() {
-	*x = ReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReceiptRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReceiptRecord) ProtoMessage() {}
-
-func (x *ReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReceiptRecord.ProtoReflect.Descriptor instead.
-func (*ReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ReceiptRecord) GetKeyHigh() uint64 {
-	if x != nil {
-		return x.KeyHigh
-	}
-	return 0
-}
-
-func (x *ReceiptRecord) GetKeyLow() uint64 {
-	if x != nil {
-		return x.KeyLow
-	}
-	return 0
-}
-
-func (x *ReceiptRecord) GetRequestHash() uint64 {
-	if x != nil {
-		return x.RequestHash
-	}
-	return 0
-}
-
-func (x *ReceiptRecord) GetChange() uint64 {
-	if x != nil {
-		return x.Change
-	}
-	return 0
-}
-
-// CallReceiptRecord is the first outcome of a call. Those of one owner are stored oldest first.
-type CallReceiptRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without cluster_id.
-	Call          *Call        `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Outcome       *CallOutcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CallReceiptRecord) Reset() {
-	*x = CallReceiptRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CallReceiptRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CallReceiptRecord) ProtoMessage() {}
-
-func (x *CallReceiptRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CallReceiptRecord.ProtoReflect.Descriptor instead.
-func (*CallReceiptRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *CallReceiptRecord) GetCall() *Call {
-	if x != nil {
-		return x.Call
-	}
-	return nil
-}
-
-func (x *CallReceiptRecord) GetOutcome() *CallOutcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return nil
-}
-
-// ChangeDetails describes an ended change.
-type ChangeDetails struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Status *Change                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	// An encoded ChangeContents, if the change became visible. Only a revert decodes it.
-	Contents      []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangeDetails) Reset() {
-	*x = ChangeDetails{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangeDetails) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangeDetails) ProtoMessage() {}
-
-func (x *ChangeDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangeDetails.ProtoReflect.Descriptor instead.
-func (*ChangeDetails) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *ChangeDetails) GetStatus() *Change {
-	if x != nil {
-		return x.Status
-	}
-	return nil
-}
-
-func (x *ChangeDetails) GetContents() []byte {
-	if x != nil {
-		return x.Contents
-	}
-	return nil
-}
-
-// ChangeContents has what a revert needs. Both lists are in key order.
-type ChangeContents struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// With start, end and sha256 only.
-	Added         []*VersionRecord `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
-	Removed       []*VersionRecord `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangeContents) Reset() {
-	*x = ChangeContents{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangeContents) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangeContents) ProtoMessage() {}
-
-func (x *ChangeContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangeContents.ProtoReflect.Descriptor instead.
-func (*ChangeContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ChangeContents) GetAdded() []*VersionRecord {
-	if x != nil {
-		return x.Added
-	}
-	return nil
-}
-
-func (x *ChangeContents) GetRemoved() []*VersionRecord {
-	if x != nil {
-		return x.Removed
-	}
-	return nil
-}
-
-// UploadRecord is an object in the origin that this cluster created.
-type UploadRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	// The restore epoch of its registration.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The elapsed time of its latest registration, or at which a reference ended.
-	UsedAtNanoseconds int64 `protobuf:"varint,4,opt,name=used_at_nanoseconds,json=usedAtNanoseconds,proto3" json:"used_at_nanoseconds,omitempty"`
-	// No change has named it since its latest registration.
-	AwaitsSubmission bool `protobuf:"varint,5,opt,name=awaits_submission,json=awaitsSubmission,proto3" json:"awaits_submission,omitempty"`
-	Collected        bool `protobuf:"varint,6,opt,name=collected,proto3" json:"collected,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *UploadRecord) Reset() {
-	*x = UploadRecord{}
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UploadRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UploadRecord) ProtoMessage() {}
-
-func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_checkpoint_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
-func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_checkpoint_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *UploadRecord) GetUrl() string {
-	if x != nil {
-		return x.Url
-	}
-	return ""
-}
-
-func (x *UploadRecord) GetSize() int64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *UploadRecord) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *UploadRecord) GetUsedAtNanoseconds() int64 {
-	if x != nil {
-		return x.UsedAtNanoseconds
-	}
-	return 0
-}
-
-func (x *UploadRecord) GetAwaitsSubmission() bool {
-	if x != nil {
-		return x.AwaitsSubmission
-	}
-	return false
-}
-
-func (x *UploadRecord) GetCollected() bool {
-	if x != nil {
-		return x.Collected
-	}
-	return false
 }
 
 var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xb4\x06\n" +
-	"\x10CheckpointRecord\x129\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xaf\x03\n" +
+	"\x10CheckpointRecord\x12B\n" +
+	"\acatalog\x18\x0e \x01(\v2&.chunksched.v1.CatalogCheckpointRecordH\x00R\acatalog\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
-	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x128\n" +
-	"\aversion\x18\x03 \x01(\v2\x1c.chunksched.v1.VersionRecordH\x00R\aversion\x12K\n" +
-	"\x0epending_change\x18\x04 \x01(\v2\".chunksched.v1.PendingChangeRecordH\x00R\rpendingChange\x12<\n" +
-	"\rrecent_change\x18\x05 \x01(\v2\x15.chunksched.v1.ChangeH\x00R\frecentChange\x121\n" +
-	"\aoutcome\x18\x06 \x01(\v2\x15.chunksched.v1.ChangeH\x00R\aoutcome\x128\n" +
-	"\areceipt\x18\a \x01(\v2\x1c.chunksched.v1.ReceiptRecordH\x00R\areceipt\x124\n" +
-	"\x06staged\x18\b \x01(\v2\x1a.chunksched.v1.StageChunksH\x00R\x06staged\x12\x12\n" +
-	"\x03end\x18\t \x01(\bH\x00R\x03end\x12>\n" +
-	"\ttombstone\x18\n" +
-	" \x01(\v2\x1e.chunksched.v1.TombstoneRecordH\x00R\ttombstone\x12;\n" +
-	"\bdeletion\x18\v \x01(\v2\x1d.chunksched.v1.DeletionRecordH\x00R\bdeletion\x12'\n" +
-	"\x0echange_details\x18\f \x01(\fH\x00R\rchangeDetails\x125\n" +
-	"\x06upload\x18\r \x01(\v2\x1b.chunksched.v1.UploadRecordH\x00R\x06upload\x12K\n" +
-	"\fcall_receipt\x18\x0f \x01(\v2 .chunksched.v1.CallReceiptRecordB\x04\x88\xb5\x18\x03H\x00R\vcallReceiptB\b\n" +
-	"\x06record\"\x9d\f\n" +
-	"\x10CheckpointHeader\x12\x1d\n" +
+	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x12>\n" +
+	"\tplacement\x18\x10 \x01(\v2\x1e.chunksched.v1.PlacementRecordH\x00R\tplacement\x12>\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
+	"unarchived\x18\x11 \x01(\v2\x1c.chunksched.v1.CatalogRecordH\x00R\n" +
+	"unarchived\x125\n" +
+	"\x06staged\x18\x12 \x01(\v2\x1b.chunksched.v1.StagedEffectH\x00R\x06staged\x12\x12\n" +
+	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
+	"\x06recordJ\x04\b\x03\x10\tJ\x04\b\n" +
+	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xd3\x03\n" +
+	"\x10CheckpointHeader\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1c\n" +
-	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12!\n" +
-	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12\x1f\n" +
-	"\vlast_change\x18\x06 \x01(\x04R\n" +
-	"lastChange\x12\x1f\n" +
+	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1f\n" +
 	"\vlast_worker\x18\a \x01(\rR\n" +
 	"lastWorker\x12#\n" +
-	"\rhistory_start\x18\b \x01(\x04R\fhistoryStart\x123\n" +
-	"\bsettings\x18\t \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12<\n" +
-	"\x1aheld_retention_nanoseconds\x18\n" +
-	" \x01(\x03R\x18heldRetentionNanoseconds\x12\x1d\n" +
-	"\n" +
-	"held_since\x18\v \x01(\x04R\theldSince\x12\x1c\n" +
-	"\trestoring\x18\f \x01(\bR\trestoring\x122\n" +
-	"\bdatasets\x18\r \x03(\v2\x16.chunksched.v1.DatasetR\bdatasets\x12#\n" +
-	"\rrevoked_nodes\x18\x0e \x03(\tR\frevokedNodes\x12\x1a\n" +
+	"\rhistory_start\x18\b \x01(\x04R\fhistoryStart\x12\x1c\n" +
+	"\trestoring\x18\f \x01(\bR\trestoring\x12\x1a\n" +
 	"\bgateways\x18\x0f \x03(\tR\bgateways\x12'\n" +
-	"\x0fsilent_gateways\x18\x10 \x03(\tR\x0esilentGateways\x12'\n" +
-	"\x0fproofs_required\x18\x11 \x01(\bR\x0eproofsRequired\x12/\n" +
+	"\x0fsilent_gateways\x18\x10 \x03(\tR\x0esilentGateways\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
-	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12+\n" +
-	"\x11dataset_deletions\x18\x14 \x03(\x04R\x10datasetDeletions\x12%\n" +
-	"\vlost_number\x18\x1d \x01(\x04B\x04\x88\xb5\x18\x03R\n" +
-	"lostNumber\x12<\n" +
-	"\x17dataset_key_generations\x18\x1e \x03(\x04B\x04\x88\xb5\x18\x03R\x15datasetKeyGenerations\x12>\n" +
-	"\x18dataset_explicit_formats\x18\x1f \x03(\bB\x04\x88\xb5\x18\x03R\x16datasetExplicitFormats\x12O\n" +
-	"\x11former_key_fields\x18Z \x03(\v2\x1d.chunksched.v1.FormerKeyFieldB\x04\x88\xb5\x18\x03R\x0fformerKeyFields\x128\n" +
-	"\x15last_ambiguous_change\x18( \x01(\x04B\x04\x88\xb5\x18\x03R\x13lastAmbiguousChange\x12-\n" +
-	"\x0fdrained_workers\x182 \x03(\tB\x04\x88\xb5\x18\x03R\x0edrainedWorkers\x12+\n" +
-	"\x0erestore_forced\x18< \x01(\bB\x04\x88\xb5\x18\x03R\rrestoreForced\x125\n" +
-	"\x13revocations_unknown\x18= \x01(\bB\x04\x88\xb5\x18\x03R\x12revocationsUnknown\x12E\n" +
-	"\repoch_changes\x18> \x03(\v2\x1a.chunksched.v1.EpochChangeB\x04\x88\xb5\x18\x03R\fepochChanges\x121\n" +
-	"\x11publishers_paused\x18? \x01(\bB\x04\x88\xb5\x18\x03R\x10publishersPaused\x12I\n" +
-	"\rrestore_start\x18F \x01(\v2\x1e.chunksched.v1.HistoryPositionB\x04\x88\xb5\x18\x03R\frestoreStart\x12E\n" +
-	"\vrestore_end\x18G \x01(\v2\x1e.chunksched.v1.HistoryPositionB\x04\x88\xb5\x18\x03R\n" +
-	"restoreEnd\x124\n" +
-	"\x13last_undated_change\x18H \x01(\x04B\x04\x88\xb5\x18\x03R\x11lastUndatedChange\"q\n" +
-	"\vEpochChange\x12'\n" +
-	"\x0fprevious_number\x18\x01 \x01(\x04R\x0epreviousNumber\x12!\n" +
-	"\ffirst_number\x18\x02 \x01(\x04R\vfirstNumber\x12\x16\n" +
-	"\x06raised\x18\x03 \x01(\bR\x06raised\"j\n" +
-	"\x0eFormerKeyField\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
-	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12!\n" +
-	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"U\n" +
+	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12'\n" +
+	"\x0fstarted_changes\x18\x15 \x03(\x04R\x0estartedChangesJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xec\x03\n" +
+	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xe6\x03\n" +
 	"\fWorkerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12?\n" +
 	"\fregistration\x18\x02 \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12 \n" +
@@ -1974,99 +750,26 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\rsuspect_since\x18\x06 \x01(\x04R\fsuspectSince\x12/\n" +
 	"\x13suspect_nanoseconds\x18\a \x01(\x03R\x12suspectNanoseconds\x12)\n" +
 	"\x10quarantine_count\x18\b \x01(\rR\x0fquarantineCount\x12I\n" +
-	"!quarantine_changed_at_nanoseconds\x18\t \x01(\x03R\x1equarantineChangedAtNanoseconds\x12E\n" +
-	"\x1cdrain_started_at_nanoseconds\x18\x14 \x01(\x03B\x04\x88\xb5\x18\x03R\x19drainStartedAtNanoseconds\"\xd2\x04\n" +
-	"\rVersionRecord\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x10\n" +
-	"\x03url\x18\x06 \x01(\tR\x03url\x12\x16\n" +
-	"\x06sha256\x18\a \x01(\fR\x06sha256\x122\n" +
-	"\x06format\x18\b \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x14\n" +
-	"\x05phase\x18\t \x01(\rR\x05phase\x12!\n" +
-	"\fvisible_from\x18\n" +
-	" \x01(\x04R\vvisibleFrom\x12\x1f\n" +
-	"\vreplaced_at\x18\v \x01(\x04R\n" +
-	"replacedAt\x12%\n" +
-	"\x0eextra_replicas\x18\f \x01(\rR\rextraReplicas\x128\n" +
-	"\breplicas\x18\r \x03(\v2\x1c.chunksched.v1.ReplicaRecordR\breplicas\x12\x12\n" +
-	"\x04root\x18\x0e \x01(\fR\x04root\x12C\n" +
-	"\x0fresolved_format\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x0eresolvedFormat\x12*\n" +
-	"\x05patch\x18\x10 \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12=\n" +
-	"\fobject_state\x18\x11 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\"\xd3\x02\n" +
+	"!quarantine_changed_at_nanoseconds\x18\t \x01(\x03R\x1equarantineChangedAtNanoseconds\x12?\n" +
+	"\x1cdrain_started_at_nanoseconds\x18\x14 \x01(\x03R\x19drainStartedAtNanoseconds\"\xfd\x01\n" +
+	"\x0fPlacementRecord\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
+	"\aexpired\x18\x02 \x01(\v2\x1d.chunksched.v1.CatalogVersionR\aexpired\x12%\n" +
+	"\x0eextra_replicas\x18\x03 \x01(\rR\rextraReplicas\x128\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1c.chunksched.v1.ReplicaRecordR\breplicas\x126\n" +
+	"\x17scheduler_checks_object\x18\x05 \x01(\bR\x15schedulerChecksObject\"\xf9\x01\n" +
 	"\rReplicaRecord\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12-\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x15.chunksched.v1.ReasonR\x06reason\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12#\n" +
-	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\x12-\n" +
-	"\x0fsize_difference\x18\x06 \x01(\x12B\x04\x88\xb5\x18\x03R\x0esizeDifference\x12D\n" +
-	"\fformer_state\x18\a \x01(\x0e2\x1b.chunksched.v1.ReplicaStateB\x04\x88\xb5\x18\x03R\vformerState\x12\x18\n" +
-	"\x04link\x18\b \x01(\bB\x04\x88\xb5\x18\x03R\x04link\"\xdc\x06\n" +
-	"\x13PendingChangeRecord\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\adataset\x18\x02 \x01(\tR\adataset\x129\n" +
-	"\bpriority\x18\x03 \x01(\x0e2\x1d.chunksched.v1.ChangePriorityR\bpriority\x12\x18\n" +
-	"\astarted\x18\x04 \x01(\bR\astarted\x12\x12\n" +
-	"\x04adds\x18\x05 \x03(\x04R\x04adds\x12\x18\n" +
-	"\aremoves\x18\x06 \x03(\x04R\aremoves\x12\"\n" +
-	"\fdependencies\x18\a \x03(\x04R\fdependencies\x12#\n" +
-	"\rskipped_count\x18\b \x01(\rR\fskippedCount\x12\x1f\n" +
-	"\vskip_reason\x18\t \x01(\tR\n" +
-	"skipReason\x12\x1f\n" +
-	"\vnew_objects\x18\n" +
-	" \x01(\bR\n" +
-	"newObjects\x12\x16\n" +
-	"\x06author\x18\v \x01(\tR\x06author\x12C\n" +
-	"\x1esubmitted_at_unix_milliseconds\x18\f \x01(\x03R\x1bsubmittedAtUnixMilliseconds\x12\x18\n" +
-	"\areverts\x18\r \x01(\x04R\areverts\x12C\n" +
-	"\x0erevert_targets\x18\x0e \x03(\v2\x1c.chunksched.v1.VersionRecordR\rrevertTargets\x12\x1d\n" +
+	"\rsource_worker\x18\x05 \x01(\rR\fsourceWorker\x12'\n" +
+	"\x0fsize_difference\x18\x06 \x01(\x12R\x0esizeDifferenceJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x7f\n" +
+	"\fStagedEffect\x12\x1d\n" +
 	"\n" +
-	"needs_rows\x18\x0f \x01(\bR\tneedsRows\x12\"\n" +
-	"\firreversible\x18\x10 \x01(\bR\firreversible\x12H\n" +
-	"\x10requested_ranges\x18\x11 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\x0frequestedRanges\x12D\n" +
-	"\x0ealtered_ranges\x18\x12 \x03(\v2\x17.chunksched.v1.KeyRangeB\x04\x88\xb5\x18\x03R\ralteredRanges\x12&\n" +
-	"\vconditional\x18\x13 \x01(\bB\x04\x88\xb5\x18\x03R\vconditional\x12<\n" +
-	"\x17first_protected_version\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\x15firstProtectedVersion\x12\x18\n" +
-	"\x04held\x18\x1e \x01(\bB\x04\x88\xb5\x18\x03R\x04held\"\xaa\x01\n" +
-	"\x0fTombstoneRecord\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06change\x18\x02 \x01(\x04R\x06change\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12 \n" +
-	"\bsequence\x18\x04 \x01(\x04B\x04\x88\xb5\x18\x03R\bsequence\x121\n" +
-	"\x11unix_microseconds\x18\x05 \x01(\x03B\x04\x88\xb5\x18\x03R\x10unixMicroseconds\"\x9c\x02\n" +
-	"\x0eDeletionRecord\x12\x16\n" +
-	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
-	"\adataset\x18\x02 \x01(\tR\adataset\x12/\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x17.chunksched.v1.KeyRangeR\x06ranges\x12!\n" +
-	"\fsubmitted_at\x18\x04 \x01(\x04R\vsubmittedAt\x12\x1d\n" +
-	"\n" +
-	"aborted_at\x18\x05 \x01(\x04R\tabortedAt\x12!\n" +
-	"\fprevious_run\x18\x06 \x01(\x04R\vpreviousRun\x12B\n" +
-	"\tbeginning\x18\a \x01(\v2\x1e.chunksched.v1.HistoryPositionB\x04\x88\xb5\x18\x03R\tbeginning\"~\n" +
-	"\rReceiptRecord\x12\x19\n" +
-	"\bkey_high\x18\x01 \x01(\x06R\akeyHigh\x12\x17\n" +
-	"\akey_low\x18\x02 \x01(\x06R\x06keyLow\x12!\n" +
-	"\frequest_hash\x18\x03 \x01(\x06R\vrequestHash\x12\x16\n" +
-	"\x06change\x18\x04 \x01(\x04R\x06change\"r\n" +
-	"\x11CallReceiptRecord\x12'\n" +
-	"\x04call\x18\x01 \x01(\v2\x13.chunksched.v1.CallR\x04call\x124\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\aoutcome\"Z\n" +
-	"\rChangeDetails\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
-	"\bcontents\x18\x02 \x01(\fR\bcontents\"|\n" +
-	"\x0eChangeContents\x122\n" +
-	"\x05added\x18\x01 \x03(\v2\x1c.chunksched.v1.VersionRecordR\x05added\x126\n" +
-	"\aremoved\x18\x02 \x03(\v2\x1c.chunksched.v1.VersionRecordR\aremoved\"\xc5\x01\n" +
-	"\fUploadRecord\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12.\n" +
-	"\x13used_at_nanoseconds\x18\x04 \x01(\x03R\x11usedAtNanoseconds\x12+\n" +
-	"\x11awaits_submission\x18\x05 \x01(\bR\x10awaitsSubmission\x12\x1c\n" +
-	"\tcollected\x18\x06 \x01(\bR\tcollectedBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"staging_id\x18\x01 \x01(\x04R\tstagingId\x12\x1c\n" +
+	"\tfragments\x18\x02 \x03(\fR\tfragments\x122\n" +
+	"\x15staged_at_nanoseconds\x18\x03 \x01(\x03R\x13stagedAtNanosecondsBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_checkpoint_proto_rawDescOnce sync.Once
@@ -2080,87 +783,42 @@ func file_chunksched_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_checkpoint_proto_rawDescData
 }
 
-var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_chunksched_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_chunksched_v1_checkpoint_proto_goTypes = []any{
-	(*CheckpointRecord)(nil),    // 0: chunksched.v1.CheckpointRecord
-	(*CheckpointHeader)(nil),    // 1: chunksched.v1.CheckpointHeader
-	(*EpochChange)(nil),         // 2: chunksched.v1.EpochChange
-	(*FormerKeyField)(nil),      // 3: chunksched.v1.FormerKeyField
-	(*CommitTime)(nil),          // 4: chunksched.v1.CommitTime
-	(*WorkerRecord)(nil),        // 5: chunksched.v1.WorkerRecord
-	(*VersionRecord)(nil),       // 6: chunksched.v1.VersionRecord
-	(*ReplicaRecord)(nil),       // 7: chunksched.v1.ReplicaRecord
-	(*PendingChangeRecord)(nil), // 8: chunksched.v1.PendingChangeRecord
-	(*TombstoneRecord)(nil),     // 9: chunksched.v1.TombstoneRecord
-	(*DeletionRecord)(nil),      // 10: chunksched.v1.DeletionRecord
-	(*ReceiptRecord)(nil),       // 11: chunksched.v1.ReceiptRecord
-	(*CallReceiptRecord)(nil),   // 12: chunksched.v1.CallReceiptRecord
-	(*ChangeDetails)(nil),       // 13: chunksched.v1.ChangeDetails
-	(*ChangeContents)(nil),      // 14: chunksched.v1.ChangeContents
-	(*UploadRecord)(nil),        // 15: chunksched.v1.UploadRecord
-	(*Change)(nil),              // 16: chunksched.v1.Change
-	(*StageChunks)(nil),         // 17: chunksched.v1.StageChunks
-	(*Settings)(nil),            // 18: chunksched.v1.Settings
-	(*Dataset)(nil),             // 19: chunksched.v1.Dataset
-	(*HistoryPosition)(nil),     // 20: chunksched.v1.HistoryPosition
-	(*Registration)(nil),        // 21: chunksched.v1.Registration
-	(*WorkerStatus)(nil),        // 22: chunksched.v1.WorkerStatus
-	(ChunkFormat)(0),            // 23: chunksched.v1.ChunkFormat
-	(*Patch)(nil),               // 24: chunksched.v1.Patch
-	(ObjectState)(0),            // 25: chunksched.v1.ObjectState
-	(ReplicaState)(0),           // 26: chunksched.v1.ReplicaState
-	(Reason)(0),                 // 27: chunksched.v1.Reason
-	(ChangePriority)(0),         // 28: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),            // 29: chunksched.v1.KeyRange
-	(*Call)(nil),                // 30: chunksched.v1.Call
-	(*CallOutcome)(nil),         // 31: chunksched.v1.CallOutcome
+	(*CheckpointRecord)(nil),        // 0: chunksched.v1.CheckpointRecord
+	(*CheckpointHeader)(nil),        // 1: chunksched.v1.CheckpointHeader
+	(*CommitTime)(nil),              // 2: chunksched.v1.CommitTime
+	(*WorkerRecord)(nil),            // 3: chunksched.v1.WorkerRecord
+	(*PlacementRecord)(nil),         // 4: chunksched.v1.PlacementRecord
+	(*ReplicaRecord)(nil),           // 5: chunksched.v1.ReplicaRecord
+	(*StagedEffect)(nil),            // 6: chunksched.v1.StagedEffect
+	(*CatalogCheckpointRecord)(nil), // 7: chunksched.v1.CatalogCheckpointRecord
+	(*CatalogRecord)(nil),           // 8: chunksched.v1.CatalogRecord
+	(*Registration)(nil),            // 9: chunksched.v1.Registration
+	(*WorkerStatus)(nil),            // 10: chunksched.v1.WorkerStatus
+	(*CatalogVersion)(nil),          // 11: chunksched.v1.CatalogVersion
+	(ReplicaState)(0),               // 12: chunksched.v1.ReplicaState
+	(Reason)(0),                     // 13: chunksched.v1.Reason
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
-	1,  // 0: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
-	5,  // 1: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
-	6,  // 2: chunksched.v1.CheckpointRecord.version:type_name -> chunksched.v1.VersionRecord
-	8,  // 3: chunksched.v1.CheckpointRecord.pending_change:type_name -> chunksched.v1.PendingChangeRecord
-	16, // 4: chunksched.v1.CheckpointRecord.recent_change:type_name -> chunksched.v1.Change
-	16, // 5: chunksched.v1.CheckpointRecord.outcome:type_name -> chunksched.v1.Change
-	11, // 6: chunksched.v1.CheckpointRecord.receipt:type_name -> chunksched.v1.ReceiptRecord
-	17, // 7: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StageChunks
-	9,  // 8: chunksched.v1.CheckpointRecord.tombstone:type_name -> chunksched.v1.TombstoneRecord
-	10, // 9: chunksched.v1.CheckpointRecord.deletion:type_name -> chunksched.v1.DeletionRecord
-	15, // 10: chunksched.v1.CheckpointRecord.upload:type_name -> chunksched.v1.UploadRecord
-	12, // 11: chunksched.v1.CheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceiptRecord
-	18, // 12: chunksched.v1.CheckpointHeader.settings:type_name -> chunksched.v1.Settings
-	19, // 13: chunksched.v1.CheckpointHeader.datasets:type_name -> chunksched.v1.Dataset
-	4,  // 14: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
-	3,  // 15: chunksched.v1.CheckpointHeader.former_key_fields:type_name -> chunksched.v1.FormerKeyField
-	2,  // 16: chunksched.v1.CheckpointHeader.epoch_changes:type_name -> chunksched.v1.EpochChange
-	20, // 17: chunksched.v1.CheckpointHeader.restore_start:type_name -> chunksched.v1.HistoryPosition
-	20, // 18: chunksched.v1.CheckpointHeader.restore_end:type_name -> chunksched.v1.HistoryPosition
-	21, // 19: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	22, // 20: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	23, // 21: chunksched.v1.VersionRecord.format:type_name -> chunksched.v1.ChunkFormat
-	7,  // 22: chunksched.v1.VersionRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	23, // 23: chunksched.v1.VersionRecord.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	24, // 24: chunksched.v1.VersionRecord.patch:type_name -> chunksched.v1.Patch
-	25, // 25: chunksched.v1.VersionRecord.object_state:type_name -> chunksched.v1.ObjectState
-	26, // 26: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	27, // 27: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	26, // 28: chunksched.v1.ReplicaRecord.former_state:type_name -> chunksched.v1.ReplicaState
-	28, // 29: chunksched.v1.PendingChangeRecord.priority:type_name -> chunksched.v1.ChangePriority
-	6,  // 30: chunksched.v1.PendingChangeRecord.revert_targets:type_name -> chunksched.v1.VersionRecord
-	29, // 31: chunksched.v1.PendingChangeRecord.requested_ranges:type_name -> chunksched.v1.KeyRange
-	29, // 32: chunksched.v1.PendingChangeRecord.altered_ranges:type_name -> chunksched.v1.KeyRange
-	29, // 33: chunksched.v1.DeletionRecord.ranges:type_name -> chunksched.v1.KeyRange
-	20, // 34: chunksched.v1.DeletionRecord.beginning:type_name -> chunksched.v1.HistoryPosition
-	30, // 35: chunksched.v1.CallReceiptRecord.call:type_name -> chunksched.v1.Call
-	31, // 36: chunksched.v1.CallReceiptRecord.outcome:type_name -> chunksched.v1.CallOutcome
-	16, // 37: chunksched.v1.ChangeDetails.status:type_name -> chunksched.v1.Change
-	6,  // 38: chunksched.v1.ChangeContents.added:type_name -> chunksched.v1.VersionRecord
-	6,  // 39: chunksched.v1.ChangeContents.removed:type_name -> chunksched.v1.VersionRecord
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	7,  // 0: chunksched.v1.CheckpointRecord.catalog:type_name -> chunksched.v1.CatalogCheckpointRecord
+	1,  // 1: chunksched.v1.CheckpointRecord.header:type_name -> chunksched.v1.CheckpointHeader
+	3,  // 2: chunksched.v1.CheckpointRecord.worker:type_name -> chunksched.v1.WorkerRecord
+	4,  // 3: chunksched.v1.CheckpointRecord.placement:type_name -> chunksched.v1.PlacementRecord
+	8,  // 4: chunksched.v1.CheckpointRecord.unarchived:type_name -> chunksched.v1.CatalogRecord
+	6,  // 5: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StagedEffect
+	2,  // 6: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
+	9,  // 7: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	10, // 8: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	11, // 9: chunksched.v1.PlacementRecord.expired:type_name -> chunksched.v1.CatalogVersion
+	5,  // 10: chunksched.v1.PlacementRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	12, // 11: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	13, // 12: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -2172,20 +830,13 @@ func file_chunksched_v1_checkpoint_proto_init() {
 	file_chunksched_v1_log_proto_init()
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_checkpoint_proto_msgTypes[0].OneofWrappers = []any{
+		(*CheckpointRecord_Catalog)(nil),
 		(*CheckpointRecord_Header)(nil),
 		(*CheckpointRecord_Worker)(nil),
-		(*CheckpointRecord_Version)(nil),
-		(*CheckpointRecord_PendingChange)(nil),
-		(*CheckpointRecord_RecentChange)(nil),
-		(*CheckpointRecord_Outcome)(nil),
-		(*CheckpointRecord_Receipt)(nil),
+		(*CheckpointRecord_Placement)(nil),
+		(*CheckpointRecord_Unarchived)(nil),
 		(*CheckpointRecord_Staged)(nil),
 		(*CheckpointRecord_End)(nil),
-		(*CheckpointRecord_Tombstone)(nil),
-		(*CheckpointRecord_Deletion)(nil),
-		(*CheckpointRecord_ChangeDetails)(nil),
-		(*CheckpointRecord_Upload)(nil),
-		(*CheckpointRecord_CallReceipt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2193,7 +844,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_checkpoint_proto_rawDesc), len(file_chunksched_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

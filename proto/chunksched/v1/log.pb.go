@@ -61,32 +61,24 @@ const (
 	OperationKind_OPERATION_KIND_START_CHANGE OperationKind = 18
 	// change: releases its replicas to an older change.
 	OperationKind_OPERATION_KIND_SUSPEND_CHANGE OperationKind = 19
+	// change: it has its floors and its checks, and can from now on neither fail nor be cancelled.
+	OperationKind_OPERATION_KIND_DECIDE_CHANGE OperationKind = 32
+	// change: its decision is archived, and it has its floors.
 	OperationKind_OPERATION_KIND_PUBLISH_CHANGE OperationKind = 20
 	// change, message.
 	OperationKind_OPERATION_KIND_FAIL_CHANGE OperationKind = 21
 	// Ends the period in which a lowered retention keeps its old value.
 	OperationKind_OPERATION_KIND_END_RETENTION_HOLD OperationKind = 22
-	// applied: moves to an epoch above that number's, during a restore.
-	OperationKind_OPERATION_KIND_RAISE_EPOCH OperationKind = 23
-	// Inventories have rebuilt the replica records after a restore. amount: positive if revocations may
-	// be missing. applied: the first number whose replaced versions gateways still retain, or 0 if unknown.
+	// Inventories have rebuilt the replica records after a recovery.
 	OperationKind_OPERATION_KIND_END_RESTORE OperationKind = 24
 	// worker: ends a drain that only the worker has asked for.
 	OperationKind_OPERATION_KIND_UNDRAIN_WORKER OperationKind = 25
-	// version, root, format: completes the description of the version's bytes. An object_state
-	// means that only holders vouch for the root, so that a scheduler must hash the object.
+	// version, root, format: what a scheduler has computed from bytes with the version's SHA-256.
 	OperationKind_OPERATION_KIND_SET_ROOT OperationKind = 26
 	// version, object_state.
 	OperationKind_OPERATION_KIND_SET_OBJECT_STATE OperationKind = 27
 	// worker, message (empty ends the quarantine), amount (its quarantines so far).
 	OperationKind_OPERATION_KIND_SET_QUARANTINE OperationKind = 28
-	// Gateways accept no unproven read of a version with a root, and no version
-	// becomes visible without one. It cannot be undone.
-	OperationKind_OPERATION_KIND_REQUIRE_PROOFS OperationKind = 29
-	// version, root: a scheduler has computed another root from bytes with the version's SHA-256.
-	OperationKind_OPERATION_KIND_REPLACE_ROOT OperationKind = 30
-	// version, worker: an assigned replica whose link has failed gets a charge of its own.
-	OperationKind_OPERATION_KIND_CHARGE_LINK OperationKind = 31
 )
 
 // Enum value maps for OperationKind.
@@ -112,18 +104,15 @@ var (
 		17: "OPERATION_KIND_SET_EXTRA_REPLICAS",
 		18: "OPERATION_KIND_START_CHANGE",
 		19: "OPERATION_KIND_SUSPEND_CHANGE",
+		32: "OPERATION_KIND_DECIDE_CHANGE",
 		20: "OPERATION_KIND_PUBLISH_CHANGE",
 		21: "OPERATION_KIND_FAIL_CHANGE",
 		22: "OPERATION_KIND_END_RETENTION_HOLD",
-		23: "OPERATION_KIND_RAISE_EPOCH",
 		24: "OPERATION_KIND_END_RESTORE",
 		25: "OPERATION_KIND_UNDRAIN_WORKER",
 		26: "OPERATION_KIND_SET_ROOT",
 		27: "OPERATION_KIND_SET_OBJECT_STATE",
 		28: "OPERATION_KIND_SET_QUARANTINE",
-		29: "OPERATION_KIND_REQUIRE_PROOFS",
-		30: "OPERATION_KIND_REPLACE_ROOT",
-		31: "OPERATION_KIND_CHARGE_LINK",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -146,18 +135,15 @@ var (
 		"OPERATION_KIND_SET_EXTRA_REPLICAS": 17,
 		"OPERATION_KIND_START_CHANGE":       18,
 		"OPERATION_KIND_SUSPEND_CHANGE":     19,
+		"OPERATION_KIND_DECIDE_CHANGE":      32,
 		"OPERATION_KIND_PUBLISH_CHANGE":     20,
 		"OPERATION_KIND_FAIL_CHANGE":        21,
 		"OPERATION_KIND_END_RETENTION_HOLD": 22,
-		"OPERATION_KIND_RAISE_EPOCH":        23,
 		"OPERATION_KIND_END_RESTORE":        24,
 		"OPERATION_KIND_UNDRAIN_WORKER":     25,
 		"OPERATION_KIND_SET_ROOT":           26,
 		"OPERATION_KIND_SET_OBJECT_STATE":   27,
 		"OPERATION_KIND_SET_QUARANTINE":     28,
-		"OPERATION_KIND_REQUIRE_PROOFS":     29,
-		"OPERATION_KIND_REPLACE_ROOT":       30,
-		"OPERATION_KIND_CHARGE_LINK":        31,
 	}
 )
 
@@ -190,43 +176,27 @@ func (OperationKind) EnumDescriptor() ([]byte, []int) {
 
 // Command is one entry of the replicated log. This is a stored format: field
 // numbers are never reused.
-//
-// Every field, operation kind and rule that a release adds starts at a new command
-// version, and has no effect until that version is committed.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without one, it only carries archived_sequence.
+	//
 	// Types that are valid to be assigned to Command:
 	//
 	//	*Command_Initialize
 	//	*Command_Cycle
 	//	*Command_Barrier
-	//	*Command_SubmitChanges
-	//	*Command_StageChunks
-	//	*Command_CancelChange
-	//	*Command_CreateDataset
-	//	*Command_UpdateDataset
-	//	*Command_UpdateSettings
-	//	*Command_SetDraining
 	//	*Command_MarkDead
-	//	*Command_RevokeNode
-	//	*Command_DeleteDataset
-	//	*Command_RegisterUpload
-	//	*Command_CollectUploads
-	//	*Command_ForgetUploads
-	//	*Command_RecordOutcome
+	//	*Command_Effects
+	//	*Command_StageEffect
 	Command isCommand_Command `protobuf_oneof:"command"`
-	// The ranges that submit_changes empties are remembered. An entry without this
-	// field is replayed with its original results.
-	RecordsDeletions bool `protobuf:"varint,13,opt,name=records_deletions,json=recordsDeletions,proto3" json:"records_deletions,omitempty"`
-	// Raises the committed command version before this command is applied. The leader
-	// sets it once every scheduler applies that version. An older scheduler stops here.
+	// Set in the entry from which a command version applies. An older scheduler stops here.
 	CommandVersion uint32 `protobuf:"varint,14,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
 	// The leader's wall clock, for display. No rule reads it.
 	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
-	// Set if an API call proposed the command.
-	Call          *Call `protobuf:"bytes,20,opt,name=call,proto3" json:"call,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The archive has the catalog's records up to this one. That takes effect first, even if the command is refused.
+	ArchivedSequence uint64 `protobuf:"varint,24,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -293,69 +263,6 @@ func (x *Command) GetBarrier() *Barrier {
 	return nil
 }
 
-func (x *Command) GetSubmitChanges() *SubmitChanges {
-	if x != nil {
-		if x, ok := x.Command.(*Command_SubmitChanges); ok {
-			return x.SubmitChanges
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetStageChunks() *StageChunks {
-	if x != nil {
-		if x, ok := x.Command.(*Command_StageChunks); ok {
-			return x.StageChunks
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetCancelChange() *CancelChange {
-	if x != nil {
-		if x, ok := x.Command.(*Command_CancelChange); ok {
-			return x.CancelChange
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetCreateDataset() *Dataset {
-	if x != nil {
-		if x, ok := x.Command.(*Command_CreateDataset); ok {
-			return x.CreateDataset
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetUpdateDataset() *Dataset {
-	if x != nil {
-		if x, ok := x.Command.(*Command_UpdateDataset); ok {
-			return x.UpdateDataset
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetUpdateSettings() *Settings {
-	if x != nil {
-		if x, ok := x.Command.(*Command_UpdateSettings); ok {
-			return x.UpdateSettings
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetSetDraining() *SetDraining {
-	if x != nil {
-		if x, ok := x.Command.(*Command_SetDraining); ok {
-			return x.SetDraining
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetMarkDead() *MarkDead {
 	if x != nil {
 		if x, ok := x.Command.(*Command_MarkDead); ok {
@@ -365,65 +272,22 @@ func (x *Command) GetMarkDead() *MarkDead {
 	return nil
 }
 
-func (x *Command) GetRevokeNode() *RevokeNode {
+func (x *Command) GetEffects() *CatalogEffects {
 	if x != nil {
-		if x, ok := x.Command.(*Command_RevokeNode); ok {
-			return x.RevokeNode
+		if x, ok := x.Command.(*Command_Effects); ok {
+			return x.Effects
 		}
 	}
 	return nil
 }
 
-func (x *Command) GetDeleteDataset() *DeleteDataset {
+func (x *Command) GetStageEffect() *EffectFragment {
 	if x != nil {
-		if x, ok := x.Command.(*Command_DeleteDataset); ok {
-			return x.DeleteDataset
+		if x, ok := x.Command.(*Command_StageEffect); ok {
+			return x.StageEffect
 		}
 	}
 	return nil
-}
-
-func (x *Command) GetRegisterUpload() *RegisterUpload {
-	if x != nil {
-		if x, ok := x.Command.(*Command_RegisterUpload); ok {
-			return x.RegisterUpload
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetCollectUploads() *CollectUploads {
-	if x != nil {
-		if x, ok := x.Command.(*Command_CollectUploads); ok {
-			return x.CollectUploads
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetForgetUploads() *NameList {
-	if x != nil {
-		if x, ok := x.Command.(*Command_ForgetUploads); ok {
-			return x.ForgetUploads
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetRecordOutcome() *CallOutcome {
-	if x != nil {
-		if x, ok := x.Command.(*Command_RecordOutcome); ok {
-			return x.RecordOutcome
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetRecordsDeletions() bool {
-	if x != nil {
-		return x.RecordsDeletions
-	}
-	return false
 }
 
 func (x *Command) GetCommandVersion() uint32 {
@@ -440,11 +304,11 @@ func (x *Command) GetUnixMilliseconds() int64 {
 	return 0
 }
 
-func (x *Command) GetCall() *Call {
+func (x *Command) GetArchivedSequence() uint64 {
 	if x != nil {
-		return x.Call
+		return x.ArchivedSequence
 	}
-	return nil
+	return 0
 }
 
 type isCommand_Command interface {
@@ -463,64 +327,16 @@ type Command_Barrier struct {
 	Barrier *Barrier `protobuf:"bytes,3,opt,name=barrier,proto3,oneof"`
 }
 
-type Command_SubmitChanges struct {
-	SubmitChanges *SubmitChanges `protobuf:"bytes,4,opt,name=submit_changes,json=submitChanges,proto3,oneof"`
-}
-
-type Command_StageChunks struct {
-	StageChunks *StageChunks `protobuf:"bytes,5,opt,name=stage_chunks,json=stageChunks,proto3,oneof"`
-}
-
-type Command_CancelChange struct {
-	CancelChange *CancelChange `protobuf:"bytes,6,opt,name=cancel_change,json=cancelChange,proto3,oneof"`
-}
-
-type Command_CreateDataset struct {
-	CreateDataset *Dataset `protobuf:"bytes,7,opt,name=create_dataset,json=createDataset,proto3,oneof"`
-}
-
-type Command_UpdateDataset struct {
-	// Changes the replica floor.
-	UpdateDataset *Dataset `protobuf:"bytes,8,opt,name=update_dataset,json=updateDataset,proto3,oneof"`
-}
-
-type Command_UpdateSettings struct {
-	// Holds the changed keys only.
-	UpdateSettings *Settings `protobuf:"bytes,9,opt,name=update_settings,json=updateSettings,proto3,oneof"`
-}
-
-type Command_SetDraining struct {
-	SetDraining *SetDraining `protobuf:"bytes,10,opt,name=set_draining,json=setDraining,proto3,oneof"`
-}
-
 type Command_MarkDead struct {
 	MarkDead *MarkDead `protobuf:"bytes,11,opt,name=mark_dead,json=markDead,proto3,oneof"`
 }
 
-type Command_RevokeNode struct {
-	RevokeNode *RevokeNode `protobuf:"bytes,12,opt,name=revoke_node,json=revokeNode,proto3,oneof"`
+type Command_Effects struct {
+	Effects *CatalogEffects `protobuf:"bytes,22,opt,name=effects,proto3,oneof"`
 }
 
-type Command_DeleteDataset struct {
-	DeleteDataset *DeleteDataset `protobuf:"bytes,16,opt,name=delete_dataset,json=deleteDataset,proto3,oneof"`
-}
-
-type Command_RegisterUpload struct {
-	RegisterUpload *RegisterUpload `protobuf:"bytes,17,opt,name=register_upload,json=registerUpload,proto3,oneof"`
-}
-
-type Command_CollectUploads struct {
-	CollectUploads *CollectUploads `protobuf:"bytes,18,opt,name=collect_uploads,json=collectUploads,proto3,oneof"`
-}
-
-type Command_ForgetUploads struct {
-	// The URLs of collected uploads that the origin has deleted.
-	ForgetUploads *NameList `protobuf:"bytes,19,opt,name=forget_uploads,json=forgetUploads,proto3,oneof"`
-}
-
-type Command_RecordOutcome struct {
-	// Stores an outcome of call that the leader has determined.
-	RecordOutcome *CallOutcome `protobuf:"bytes,21,opt,name=record_outcome,json=recordOutcome,proto3,oneof"`
+type Command_StageEffect struct {
+	StageEffect *EffectFragment `protobuf:"bytes,23,opt,name=stage_effect,json=stageEffect,proto3,oneof"`
 }
 
 func (*Command_Initialize) isCommand_Command() {}
@@ -529,36 +345,13 @@ func (*Command_Cycle) isCommand_Command() {}
 
 func (*Command_Barrier) isCommand_Command() {}
 
-func (*Command_SubmitChanges) isCommand_Command() {}
-
-func (*Command_StageChunks) isCommand_Command() {}
-
-func (*Command_CancelChange) isCommand_Command() {}
-
-func (*Command_CreateDataset) isCommand_Command() {}
-
-func (*Command_UpdateDataset) isCommand_Command() {}
-
-func (*Command_UpdateSettings) isCommand_Command() {}
-
-func (*Command_SetDraining) isCommand_Command() {}
-
 func (*Command_MarkDead) isCommand_Command() {}
 
-func (*Command_RevokeNode) isCommand_Command() {}
+func (*Command_Effects) isCommand_Command() {}
 
-func (*Command_DeleteDataset) isCommand_Command() {}
+func (*Command_StageEffect) isCommand_Command() {}
 
-func (*Command_RegisterUpload) isCommand_Command() {}
-
-func (*Command_CollectUploads) isCommand_Command() {}
-
-func (*Command_ForgetUploads) isCommand_Command() {}
-
-func (*Command_RecordOutcome) isCommand_Command() {}
-
-// Barrier proves that a leader is in office. It takes a number only if it
-// removes a gateway from the list, or skips numbers.
+// Barrier proves that a leader is in office.
 type Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest batch of each scheduler that the leader had received.
@@ -578,18 +371,8 @@ type Barrier struct {
 	// Workers that a gateway reports as unreachable and a scheduler reaches, set in a
 	// periodic barrier. Only the cores read them.
 	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
-	// A number that a gateway had reported before this barrier was proposed. If the
-	// state has not reached it, the schedulers have lost commits.
-	GatewayNumber uint64 `protobuf:"varint,20,opt,name=gateway_number,json=gatewayNumber,proto3" json:"gateway_number,omitempty"`
-	// The barrier acknowledges no gateway's report. Only the cores read it.
-	AwaitsGateways bool `protobuf:"varint,21,opt,name=awaits_gateways,json=awaitsGateways,proto3" json:"awaits_gateways,omitempty"`
-	// The snapshot gateway_number had other contents on that gateway, which shows a loss too.
-	GatewayDiffers bool `protobuf:"varint,22,opt,name=gateway_differs,json=gatewayDiffers,proto3" json:"gateway_differs,omitempty"`
-	// The leader's time, if the schedulers may have lost commits. Numbers and IDs then
-	// continue from that time's counter, above those of every lost commit.
-	SkipUnixMilliseconds int64 `protobuf:"varint,23,opt,name=skip_unix_milliseconds,json=skipUnixMilliseconds,proto3" json:"skip_unix_milliseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -685,66 +468,28 @@ func (x *Barrier) GetDisputedWorkers() []uint32 {
 	return nil
 }
 
-func (x *Barrier) GetGatewayNumber() uint64 {
-	if x != nil {
-		return x.GatewayNumber
-	}
-	return 0
-}
-
-func (x *Barrier) GetAwaitsGateways() bool {
-	if x != nil {
-		return x.AwaitsGateways
-	}
-	return false
-}
-
-func (x *Barrier) GetGatewayDiffers() bool {
-	if x != nil {
-		return x.GatewayDiffers
-	}
-	return false
-}
-
-func (x *Barrier) GetSkipUnixMilliseconds() int64 {
-	if x != nil {
-		return x.SkipUnixMilliseconds
-	}
-	return 0
-}
-
-// SubmitChanges accepts or refuses each request separately, in order.
-type SubmitChanges struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Requests []*ChangeRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	// If not zero, the single request also has the contents staged under this ID.
-	StagingId uint64 `protobuf:"varint,2,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
-	// The number of StageChunks entries that must have been applied.
-	StagedPartCount uint32 `protobuf:"varint,3,opt,name=staged_part_count,json=stagedPartCount,proto3" json:"staged_part_count,omitempty"`
-	// The name in the submitter's certificate.
-	Author string `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
-	// For each request, the key of its call receipt. It is empty if the request has no identity.
-	ReceiptKeys [][]byte `protobuf:"bytes,5,rep,name=receipt_keys,json=receiptKeys,proto3" json:"receipt_keys,omitempty"`
-	// For each request, its refusal by the scheduler that received it, or an empty outcome. Empty if it refused none.
-	Refusals      []*CallOutcome `protobuf:"bytes,6,rep,name=refusals,proto3" json:"refusals,omitempty"`
+// CatalogEffects applies or refuses each effect separately, in order.
+type CatalogEffects struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effects       []*CatalogEffect       `protobuf:"bytes,1,rep,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SubmitChanges) Reset() {
-	*x = SubmitChanges{}
+func (x *CatalogEffects) Reset() {
+	*x = CatalogEffects{}
 	mi := &file_chunksched_v1_log_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SubmitChanges) String() string {
+func (x *CatalogEffects) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SubmitChanges) ProtoMessage() {}
+func (*CatalogEffects) ProtoMessage() {}
 
-func (x *SubmitChanges) ProtoReflect() protoreflect.Message {
+func (x *CatalogEffects) ProtoReflect() protoreflect.Message {
 	mi := &file_chunksched_v1_log_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -756,81 +501,44 @@ func (x *SubmitChanges) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SubmitChanges.ProtoReflect.Descriptor instead.
-func (*SubmitChanges) Descriptor() ([]byte, []int) {
+// Deprecated: Use CatalogEffects.ProtoReflect.Descriptor instead.
+func (*CatalogEffects) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *SubmitChanges) GetRequests() []*ChangeRequest {
+func (x *CatalogEffects) GetEffects() []*CatalogEffect {
 	if x != nil {
-		return x.Requests
+		return x.Effects
 	}
 	return nil
 }
 
-func (x *SubmitChanges) GetStagingId() uint64 {
-	if x != nil {
-		return x.StagingId
-	}
-	return 0
-}
-
-func (x *SubmitChanges) GetStagedPartCount() uint32 {
-	if x != nil {
-		return x.StagedPartCount
-	}
-	return 0
-}
-
-func (x *SubmitChanges) GetAuthor() string {
-	if x != nil {
-		return x.Author
-	}
-	return ""
-}
-
-func (x *SubmitChanges) GetReceiptKeys() [][]byte {
-	if x != nil {
-		return x.ReceiptKeys
-	}
-	return nil
-}
-
-func (x *SubmitChanges) GetRefusals() []*CallOutcome {
-	if x != nil {
-		return x.Refusals
-	}
-	return nil
-}
-
-// StageChunks holds part of a large change until SubmitChanges names it.
-type StageChunks struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	StagingId uint64                 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
-	// Only the repeated fields are set.
-	Part *ChangeRequest `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
-	// The elapsed time at which the parts so far are discarded. Zero selects the end of the term.
-	ExpiresAtNanoseconds int64 `protobuf:"varint,3,opt,name=expires_at_nanoseconds,json=expiresAtNanoseconds,proto3" json:"expires_at_nanoseconds,omitempty"`
-	// The number of earlier parts. With expires_at_nanoseconds, a repetition has no effect.
-	PartIndex     uint32 `protobuf:"varint,4,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+// EffectFragment is part of an encoded CatalogEffect that is too large for one entry. The
+// last one applies it, if all were committed in order. A repeated fragment has no effect.
+type EffectFragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StagingId     uint64                 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Last          bool                   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StageChunks) Reset() {
-	*x = StageChunks{}
+func (x *EffectFragment) Reset() {
+	*x = EffectFragment{}
 	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StageChunks) String() string {
+func (x *EffectFragment) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StageChunks) ProtoMessage() {}
+func (*EffectFragment) ProtoMessage() {}
 
-func (x *StageChunks) ProtoReflect() protoreflect.Message {
+func (x *EffectFragment) ProtoReflect() protoreflect.Message {
 	mi := &file_chunksched_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -842,195 +550,37 @@ func (x *StageChunks) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StageChunks.ProtoReflect.Descriptor instead.
-func (*StageChunks) Descriptor() ([]byte, []int) {
+// Deprecated: Use EffectFragment.ProtoReflect.Descriptor instead.
+func (*EffectFragment) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *StageChunks) GetStagingId() uint64 {
+func (x *EffectFragment) GetStagingId() uint64 {
 	if x != nil {
 		return x.StagingId
 	}
 	return 0
 }
 
-func (x *StageChunks) GetPart() *ChangeRequest {
+func (x *EffectFragment) GetIndex() uint32 {
 	if x != nil {
-		return x.Part
-	}
-	return nil
-}
-
-func (x *StageChunks) GetExpiresAtNanoseconds() int64 {
-	if x != nil {
-		return x.ExpiresAtNanoseconds
+		return x.Index
 	}
 	return 0
 }
 
-func (x *StageChunks) GetPartIndex() uint32 {
+func (x *EffectFragment) GetData() []byte {
 	if x != nil {
-		return x.PartIndex
-	}
-	return 0
-}
-
-// RegisterUpload records that the cluster owns the object at content_url + "." + token,
-// unless it already has a reusable one for content_url.
-type RegisterUpload struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ContentUrl string                 `protobuf:"bytes,1,opt,name=content_url,json=contentUrl,proto3" json:"content_url,omitempty"`
-	// Random.
-	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Size  int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	// Set if the CreateUploadRequest has keys.
-	Target        *UploadTarget `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RegisterUpload) Reset() {
-	*x = RegisterUpload{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RegisterUpload) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RegisterUpload) ProtoMessage() {}
-
-func (x *RegisterUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RegisterUpload.ProtoReflect.Descriptor instead.
-func (*RegisterUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *RegisterUpload) GetContentUrl() string {
-	if x != nil {
-		return x.ContentUrl
-	}
-	return ""
-}
-
-func (x *RegisterUpload) GetToken() string {
-	if x != nil {
-		return x.Token
-	}
-	return ""
-}
-
-func (x *RegisterUpload) GetSize() int64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *RegisterUpload) GetTarget() *UploadTarget {
-	if x != nil {
-		return x.Target
+		return x.Data
 	}
 	return nil
 }
 
-type UploadTarget struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Sha256  string                 `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Keys    *KeyRange              `protobuf:"bytes,3,opt,name=keys,proto3" json:"keys,omitempty"`
-	Replace []*KeyRange            `protobuf:"bytes,4,rep,name=replace,proto3" json:"replace,omitempty"`
-	// Not set selects the position of this command.
-	Beginning *HistoryPosition `protobuf:"bytes,5,opt,name=beginning,proto3" json:"beginning,omitempty"`
-	// Instead of keys: chunks of an import, with only their range and sha256, and optionally their url and format.
-	ImportedChunks []*ChunkSpec `protobuf:"bytes,6,rep,name=imported_chunks,json=importedChunks,proto3" json:"imported_chunks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *UploadTarget) Reset() {
-	*x = UploadTarget{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UploadTarget) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UploadTarget) ProtoMessage() {}
-
-func (x *UploadTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[5]
+func (x *EffectFragment) GetLast() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Last
 	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UploadTarget.ProtoReflect.Descriptor instead.
-func (*UploadTarget) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *UploadTarget) GetDataset() string {
-	if x != nil {
-		return x.Dataset
-	}
-	return ""
-}
-
-func (x *UploadTarget) GetSha256() string {
-	if x != nil {
-		return x.Sha256
-	}
-	return ""
-}
-
-func (x *UploadTarget) GetKeys() *KeyRange {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *UploadTarget) GetReplace() []*KeyRange {
-	if x != nil {
-		return x.Replace
-	}
-	return nil
-}
-
-func (x *UploadTarget) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
-}
-
-func (x *UploadTarget) GetImportedChunks() []*ChunkSpec {
-	if x != nil {
-		return x.ImportedChunks
-	}
-	return nil
+	return false
 }
 
 // MarkDead declares suspect workers dead without waiting for repair_delay.
@@ -1038,13 +588,14 @@ type MarkDead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every suspect worker, which confirms a mass failure.
 	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	Call          *Call    `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarkDead) Reset() {
 	*x = MarkDead{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +607,7 @@ func (x *MarkDead) String() string {
 func (*MarkDead) ProtoMessage() {}
 
 func (x *MarkDead) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[6]
+	mi := &file_chunksched_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,12 +620,19 @@ func (x *MarkDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDead.ProtoReflect.Descriptor instead.
 func (*MarkDead) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MarkDead) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *MarkDead) GetCall() *Call {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -1095,7 +653,7 @@ type Cycle struct {
 
 func (x *Cycle) Reset() {
 	*x = Cycle{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +665,7 @@ func (x *Cycle) String() string {
 func (*Cycle) ProtoMessage() {}
 
 func (x *Cycle) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[7]
+	mi := &file_chunksched_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +678,7 @@ func (x *Cycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cycle.ProtoReflect.Descriptor instead.
 func (*Cycle) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cycle) GetTerm() uint64 {
@@ -1166,19 +724,17 @@ type Operation struct {
 	Message      string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	Registration *Registration          `protobuf:"bytes,11,opt,name=registration,proto3" json:"registration,omitempty"`
 	// The peer to download from. Zero selects the origin.
-	SourceWorker uint32      `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
-	Root         []byte      `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
-	Format       ChunkFormat `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
-	ObjectState  ObjectState `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
-	// See UnknownCopy.
-	FormerState   ReplicaState `protobuf:"varint,16,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
+	SourceWorker  uint32      `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
+	Root          []byte      `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
+	Format        ChunkFormat `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	ObjectState   ObjectState `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +746,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[8]
+	mi := &file_chunksched_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +759,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Operation) GetKind() OperationKind {
@@ -1311,13 +867,6 @@ func (x *Operation) GetObjectState() ObjectState {
 	return ObjectState_OBJECT_STATE_UNSPECIFIED
 }
 
-func (x *Operation) GetFormerState() ReplicaState {
-	if x != nil {
-		return x.FormerState
-	}
-	return ReplicaState_REPLICA_STATE_UNSPECIFIED
-}
-
 type Registration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1330,7 +879,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +891,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[9]
+	mi := &file_chunksched_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +904,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Registration) GetName() string {
@@ -1386,90 +935,20 @@ func (x *Registration) GetSpec() *WorkerSpec {
 	return nil
 }
 
-// RestoreOptions precedes a backup in the log, from command version 3 on.
-type RestoreOptions struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The leader's wall time, which selects the first number within the new epoch.
-	UnixMilliseconds int64 `protobuf:"varint,1,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
-	// The visible versions whose objects the leader did not find.
-	MissingVersions []uint64 `protobuf:"varint,2,rep,packed,name=missing_versions,json=missingVersions,proto3" json:"missing_versions,omitempty"`
-	// The operator accepts chunks that cannot be placed.
-	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
-	// The highest epoch of the nodes that the leader has refused for having the backup's cluster ID.
-	NodeEpoch     uint64 `protobuf:"varint,4,opt,name=node_epoch,json=nodeEpoch,proto3" json:"node_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestoreOptions) Reset() {
-	*x = RestoreOptions{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestoreOptions) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestoreOptions) ProtoMessage() {}
-
-func (x *RestoreOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestoreOptions.ProtoReflect.Descriptor instead.
-func (*RestoreOptions) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *RestoreOptions) GetUnixMilliseconds() int64 {
-	if x != nil {
-		return x.UnixMilliseconds
-	}
-	return 0
-}
-
-func (x *RestoreOptions) GetMissingVersions() []uint64 {
-	if x != nil {
-		return x.MissingVersions
-	}
-	return nil
-}
-
-func (x *RestoreOptions) GetForce() bool {
-	if x != nil {
-		return x.Force
-	}
-	return false
-}
-
-func (x *RestoreOptions) GetNodeEpoch() uint64 {
-	if x != nil {
-		return x.NodeEpoch
-	}
-	return 0
-}
-
 type CommitCommandResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each request of submit_changes.
-	Submissions   []*CommittedSubmission `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	// One for each effect that the command applied or refused.
+	Submissions []*CommittedSubmission `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	// The snapshot number and the catalog's sequence after the command.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitCommandResponse) Reset() {
 	*x = CommitCommandResponse{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +960,7 @@ func (x *CommitCommandResponse) String() string {
 func (*CommitCommandResponse) ProtoMessage() {}
 
 func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[11]
+	mi := &file_chunksched_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +973,7 @@ func (x *CommitCommandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCommandResponse.ProtoReflect.Descriptor instead.
 func (*CommitCommandResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitCommandResponse) GetSubmissions() []*CommittedSubmission {
@@ -1502,6 +981,20 @@ func (x *CommitCommandResponse) GetSubmissions() []*CommittedSubmission {
 		return x.Submissions
 	}
 	return nil
+}
+
+func (x *CommitCommandResponse) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CommitCommandResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type CommittedSubmission struct {
@@ -1515,7 +1008,7 @@ type CommittedSubmission struct {
 
 func (x *CommittedSubmission) Reset() {
 	*x = CommittedSubmission{}
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1020,7 @@ func (x *CommittedSubmission) String() string {
 func (*CommittedSubmission) ProtoMessage() {}
 
 func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_log_proto_msgTypes[12]
+	mi := &file_chunksched_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1033,7 @@ func (x *CommittedSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedSubmission.ProtoReflect.Descriptor instead.
 func (*CommittedSubmission) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommittedSubmission) GetChange() *Change {
@@ -1561,86 +1054,48 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\xb4\n" +
-	"\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\x85\x04\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
 	"initialize\x12,\n" +
 	"\x05cycle\x18\x02 \x01(\v2\x14.chunksched.v1.CycleH\x00R\x05cycle\x122\n" +
-	"\abarrier\x18\x03 \x01(\v2\x16.chunksched.v1.BarrierH\x00R\abarrier\x12E\n" +
-	"\x0esubmit_changes\x18\x04 \x01(\v2\x1c.chunksched.v1.SubmitChangesH\x00R\rsubmitChanges\x12?\n" +
-	"\fstage_chunks\x18\x05 \x01(\v2\x1a.chunksched.v1.StageChunksH\x00R\vstageChunks\x12B\n" +
-	"\rcancel_change\x18\x06 \x01(\v2\x1b.chunksched.v1.CancelChangeH\x00R\fcancelChange\x12?\n" +
-	"\x0ecreate_dataset\x18\a \x01(\v2\x16.chunksched.v1.DatasetH\x00R\rcreateDataset\x12?\n" +
-	"\x0eupdate_dataset\x18\b \x01(\v2\x16.chunksched.v1.DatasetH\x00R\rupdateDataset\x12B\n" +
-	"\x0fupdate_settings\x18\t \x01(\v2\x17.chunksched.v1.SettingsH\x00R\x0eupdateSettings\x12?\n" +
-	"\fset_draining\x18\n" +
-	" \x01(\v2\x1a.chunksched.v1.SetDrainingH\x00R\vsetDraining\x126\n" +
-	"\tmark_dead\x18\v \x01(\v2\x17.chunksched.v1.MarkDeadH\x00R\bmarkDead\x12<\n" +
-	"\vrevoke_node\x18\f \x01(\v2\x19.chunksched.v1.RevokeNodeH\x00R\n" +
-	"revokeNode\x12K\n" +
-	"\x0edelete_dataset\x18\x10 \x01(\v2\x1c.chunksched.v1.DeleteDatasetB\x04\x88\xb5\x18\x02H\x00R\rdeleteDataset\x12N\n" +
-	"\x0fregister_upload\x18\x11 \x01(\v2\x1d.chunksched.v1.RegisterUploadB\x04\x88\xb5\x18\x02H\x00R\x0eregisterUpload\x12N\n" +
-	"\x0fcollect_uploads\x18\x12 \x01(\v2\x1d.chunksched.v1.CollectUploadsB\x04\x88\xb5\x18\x02H\x00R\x0ecollectUploads\x12F\n" +
-	"\x0eforget_uploads\x18\x13 \x01(\v2\x17.chunksched.v1.NameListB\x04\x88\xb5\x18\x02H\x00R\rforgetUploads\x12I\n" +
-	"\x0erecord_outcome\x18\x15 \x01(\v2\x1a.chunksched.v1.CallOutcomeB\x04\x88\xb5\x18\x03H\x00R\rrecordOutcome\x12+\n" +
-	"\x11records_deletions\x18\r \x01(\bR\x10recordsDeletions\x12'\n" +
-	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x121\n" +
-	"\x11unix_milliseconds\x18\x0f \x01(\x03B\x04\x88\xb5\x18\x02R\x10unixMilliseconds\x12-\n" +
-	"\x04call\x18\x14 \x01(\v2\x13.chunksched.v1.CallB\x04\x88\xb5\x18\x03R\x04callB\t\n" +
-	"\acommand\"\xd1\x04\n" +
+	"\abarrier\x18\x03 \x01(\v2\x16.chunksched.v1.BarrierH\x00R\abarrier\x126\n" +
+	"\tmark_dead\x18\v \x01(\v2\x17.chunksched.v1.MarkDeadH\x00R\bmarkDead\x129\n" +
+	"\aeffects\x18\x16 \x01(\v2\x1d.chunksched.v1.CatalogEffectsH\x00R\aeffects\x12B\n" +
+	"\fstage_effect\x18\x17 \x01(\v2\x1d.chunksched.v1.EffectFragmentH\x00R\vstageEffect\x12'\n" +
+	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
+	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
+	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
+	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16\"\x8a\x03\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
 	"\bperiodic\x18\x03 \x01(\bR\bperiodic\x12\"\n" +
 	"\rfirst_of_term\x18\x04 \x01(\bR\vfirstOfTerm\x123\n" +
-	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\x125\n" +
-	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03B\x04\x88\xb5\x18\x02R\x12elapsedNanoseconds\x12)\n" +
-	"\relapsed_since\x18\a \x01(\x04B\x04\x88\xb5\x18\x02R\felapsedSince\x123\n" +
+	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\x12/\n" +
+	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03R\x12elapsedNanoseconds\x12#\n" +
+	"\relapsed_since\x18\a \x01(\x04R\felapsedSince\x123\n" +
 	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12)\n" +
-	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12+\n" +
-	"\x0egateway_number\x18\x14 \x01(\x04B\x04\x88\xb5\x18\x03R\rgatewayNumber\x12'\n" +
-	"\x0fawaits_gateways\x18\x15 \x01(\bR\x0eawaitsGateways\x12-\n" +
-	"\x0fgateway_differs\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0egatewayDiffers\x12:\n" +
-	"\x16skip_unix_milliseconds\x18\x17 \x01(\x03B\x04\x88\xb5\x18\x03R\x14skipUnixMilliseconds\"\x99\x02\n" +
-	"\rSubmitChanges\x128\n" +
-	"\brequests\x18\x01 \x03(\v2\x1c.chunksched.v1.ChangeRequestR\brequests\x12\x1d\n" +
+	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkersJ\x04\b\x14\x10\x18\"H\n" +
+	"\x0eCatalogEffects\x126\n" +
+	"\aeffects\x18\x01 \x03(\v2\x1c.chunksched.v1.CatalogEffectR\aeffects\"m\n" +
+	"\x0eEffectFragment\x12\x1d\n" +
 	"\n" +
-	"staging_id\x18\x02 \x01(\x04R\tstagingId\x12*\n" +
-	"\x11staged_part_count\x18\x03 \x01(\rR\x0fstagedPartCount\x12\x1c\n" +
-	"\x06author\x18\x04 \x01(\tB\x04\x88\xb5\x18\x02R\x06author\x12'\n" +
-	"\freceipt_keys\x18\x05 \x03(\fB\x04\x88\xb5\x18\x03R\vreceiptKeys\x12<\n" +
-	"\brefusals\x18\x06 \x03(\v2\x1a.chunksched.v1.CallOutcomeB\x04\x88\xb5\x18\x03R\brefusals\"\xbf\x01\n" +
-	"\vStageChunks\x12\x1d\n" +
-	"\n" +
-	"staging_id\x18\x01 \x01(\x04R\tstagingId\x120\n" +
-	"\x04part\x18\x02 \x01(\v2\x1c.chunksched.v1.ChangeRequestR\x04part\x12:\n" +
-	"\x16expires_at_nanoseconds\x18\x03 \x01(\x03B\x04\x88\xb5\x18\x03R\x14expiresAtNanoseconds\x12#\n" +
-	"\n" +
-	"part_index\x18\x04 \x01(\rB\x04\x88\xb5\x18\x03R\tpartIndex\"\x96\x01\n" +
-	"\x0eRegisterUpload\x12\x1f\n" +
-	"\vcontent_url\x18\x01 \x01(\tR\n" +
-	"contentUrl\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\x129\n" +
-	"\x06target\x18\x04 \x01(\v2\x1b.chunksched.v1.UploadTargetB\x04\x88\xb5\x18\x03R\x06target\"\xa1\x02\n" +
-	"\fUploadTarget\x12\x18\n" +
-	"\adataset\x18\x01 \x01(\tR\adataset\x12\x16\n" +
-	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12+\n" +
-	"\x04keys\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\x04keys\x121\n" +
-	"\areplace\x18\x04 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12<\n" +
-	"\tbeginning\x18\x05 \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\x12A\n" +
-	"\x0fimported_chunks\x18\x06 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x0eimportedChunks\" \n" +
+	"staging_id\x18\x01 \x01(\x04R\tstagingId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"I\n" +
 	"\bMarkDead\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x90\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12'\n" +
+	"\x04call\x18\x02 \x01(\v2\x13.chunksched.v1.CallR\x04call\"\x90\x01\n" +
 	"\x05Cycle\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12%\n" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\xaa\x05\n" +
+	"operations\"\xd2\x04\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1653,28 +1108,23 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bliveness\x18\t \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x18\n" +
 	"\amessage\x18\n" +
 	" \x01(\tR\amessage\x12?\n" +
-	"\fregistration\x18\v \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12)\n" +
-	"\rsource_worker\x18\f \x01(\rB\x04\x88\xb5\x18\x02R\fsourceWorker\x12\x18\n" +
-	"\x04root\x18\r \x01(\fB\x04\x88\xb5\x18\x02R\x04root\x128\n" +
-	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatB\x04\x88\xb5\x18\x02R\x06format\x12C\n" +
-	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateB\x04\x88\xb5\x18\x02R\vobjectState\x12D\n" +
-	"\fformer_state\x18\x10 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateB\x04\x88\xb5\x18\x03R\vformerStateJ\x04\b\x1e\x10\x1f\"\x87\x01\n" +
+	"\fregistration\x18\v \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12#\n" +
+	"\rsource_worker\x18\f \x01(\rR\fsourceWorker\x12\x12\n" +
+	"\x04root\x18\r \x01(\fR\x04root\x122\n" +
+	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12=\n" +
+	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectStateJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12-\n" +
-	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"\x9d\x01\n" +
-	"\x0eRestoreOptions\x12+\n" +
-	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12)\n" +
-	"\x10missing_versions\x18\x02 \x03(\x04R\x0fmissingVersions\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\x12\x1d\n" +
-	"\n" +
-	"node_epoch\x18\x04 \x01(\x04R\tnodeEpoch\"]\n" +
+	"\x04spec\x18\x04 \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\"\x91\x01\n" +
 	"\x15CommitCommandResponse\x12D\n" +
-	"\vsubmissions\x18\x01 \x03(\v2\".chunksched.v1.CommittedSubmissionR\vsubmissions\"z\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\".chunksched.v1.CommittedSubmissionR\vsubmissions\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xcc\b\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xd2\a\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1696,19 +1146,16 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x1dOPERATION_KIND_EXPIRE_VERSION\x10\x10\x12%\n" +
 	"!OPERATION_KIND_SET_EXTRA_REPLICAS\x10\x11\x12\x1f\n" +
 	"\x1bOPERATION_KIND_START_CHANGE\x10\x12\x12!\n" +
-	"\x1dOPERATION_KIND_SUSPEND_CHANGE\x10\x13\x12!\n" +
+	"\x1dOPERATION_KIND_SUSPEND_CHANGE\x10\x13\x12 \n" +
+	"\x1cOPERATION_KIND_DECIDE_CHANGE\x10 \x12!\n" +
 	"\x1dOPERATION_KIND_PUBLISH_CHANGE\x10\x14\x12\x1e\n" +
 	"\x1aOPERATION_KIND_FAIL_CHANGE\x10\x15\x12%\n" +
 	"!OPERATION_KIND_END_RETENTION_HOLD\x10\x16\x12\x1e\n" +
-	"\x1aOPERATION_KIND_RAISE_EPOCH\x10\x17\x12\x1e\n" +
 	"\x1aOPERATION_KIND_END_RESTORE\x10\x18\x12!\n" +
-	"\x1dOPERATION_KIND_UNDRAIN_WORKER\x10\x19\x12!\n" +
-	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x1a\x04\x88\xb5\x18\x02\x12)\n" +
-	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x1a\x04\x88\xb5\x18\x02\x12'\n" +
-	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\x1a\x04\x88\xb5\x18\x02\x12'\n" +
-	"\x1dOPERATION_KIND_REQUIRE_PROOFS\x10\x1d\x1a\x04\x88\xb5\x18\x02\x12%\n" +
-	"\x1bOPERATION_KIND_REPLACE_ROOT\x10\x1e\x1a\x04\x88\xb5\x18\x03\x12$\n" +
-	"\x1aOPERATION_KIND_CHARGE_LINK\x10\x1f\x1a\x04\x88\xb5\x18\x032_\n" +
+	"\x1dOPERATION_KIND_UNDRAIN_WORKER\x10\x19\x12\x1b\n" +
+	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x12#\n" +
+	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x12!\n" +
+	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\"\x04\b\x17\x10\x17\"\x04\b\x1d\x10\x1f2_\n" +
 	"\x0eCommandService\x12M\n" +
 	"\rCommitCommand\x12\x16.chunksched.v1.Command\x1a$.chunksched.v1.CommitCommandResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
@@ -1725,96 +1172,63 @@ func file_chunksched_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_chunksched_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_chunksched_v1_log_proto_goTypes = []any{
 	(OperationKind)(0),            // 0: chunksched.v1.OperationKind
 	(*Command)(nil),               // 1: chunksched.v1.Command
 	(*Barrier)(nil),               // 2: chunksched.v1.Barrier
-	(*SubmitChanges)(nil),         // 3: chunksched.v1.SubmitChanges
-	(*StageChunks)(nil),           // 4: chunksched.v1.StageChunks
-	(*RegisterUpload)(nil),        // 5: chunksched.v1.RegisterUpload
-	(*UploadTarget)(nil),          // 6: chunksched.v1.UploadTarget
-	(*MarkDead)(nil),              // 7: chunksched.v1.MarkDead
-	(*Cycle)(nil),                 // 8: chunksched.v1.Cycle
-	(*Operation)(nil),             // 9: chunksched.v1.Operation
-	(*Registration)(nil),          // 10: chunksched.v1.Registration
-	(*RestoreOptions)(nil),        // 11: chunksched.v1.RestoreOptions
-	(*CommitCommandResponse)(nil), // 12: chunksched.v1.CommitCommandResponse
-	(*CommittedSubmission)(nil),   // 13: chunksched.v1.CommittedSubmission
-	(*Initialize)(nil),            // 14: chunksched.v1.Initialize
-	(*CancelChange)(nil),          // 15: chunksched.v1.CancelChange
-	(*Dataset)(nil),               // 16: chunksched.v1.Dataset
-	(*Settings)(nil),              // 17: chunksched.v1.Settings
-	(*SetDraining)(nil),           // 18: chunksched.v1.SetDraining
-	(*RevokeNode)(nil),            // 19: chunksched.v1.RevokeNode
-	(*DeleteDataset)(nil),         // 20: chunksched.v1.DeleteDataset
-	(*CollectUploads)(nil),        // 21: chunksched.v1.CollectUploads
-	(*NameList)(nil),              // 22: chunksched.v1.NameList
+	(*CatalogEffects)(nil),        // 3: chunksched.v1.CatalogEffects
+	(*EffectFragment)(nil),        // 4: chunksched.v1.EffectFragment
+	(*MarkDead)(nil),              // 5: chunksched.v1.MarkDead
+	(*Cycle)(nil),                 // 6: chunksched.v1.Cycle
+	(*Operation)(nil),             // 7: chunksched.v1.Operation
+	(*Registration)(nil),          // 8: chunksched.v1.Registration
+	(*CommitCommandResponse)(nil), // 9: chunksched.v1.CommitCommandResponse
+	(*CommittedSubmission)(nil),   // 10: chunksched.v1.CommittedSubmission
+	(*Initialize)(nil),            // 11: chunksched.v1.Initialize
+	(*BatchID)(nil),               // 12: chunksched.v1.BatchID
+	(*NameList)(nil),              // 13: chunksched.v1.NameList
+	(*LeaderTimers)(nil),          // 14: chunksched.v1.LeaderTimers
+	(*CatalogEffect)(nil),         // 15: chunksched.v1.CatalogEffect
+	(*Call)(nil),                  // 16: chunksched.v1.Call
+	(Reason)(0),                   // 17: chunksched.v1.Reason
+	(Liveness)(0),                 // 18: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 19: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 20: chunksched.v1.ObjectState
+	(*WorkerSpec)(nil),            // 21: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 22: chunksched.v1.Change
 	(*CallOutcome)(nil),           // 23: chunksched.v1.CallOutcome
-	(*Call)(nil),                  // 24: chunksched.v1.Call
-	(*BatchID)(nil),               // 25: chunksched.v1.BatchID
-	(*LeaderTimers)(nil),          // 26: chunksched.v1.LeaderTimers
-	(*ChangeRequest)(nil),         // 27: chunksched.v1.ChangeRequest
-	(*KeyRange)(nil),              // 28: chunksched.v1.KeyRange
-	(*HistoryPosition)(nil),       // 29: chunksched.v1.HistoryPosition
-	(*ChunkSpec)(nil),             // 30: chunksched.v1.ChunkSpec
-	(Reason)(0),                   // 31: chunksched.v1.Reason
-	(Liveness)(0),                 // 32: chunksched.v1.Liveness
-	(ChunkFormat)(0),              // 33: chunksched.v1.ChunkFormat
-	(ObjectState)(0),              // 34: chunksched.v1.ObjectState
-	(ReplicaState)(0),             // 35: chunksched.v1.ReplicaState
-	(*WorkerSpec)(nil),            // 36: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 37: chunksched.v1.Change
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
-	14, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
-	8,  // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
+	11, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
+	6,  // 1: chunksched.v1.Command.cycle:type_name -> chunksched.v1.Cycle
 	2,  // 2: chunksched.v1.Command.barrier:type_name -> chunksched.v1.Barrier
-	3,  // 3: chunksched.v1.Command.submit_changes:type_name -> chunksched.v1.SubmitChanges
-	4,  // 4: chunksched.v1.Command.stage_chunks:type_name -> chunksched.v1.StageChunks
-	15, // 5: chunksched.v1.Command.cancel_change:type_name -> chunksched.v1.CancelChange
-	16, // 6: chunksched.v1.Command.create_dataset:type_name -> chunksched.v1.Dataset
-	16, // 7: chunksched.v1.Command.update_dataset:type_name -> chunksched.v1.Dataset
-	17, // 8: chunksched.v1.Command.update_settings:type_name -> chunksched.v1.Settings
-	18, // 9: chunksched.v1.Command.set_draining:type_name -> chunksched.v1.SetDraining
-	7,  // 10: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
-	19, // 11: chunksched.v1.Command.revoke_node:type_name -> chunksched.v1.RevokeNode
-	20, // 12: chunksched.v1.Command.delete_dataset:type_name -> chunksched.v1.DeleteDataset
-	5,  // 13: chunksched.v1.Command.register_upload:type_name -> chunksched.v1.RegisterUpload
-	21, // 14: chunksched.v1.Command.collect_uploads:type_name -> chunksched.v1.CollectUploads
-	22, // 15: chunksched.v1.Command.forget_uploads:type_name -> chunksched.v1.NameList
-	23, // 16: chunksched.v1.Command.record_outcome:type_name -> chunksched.v1.CallOutcome
-	24, // 17: chunksched.v1.Command.call:type_name -> chunksched.v1.Call
-	25, // 18: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	22, // 19: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	26, // 20: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	27, // 21: chunksched.v1.SubmitChanges.requests:type_name -> chunksched.v1.ChangeRequest
-	23, // 22: chunksched.v1.SubmitChanges.refusals:type_name -> chunksched.v1.CallOutcome
-	27, // 23: chunksched.v1.StageChunks.part:type_name -> chunksched.v1.ChangeRequest
-	6,  // 24: chunksched.v1.RegisterUpload.target:type_name -> chunksched.v1.UploadTarget
-	28, // 25: chunksched.v1.UploadTarget.keys:type_name -> chunksched.v1.KeyRange
-	28, // 26: chunksched.v1.UploadTarget.replace:type_name -> chunksched.v1.KeyRange
-	29, // 27: chunksched.v1.UploadTarget.beginning:type_name -> chunksched.v1.HistoryPosition
-	30, // 28: chunksched.v1.UploadTarget.imported_chunks:type_name -> chunksched.v1.ChunkSpec
-	9,  // 29: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 30: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	31, // 31: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	32, // 32: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	10, // 33: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	33, // 34: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	34, // 35: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	35, // 36: chunksched.v1.Operation.former_state:type_name -> chunksched.v1.ReplicaState
-	36, // 37: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	13, // 38: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	37, // 39: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	23, // 40: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 41: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	12, // 42: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	5,  // 3: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
+	3,  // 4: chunksched.v1.Command.effects:type_name -> chunksched.v1.CatalogEffects
+	4,  // 5: chunksched.v1.Command.stage_effect:type_name -> chunksched.v1.EffectFragment
+	12, // 6: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	13, // 7: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	14, // 8: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	15, // 9: chunksched.v1.CatalogEffects.effects:type_name -> chunksched.v1.CatalogEffect
+	16, // 10: chunksched.v1.MarkDead.call:type_name -> chunksched.v1.Call
+	7,  // 11: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 12: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	17, // 13: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	18, // 14: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	8,  // 15: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	19, // 16: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	20, // 17: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	21, // 18: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	10, // 19: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	22, // 20: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	23, // 21: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 22: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	9,  // 23: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	23, // [23:24] is the sub-list for method output_type
+	22, // [22:23] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -1829,20 +1243,9 @@ func file_chunksched_v1_log_proto_init() {
 		(*Command_Initialize)(nil),
 		(*Command_Cycle)(nil),
 		(*Command_Barrier)(nil),
-		(*Command_SubmitChanges)(nil),
-		(*Command_StageChunks)(nil),
-		(*Command_CancelChange)(nil),
-		(*Command_CreateDataset)(nil),
-		(*Command_UpdateDataset)(nil),
-		(*Command_UpdateSettings)(nil),
-		(*Command_SetDraining)(nil),
 		(*Command_MarkDead)(nil),
-		(*Command_RevokeNode)(nil),
-		(*Command_DeleteDataset)(nil),
-		(*Command_RegisterUpload)(nil),
-		(*Command_CollectUploads)(nil),
-		(*Command_ForgetUploads)(nil),
-		(*Command_RecordOutcome)(nil),
+		(*Command_Effects)(nil),
+		(*Command_StageEffect)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1850,7 +1253,7 @@ func file_chunksched_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_log_proto_rawDesc), len(file_chunksched_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,9 +47,6 @@ func (p *Planner) ExplainChange(change *placement.Change) (readyCount int, reaso
 			readyCount++
 		}
 	}
-	if dependency := change.FindPendingDependency(); dependency != nil {
-		return readyCount, fmt.Sprintf("waiting for change %d, which overlaps it", dependency.ID)
-	}
 	return readyCount, fmt.Sprintf("waiting for the downloads of %d chunks", len(change.Adds)-readyCount)
 }
 

@@ -124,9 +124,9 @@ func (p *Planner) markDependentsDirty(current *node) {
 func (n *node) lacksSpace(version *placement.Version) bool {
 	freeBytes := n.worker.Spec.GetCapacity() - n.worker.Usage.UsedBytes
 	for _, entry := range n.proposals {
-		freeBytes -= entry.version.Size
+		freeBytes -= n.worker.GetCharge(entry.version)
 	}
-	return version.Size > freeBytes && version.FindReplica(n.worker) == nil
+	return n.worker.GetCharge(version) > freeBytes && version.FindReplica(n.worker) == nil
 }
 
 // isAvailable reports whether the worker can be expected to download the version soon.

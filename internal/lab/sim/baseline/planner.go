@@ -204,7 +204,11 @@ func (p *Planner) publishChanges() {
 		if p.step.IsFull() {
 			return
 		}
-		if change.FindPendingDependency() == nil && !slices.ContainsFunc(change.Adds, p.lacksConfirmations) {
+		switch {
+		case p.step.WithholdsPublications || slices.ContainsFunc(change.Adds, p.lacksConfirmations):
+		case !change.IsDecided():
+			p.step.Add(&pb.Operation{Kind: placement.OpDecideChange, Change: change.ID})
+		case change.IsDecisionArchived(p.step.ArchivedSequence):
 			p.step.Add(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
 			p.isCatalogStale = p.isCatalogStale || len(change.Removes) > 0 && !isLikeForLike(change)
 		}

@@ -22,8 +22,8 @@ type Fixture struct {
 	Term uint64
 	// ExpiredNumber is passed with every cycle.
 	ExpiredNumber uint64
-	// HasOutdatedWorkers makes Register use feature level 0, whose downloads all come from the origin.
-	HasOutdatedWorkers bool
+	// IsArchiveDown keeps cycles from reporting further records as archived.
+	IsArchiveDown bool
 	// OnApply, if set, sees every command and its result.
 	OnApply func(*pb.Command, *placement.Result)
 
@@ -32,14 +32,9 @@ type Fixture struct {
 
 // New returns an initialized state with one empty dataset. onApply may be nil.
 func New(t require.TestingT, onApply func(*pb.Command, *placement.Result)) *Fixture {
-	return NewAtVersion(t, placement.CommandVersion, onApply)
-}
-
-// NewAtVersion is New for a cluster that has committed commandVersion.
-func NewAtVersion(t require.TestingT, commandVersion uint32, onApply func(*pb.Command, *placement.Result)) *Fixture {
 	f := &Fixture{State: placement.New(), T: t, Term: 1, OnApply: onApply}
-	f.MustRun(&pb.Command{CommandVersion: commandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
-	f.MustRun(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: DatasetName}}})
+	f.MustRun(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
+	f.CreateDataset(&pb.Dataset{Name: DatasetName})
 	return f
 }
 
@@ -60,10 +55,48 @@ func (f *Fixture) MustRun(command *pb.Command) *placement.Result {
 	return result
 }
 
+// RunEffect applies an effect.
+func (f *Fixture) RunEffect(effect *pb.CatalogEffect) catalog.Outcome {
+	var result *placement.Result
+	for _, command := range placement.BuildEffectCommands([]*pb.CatalogEffect{effect}, 1) {
+		result = f.MustRun(command)
+	}
+	return result.Effects[0]
+}
+
+// MustRunEffect applies an effect that must be accepted.
+func (f *Fixture) MustRunEffect(effect *pb.CatalogEffect) {
+	require.NoError(f.T, f.RunEffect(effect).Err)
+}
+
+// CreateDataset creates a dataset, and reports that as archived.
+func (f *Fixture) CreateDataset(definition *pb.Dataset) {
+	effect, err := f.Catalog().ResolveCreateDataset(definition)
+	require.NoError(f.T, err)
+	effect.Call = &pb.Call{ReceiptKey: fmt.Appendf(nil, "%0*d", catalog.CallKeyBytes, f.Catalog().Sequence())}
+	f.MustRunEffect(effect)
+	f.MustRun(&pb.Command{ArchivedSequence: f.GetArchivedSequence()})
+}
+
+// SetFloor changes the replica floor of the fixture's dataset.
+func (f *Fixture) SetFloor(replicaCount uint32) {
+	effect, err := f.Catalog().ResolveUpdateDataset(&pb.Dataset{Name: DatasetName, Replicas: replicaCount})
+	require.NoError(f.T, err)
+	f.MustRunEffect(effect)
+}
+
+// GetArchivedSequence returns the last record of an archive without delay, unless IsArchiveDown.
+func (f *Fixture) GetArchivedSequence() uint64 {
+	if f.IsArchiveDown {
+		return f.ArchivedSequence()
+	}
+	return f.Catalog().Sequence()
+}
+
 // TryCycle applies operations, and reports whether none was skipped.
 func (f *Fixture) TryCycle(operations ...*pb.Operation) bool {
 	cycle := &pb.Cycle{Term: f.Term, Base: f.Number(), ExpiredNumber: f.ExpiredNumber, Operations: operations}
-	return len(f.MustRun(&pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}}).Skipped) == 0
+	return len(f.MustRun(&pb.Command{ArchivedSequence: f.GetArchivedSequence(), Command: &pb.Command_Cycle{Cycle: cycle}}).Skipped) == 0
 }
 
 // RunCycle applies operations that must all take effect.
@@ -85,9 +118,6 @@ func (f *Fixture) NewOperation(kind pb.OperationKind, version *placement.Version
 func (f *Fixture) Register(name, operator string, capacity int64) *placement.Worker {
 	f.sessionCount++
 	spec := &pb.WorkerSpec{Address: name + ":1", Capacity: capacity, DownloadBudget: 100, FeatureLevel: nodeprotocol.FeatureLevel}
-	if f.HasOutdatedWorkers {
-		spec.FeatureLevel = 0
-	}
 	f.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{Name: name, Operator: operator, Session: f.sessionCount, Spec: spec}})
 	return f.WorkerByName(name)
 }
@@ -116,7 +146,7 @@ func (f *Fixture) SetLiveness(worker *placement.Worker, liveness pb.Liveness) {
 
 // SetSetting changes one cluster setting.
 func (f *Fixture) SetSetting(key, value string) {
-	f.MustRun(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{key: value}}}})
+	f.MustRunEffect(catalog.NewSettingsEffect(map[string]string{key: value}))
 }
 
 // AdvanceWatermark commits a barrier with the current number as the watermark.
@@ -127,24 +157,27 @@ func (f *Fixture) AdvanceWatermark() {
 // NewChunk describes an object that no other chunk has.
 func (f *Fixture) NewChunk(start, end, size int64) *pb.ChunkSpec {
 	f.chunkCount++
-	return &pb.ChunkSpec{Start: start, End: end, Size: size, Url: fmt.Sprintf("http://origin.test/%d", f.chunkCount), Sha256: fmt.Sprintf("%064x", f.chunkCount)}
+	digest := fmt.Sprintf("%064x", f.chunkCount)
+	return &pb.ChunkSpec{
+		Start: start, End: end, Size: size, Url: fmt.Sprintf("http://origin.test/%d", f.chunkCount),
+		Sha256: digest, Root: digest, Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
+	}
 }
 
 // Submit submits one request to the fixture's dataset.
 func (f *Fixture) Submit(request *pb.ChangeRequest) (*pb.Change, error) {
 	request.Dataset = DatasetName
-	var submission placement.Submission
-	for _, command := range placement.BuildSubmitCommands([]*pb.ChangeRequest{request}, 1) {
-		if result := f.MustRun(command); len(result.Submissions) > 0 {
-			submission = result.Submissions[0]
-		}
+	resolution, err := f.Catalog().ResolveChange(request, "publisher", f.Number())
+	if err != nil || resolution.Effect == nil {
+		return resolution.Change, err
 	}
-	return submission.Change, submission.Err
+	outcome := f.RunEffect(resolution.Effect)
+	return outcome.Change, outcome.Err
 }
 
 // Put submits a change that adds the chunks, and returns it while it is pending.
 func (f *Fixture) Put(chunks ...*pb.ChunkSpec) *placement.Change {
-	status, err := f.Submit(&pb.ChangeRequest{Add: chunks, AllowShrink: true})
+	status, err := f.Submit(&pb.ChangeRequest{Add: chunks, AllowShrink: true, BasedOn: new(f.Number())})
 	require.NoError(f.T, err)
 	return f.PendingChange(status.GetId())
 }
@@ -162,8 +195,9 @@ func (f *Fixture) Place(version *placement.Version, workers ...*placement.Worker
 	}
 }
 
-// TryPublish reports whether the change became visible.
+// TryPublish decides the change, and reports whether it became visible.
 func (f *Fixture) TryPublish(change *placement.Change) bool {
+	f.TryCycle(&pb.Operation{Kind: placement.OpDecideChange, Change: change.ID})
 	return f.TryCycle(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
 }
 

@@ -1,0 +1,42 @@
+package placement
+
+import (
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file keeps the catalog's records until the archive has them.
+
+// ArchivedSequence is the last record that a committed command has reported as archived.
+func (s *State) ArchivedSequence() uint64 { return s.catalog.Sequence() - uint64(len(s.unarchived)) }
+
+// UnarchivedRecords returns the records after ArchivedSequence. The slice and its elements are never modified.
+func (s *State) UnarchivedRecords() []*pb.CatalogRecord { return slices.Clip(s.unarchived) }
+
+// HasDecidedChanges reports whether a change is decided and not yet visible.
+func (s *State) HasDecidedChanges() bool { return s.decidedChanges.Len() > 0 }
+
+// HasUnroutedDataset reports whether a command with archivedSequence would add a dataset to the snapshot.
+func (s *State) HasUnroutedDataset(archivedSequence uint64) bool {
+	return slices.ContainsFunc(s.listRecordsUpTo(archivedSequence), func(record *pb.CatalogRecord) bool { return record.GetEffect().GetCreateDataset() != nil })
+}
+
+func (s *State) listRecordsUpTo(sequence uint64) []*pb.CatalogRecord {
+	archived := s.ArchivedSequence()
+	return s.unarchived[:min(max(sequence, archived), s.catalog.Sequence())-archived]
+}
+
+func (s *State) raiseArchivedSequence(sequence uint64) {
+	archived := s.listRecordsUpTo(sequence)
+	if s.unarchived = s.unarchived[len(archived):]; len(s.unarchived) == 0 {
+		s.unarchived = nil // The array still refers to the archived records.
+	}
+	for _, record := range archived {
+		if definition := record.GetEffect().GetCreateDataset(); definition != nil {
+			if dataset := s.catalog.RoutedDataset(definition.GetName(), s.ArchivedSequence()); dataset != nil && dataset.CreatedSequence == record.GetSequence() {
+				s.touchDataset(dataset)
+			}
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package placement
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// NewFromCatalog takes ownership of a catalog whose records are all archived. The state has no workers.
+func NewFromCatalog(stored *catalog.Catalog) *State {
+	s := &State{}
+	s.loadCatalog(stored)
+	s.indexIrregular(s.Versions())
+	return s
+}
+
+// loadCatalog replaces the whole state. It leaves the index of irregular versions empty.
+func (s *State) loadCatalog(stored *catalog.Catalog) {
+	*s = State{
+		catalog: stored, number: stored.LastNumber(),
+		suspects: map[*Worker]bool{}, former: newFormerIndex(), contents: contentIndex{}, workersByName: map[string]*Worker{},
+	}
+	stored.SetObserver(catalogObserver{State: s})
+	for version := range stored.Versions() {
+		s.addVersion(version)
+	}
+	for change := range stored.PendingChanges() {
+		s.linkChange(change)
+	}
+}
+
+// Loader builds a state from a catalog and the records of Checkpoint.Records, in their order.
+type Loader struct{ state *State }
+
+// NewLoader takes ownership of the catalog.
+func NewLoader(stored *catalog.Catalog) *Loader {
+	loader := &Loader{&State{}}
+	loader.state.loadCatalog(stored)
+	return loader
+}
+
+// Add takes ownership of the record, unless it is a pb.PlacementRecord.
+func (l *Loader) Add(record *pb.CheckpointRecord) error {
+	s := l.state
+	switch record := record.GetRecord().(type) {
+	case *pb.CheckpointRecord_Header:
+		return s.loadHeader(record.Header)
+	case *pb.CheckpointRecord_Worker:
+		return s.loadWorker(record.Worker)
+	case *pb.CheckpointRecord_Placement:
+		return s.loadPlacement(record.Placement)
+	case *pb.CheckpointRecord_Unarchived:
+		s.unarchived = append(s.unarchived, record.Unarchived)
+	case *pb.CheckpointRecord_Staged:
+		s.staged.Set(record.Staged.GetStagingId(), record.Staged)
+	default:
+		return fmt.Errorf("unexpected record type %T", record)
+	}
+	return nil
+}
+
+// Finish returns the state.
+func (l *Loader) Finish() (*State, error) {
+	s := l.state
+	if s.number < s.catalog.LastNumber() {
+		return nil, fmt.Errorf("the number %d is below the catalog's %d", s.number, s.catalog.LastNumber())
+	}
+	for index, record := range s.unarchived {
+		if expected := s.ArchivedSequence() + uint64(index) + 1; record.GetSequence() != expected {
+			return nil, fmt.Errorf("an unarchived record has the sequence %d, expected %d", record.GetSequence(), expected)
+		}
+	}
+	s.indexIrregular(s.Versions())
+	return s, nil
+}
+
+func (s *State) loadHeader(header *pb.CheckpointHeader) error {
+	s.number, s.term, s.watermark = header.GetNumber(), header.GetTerm(), header.GetWatermark()
+	s.lastWorker, s.historyStart, s.restoring = header.GetLastWorker(), header.GetHistoryStart(), header.GetRestoring()
+	s.gateways, s.silentGateways = header.GetGateways(), header.GetSilentGateways()
+	s.elapsed, s.commitTimes = time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
+	for _, id := range header.GetStartedChanges() {
+		change := s.PendingChange(id)
+		if change == nil {
+			return fmt.Errorf("the started change %d is not pending", id)
+		}
+		change.Started = true
+	}
+	return nil
+}
+
+func (s *State) loadPlacement(record *pb.PlacementRecord) error {
+	version := s.Version(record.GetVersion())
+	if (version == nil) == (record.GetExpired() == nil) {
+		return fmt.Errorf("version %d must be either in the catalog or expired", record.GetVersion())
+	}
+	if version == nil {
+		expired, err := s.decodeExpiredVersion(record.GetExpired())
+		if err != nil {
+			return err
+		}
+		expired.ID, expired.Phase = record.GetVersion(), catalog.Expired
+		version = s.addVersion(expired)
+	}
+	version.ExtraReplicas, version.hasSchedulerCheck = uint16(record.GetExtraReplicas()), record.GetSchedulerChecksObject()
+	for _, replica := range record.GetReplicas() {
+		worker := s.Worker(replica.GetWorker())
+		if worker == nil || replica.GetState() <= Gone || replica.GetState() > Dropping {
+			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID, replica.GetWorker())
+		}
+		s.addRecord(version, Replica{
+			Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker(),
+			sizeDifference: replica.GetSizeDifference(),
+		})
+	}
+	return nil
+}
+
+func (s *State) decodeExpiredVersion(record *pb.CatalogVersion) (*catalog.Version, error) {
+	if record.GetDataset() == 0 {
+		return &catalog.Version{Size: record.GetSize()}, nil
+	}
+	dataset := s.catalog.DatasetByID(record.GetDataset())
+	if dataset == nil {
+		return nil, fmt.Errorf("version %d has the unknown dataset %d", record.GetId(), record.GetDataset())
+	}
+	return catalog.DecodeVersion(record, dataset)
+}
+
+func (s *State) loadWorker(record *pb.WorkerRecord) error {
+	registration, status := record.GetRegistration(), record.GetStatus()
+	worker := &Worker{
+		ID: record.GetId(), Name: registration.GetName(), Operator: registration.GetOperator(), Spec: registration.GetSpec(),
+		Session: registration.GetSession(), Incarnation: record.GetIncarnation(), LastRemoval: record.GetLastRemoval(),
+		Liveness: status.GetLiveness(), Reconciled: status.GetReconciled(), Reachable: status.GetReachable(),
+		Draining: status.GetDraining(), DrainIsVoluntary: status.GetDrainIsVoluntary(), ProbeError: status.GetProbeError(),
+		QuarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), SuspectDuration: time.Duration(record.GetSuspectNanoseconds()),
+		QuarantineCount: record.GetQuarantineCount(), QuarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),
+		DrainStartedAt: time.Duration(record.GetDrainStartedAtNanoseconds()),
+	}
+	if worker.Liveness == Suspect {
+		s.suspects[worker] = true
+	}
+	s.workers.Set(worker.ID, worker)
+	s.workersByName[worker.Name] = worker
+	return ValidateWorkerSpec(worker.Spec)
+}

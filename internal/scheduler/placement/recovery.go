@@ -1,0 +1,51 @@
+package placement
+
+import (
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+)
+
+// This file holds the state's part of a recovery, in which inventories rebuild the replica records.
+
+// maxEpoch keeps numbers below 2^53.
+const maxEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
+
+// BeginRecovery enters a higher epoch, and discards every replica record. It takes a state that is not
+// yet in use. lastKnownNumber is that of pb.BeginEpoch.
+func (s *State) BeginRecovery(epoch, lastKnownNumber uint64) error {
+	if current := nodeprotocol.GetEpoch(s.number); epoch <= current || epoch > maxEpoch {
+		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1, maxEpoch)
+	}
+	s.beginTransaction()
+	s.transaction.number = epoch << nodeprotocol.EpochShift
+	if err := s.applyEffect(catalog.NewEpochEffect(lastKnownNumber)).Err; err != nil {
+		return err
+	}
+	former := *s
+	s.loadCatalog(former.catalog)
+	s.indexIrregular(s.Versions())
+	s.unarchived, s.elapsed, s.lastWorker = former.unarchived, former.elapsed, former.lastWorker
+	s.number, s.historyStart, s.restoring = former.transaction.number, former.transaction.number, true
+	for worker := range former.Workers() {
+		record := worker.toRecord()
+		record.Registration.Session, record.Incarnation, record.Status.Reconciled = 0, s.number, false
+		if err := s.loadWorker(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsRestoring reports whether replica records are still being rebuilt after BeginRecovery.
+func (s *State) IsRestoring() bool { return s.restoring }
+
+func (s *State) endRestore() {
+	// Gateways get no earlier number of this epoch.
+	s.restoring, s.historyStart = false, s.transaction.number
+}
+
+// IsFormerHistoryRetained reports whether gateways may still route by a snapshot from before
+// a recovery. Its retention starts only when the recovery ends.
+func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
+	return s.restoring || nodeprotocol.GetEpoch(s.number) > 0 && s.historyStart > expiredNumber
+}
