@@ -1,12 +1,14 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -16,26 +18,21 @@ import (
 // consensus.ErrNotLeader has had no effect, and is repeated on the next leader.
 type apiService struct{ *server }
 
-// commitCommand proposes a command and waits for its result. A refusal is an error.
-func (s *server) commitCommand(ctx context.Context, command *pb.Command) (*placement.Result, error) {
-	if err := placement.CheckKnownFields(command); err != nil {
-		return nil, err
-	}
-	return s.proposeCommand(ctx, command)
-}
-
-// proposeCommand is commitCommand for a command that has passed placement.CheckKnownFields.
-func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*placement.Result, error) {
+// proposeCommand returns the outcomes of the command's effects, which are committed but may not be archived yet.
+func (s *server) proposeCommand(ctx context.Context, command *pb.Command) ([]catalog.Outcome, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
 	s.stampCommand(command)
-	isLeader := s.leadership != nil
+	isLeader, backlogErr := s.leadership != nil, s.checkArchiveBacklog()
 	s.mutex.Unlock()
 	if !isLeader {
 		// The node accepts proposals just before the core learns of its term.
 		return nil, consensus.ErrNotLeader
+	}
+	if isUrgent := command.GetMarkDead() != nil || describeUrgentAction(cmp.Or(command.GetEffects().GetEffects()...)) != ""; backlogErr != nil && !isUrgent {
+		return nil, backlogErr
 	}
 	data, err := proto.Marshal(command)
 	if err != nil {
@@ -46,7 +43,71 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) (*plac
 		return nil, err
 	}
 	result := value.(*placement.Result)
-	return result, result.Err
+	return result.Effects, result.Err
+}
+
+// describeUrgentAction names an effect that must be applied even while the archive is unavailable, and is empty for any other.
+func describeUrgentAction(effect *pb.CatalogEffect) string {
+	switch {
+	case effect.GetRevokeNode() != nil:
+		return "the revocation"
+	case effect.GetCancelChange() != nil:
+		return "the cancellation"
+	case effect.GetUpdateSettings() != nil:
+		return "the setting"
+	case effect.GetSetDraining() != nil:
+		return "the worker's drain state"
+	case effect.GetRecordOutcome() != nil && effect.GetCall().GetOwner() == "":
+		return "the administrative call"
+	}
+	return ""
+}
+
+// proposeEffect is proposeCommand for one effect. A refusal is an error.
+func (s *server) proposeEffect(ctx context.Context, effect *pb.CatalogEffect) (catalog.Outcome, error) {
+	if err := placement.CheckKnownFields(effect); err != nil {
+		return catalog.Outcome{}, err
+	}
+	outcomes, err := s.proposeCommand(ctx, placement.NewEffectCommand(effect))
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	if change := outcomes[0].Change; change != nil {
+		change.ClusterId = s.getClusterID()
+	}
+	return outcomes[0], outcomes[0].Err
+}
+
+// commitEffect is proposeEffect, and returns once the outcome is archived.
+func (s *server) commitEffect(ctx context.Context, effect *pb.CatalogEffect) (catalog.Outcome, error) {
+	outcome, err := s.proposeEffect(ctx, effect)
+	if err != nil && outcome.Err == nil {
+		return outcome, err
+	}
+	if action := describeUrgentAction(effect); action != "" && err == nil {
+		return outcome, s.waitUntilDurable(ctx, s.getSequence(), action)
+	}
+	return outcome, cmp.Or(s.waitForArchive(ctx), err)
+}
+
+// waitForArchive returns once the archive has every record that this scheduler has applied.
+func (s *server) waitForArchive(ctx context.Context) error {
+	return s.waitUntilArchived(ctx, s.getSequence())
+}
+
+// getCatalog requires the mutex.
+func (s *server) getCatalog() *catalog.Catalog { return s.machine.State().Catalog() }
+
+func (s *server) getSequence() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getCatalog().Sequence()
+}
+
+func (s *server) getClusterID() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getCatalog().ClusterID()
 }
 
 // stampCommand adds the time that a change's status shows.
@@ -85,7 +146,10 @@ func readLinearizable[Response any](ctx context.Context, s *server, read func(no
 }
 
 func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDatasetRequest) (*pb.CreateDatasetResponse, error) {
-	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: request.GetDataset()}}); err != nil {
+	resolve := func(time.Duration) (*pb.CatalogEffect, error) {
+		return s.getCatalog().ResolveCreateDataset(request.GetDataset())
+	}
+	if _, err := s.commitResolvedCall(ctx, request, resolve); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
@@ -93,7 +157,10 @@ func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDataset
 }
 
 func (s apiService) UpdateDataset(ctx context.Context, request *pb.UpdateDatasetRequest) (*pb.UpdateDatasetResponse, error) {
-	if _, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: request.GetDataset()}}); err != nil {
+	resolve := func(time.Duration) (*pb.CatalogEffect, error) {
+		return s.getCatalog().ResolveUpdateDataset(request.GetDataset())
+	}
+	if _, err := s.commitResolvedCall(ctx, request, resolve); err != nil {
 		return nil, err
 	}
 	dataset, err := s.getDataset(request.GetDataset().GetName())
@@ -103,7 +170,7 @@ func (s apiService) UpdateDataset(ctx context.Context, request *pb.UpdateDataset
 // getDataset also finds a dataset that has been deleted since the call's first attempt.
 func (s *server) getDataset(name string) (*pb.Dataset, error) {
 	return readLocal(s, func(time.Duration) (*pb.Dataset, error) {
-		dataset, err := s.machine.State().RequireDatasetRecord(name)
+		dataset, err := s.getCatalog().RequireDatasetRecord(name)
 		if err != nil {
 			return nil, err
 		}
@@ -121,13 +188,9 @@ func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest)
 }
 
 func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
-	_, err := readAsLeader(s.server, func(time.Duration) (any, error) { return nil, s.core.CheckDatasetDeletion() })
 	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousChange: request.PreviousChange}
-	result, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_DeleteDataset{DeleteDataset: deletion}}, err)
-	if err != nil {
-		return nil, err
-	}
-	return &pb.DeleteDatasetResponse{Change: result.Submissions[0].Change}, nil
+	outcome, err := s.commitCall(ctx, request, &pb.CatalogEffect{Effect: &pb.CatalogEffect_DeleteDataset{DeleteDataset: deletion}})
+	return &pb.DeleteDatasetResponse{Change: outcome.Change}, err
 }
 
 func (s apiService) ListChunks(ctx context.Context, request *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {

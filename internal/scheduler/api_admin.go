@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -61,12 +63,20 @@ func convertMembers(members []consensus.Member) []*pb.SchedulerInfo {
 }
 
 func (s apiService) DrainNode(ctx context.Context, request *pb.DrainNodeRequest) (*pb.DrainNodeResponse, error) {
-	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: request.GetName(), Draining: !request.GetUndrain()}}})
+	_, err := s.commitCall(ctx, request, catalog.NewDrainEffect(request.GetName(), !request.GetUndrain()))
 	return &pb.DrainNodeResponse{}, err
 }
 
 func (s apiService) MarkNodesDead(ctx context.Context, request *pb.MarkNodesDeadRequest) (*pb.MarkNodesDeadResponse, error) {
-	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{Names: request.GetNames()}}})
+	call, err := identifyCall(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	// Liveness is not archived.
+	outcomes, err := s.proposeCommand(ctx, &pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{Names: request.GetNames(), Call: call}}})
+	for _, outcome := range outcomes {
+		err = cmp.Or(err, outcome.Err)
+	}
 	return &pb.MarkNodesDeadResponse{}, err
 }
 
@@ -82,7 +92,7 @@ func (s apiService) RevokeNode(ctx context.Context, request *pb.RevokeNodeReques
 	if name == getCaller(ctx).Name {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition, "cannot revoke %q with its own credentials: use those of another administrator", name)
 	}
-	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: name}}})
+	_, err := s.commitCall(ctx, request, catalog.NewRevokeEffect(name))
 	return &pb.RevokeNodeResponse{}, err
 }
 
@@ -105,14 +115,14 @@ func (s apiService) GetSettings(ctx context.Context, _ *pb.GetSettingsRequest) (
 	err := s.node.Barrier(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.machine.State()
-	return &pb.GetSettingsResponse{Settings: s.getSettings().ToProto(), LastCall: current.GetLastAdministrativeCall(), LastChange: current.GetHistoryPosition().Change}, err
+	current := s.getCatalog()
+	return &pb.GetSettingsResponse{Settings: s.getSettings().ToProto(), LastCall: current.GetLastAdministrativeCall(), LastChange: current.LastChange()}, err
 }
 
 func (s apiService) UpdateSettings(ctx context.Context, request *pb.UpdateSettingsRequest) (*pb.UpdateSettingsResponse, error) {
 	if err := s.getSettings().CheckRetention(request.GetSettings().GetValues()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	_, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: request.GetSettings()}})
+	_, err := s.commitCall(ctx, request, catalog.NewSettingsEffect(request.GetSettings().GetValues()))
 	return &pb.UpdateSettingsResponse{Settings: s.getSettings().ToProto()}, err
 }

@@ -18,8 +18,6 @@ const (
 	maxChangeWait = time.Minute
 	// minRecheckInterval bounds the share of the core's mutex that one waiting call takes.
 	minRecheckInterval = 5 * time.Millisecond
-	// dryRunBatchSize is the number of requests validated under one hold of the mutex.
-	dryRunBatchSize = 1024
 	// maxBatchChanges bounds the results of one call, which take more memory than its requests.
 	maxBatchChanges = 250_000
 )
@@ -27,7 +25,7 @@ const (
 func (s apiService) GetSnapshot(ctx context.Context, request *pb.GetSnapshotRequest) (*pb.GetSnapshotResponse, error) {
 	return readLinearizable(ctx, s.server, func(time.Duration) (*pb.GetSnapshotResponse, error) {
 		current := s.machine.State()
-		return &pb.GetSnapshotResponse{Snapshot: current.Number(), ClusterId: current.ClusterID()}, current.CheckClusterID(request.GetClusterId())
+		return &pb.GetSnapshotResponse{Snapshot: current.Number(), ClusterId: current.ClusterID()}, current.Catalog().CheckClusterID(request.GetClusterId())
 	})
 }
 
@@ -39,7 +37,7 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 	if err != nil {
 		return nil, err
 	}
-	return &pb.SubmitChangeResponse{Change: submissions[0].Change}, submissions[0].Err
+	return &pb.SubmitChangeResponse{Change: submissions[0].change}, addUpgradeStep(request, submissions[0])
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
@@ -49,91 +47,105 @@ func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChanges
 	}
 	results := make([]*pb.SubmitResult, len(submissions))
 	for index, submission := range submissions {
-		if submission.Err == nil {
-			results[index] = &pb.SubmitResult{Change: submission.Change}
+		if submission.err == nil {
+			results[index] = &pb.SubmitResult{Change: submission.change}
 			continue
 		}
-		refusal := convertError(submission.Err)
+		refusal := convertError(addUpgradeStep(request, submission))
 		if refusal.Code() == connect.CodeUnavailable {
 			// A result's error is final, whereas the client retries this one.
 			return nil, refusal
 		}
-		results[index] = &pb.SubmitResult{Error: refusal.Message()}
+		results[index] = &pb.SubmitResult{Error: refusal.Message(), Conflict: getConflict(submission.err)}
 	}
 	return &pb.SubmitChangesResponse{Results: results}, nil
 }
 
+// submissionRequest is a SubmitChangeRequest or a SubmitChangesRequest.
+type submissionRequest interface {
+	changeCallRequest
+	GetDryRun() bool
+	GetAllowShrink() bool
+}
+
+// addUpgradeStep returns answered.err. A conflict names a flag that a client of an earlier release lacks.
+// Such a client sends no call ID, or fields that are now reserved.
+func addUpgradeStep(message submissionRequest, answered *submission) error {
+	mayBeEarlier := message.GetCallId() == "" || len(message.ProtoReflect().GetUnknown()) > 0
+	if !mayBeEarlier || getConflict(answered.err) == nil || answered.request.BasedOn != nil {
+		return answered.err
+	}
+	return extendRefusal(answered.err, "; if your client lacks --based-on, upgrade it, or pass --expect VERSION or --force")
+}
+
 // submitChanges answers each request, in order.
-func (s apiService) submitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]placement.Submission, error) {
+func (s apiService) submitChanges(ctx context.Context, message submissionRequest, requests []*pb.ChangeRequest) ([]*submission, error) {
 	if len(requests) > maxBatchChanges {
 		return nil, connect.Errorf(connect.CodeResourceExhausted, "the request has %d changes, above the limit of %d", len(requests), maxBatchChanges)
 	}
-	if err := placement.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests}); err != nil {
+	if err := cmp.Or(checkCallID(message), placement.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests})); err != nil {
 		return nil, err
 	}
+	submissions, err := s.admitChanges(ctx, message, requests)
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	call := &submissionCall{
+		server: s.server, caller: getCaller(ctx), clusterID: message.GetClusterId(), hasCallID: message.GetCallId() != "",
+		isDryRun: message.GetDryRun(), isRelayed: isLargeSubmission(message), submissions: submissions,
+	}
+	if !call.isDryRun {
+		// A retry shares this attempt, so it must outlast its caller.
+		ctx = context.WithoutCancel(ctx)
+	}
+	return s.submissions.commitOnce(submissions, func() error {
+		err := call.answerRequests(ctx)
+		clusterID := s.getClusterID()
+		for _, answered := range submissions {
+			if answered.change != nil {
+				answered.change.ClusterId = clusterID
+			}
+		}
+		return err
+	})
+}
+
+// admitChanges fails only for a reason that applies to the whole call.
+func (s apiService) admitChanges(ctx context.Context, message submissionRequest, requests []*pb.ChangeRequest) ([]*submission, error) {
+	submissions, author := make([]*submission, len(requests)), getCaller(ctx).Name
 	_, clusterErr := readLocal(s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNotAwaitingRestore(now) })
-	refusals := make([]*catalog.Error, len(requests))
 	for index, request := range requests {
+		if err := catalog.CheckIdempotencyKeyLength(len(request.GetIdempotencyKey())); err != nil {
+			return nil, err
+		}
 		// An earlier client sends no call ID, and force is its only way to state that a shrink is intended.
-		if submission.GetAllowShrink() || request.GetForce() && submission.GetCallId() == "" {
+		if message.GetAllowShrink() || request.GetForce() && message.GetCallId() == "" {
 			request.AllowShrink = true
 		}
-		if err := cmp.Or(s.admitChange(ctx, submission.GetClusterId(), request), clusterErr); err != nil {
-			if refusals[index] = convertRefusal(err); refusals[index] == nil {
+		admitted := &submission{request: request, call: &pb.Call{Owner: author}}
+		if !message.GetDryRun() {
+			admitted.call.ReceiptKey = computeReceiptKey(author, message.GetCallId(), index, request)
+		}
+		if err := cmp.Or(s.admitChange(ctx, request), clusterErr); err != nil {
+			if admitted.admissionErr = convertRefusal(err); admitted.admissionErr == nil {
 				return nil, err
 			}
 		}
-	}
-	if submission.GetDryRun() {
-		return processAdmitted(requests, refusals, func(admitted []*pb.ChangeRequest) ([]placement.Submission, error) {
-			return s.validateChanges(ctx, submission, admitted)
-		})
-	}
-	return s.commitChanges(ctx, submission, requests, refusals)
-}
-
-// processAdmitted answers each request with its refusal or, if that is nil, with the result of process.
-func processAdmitted(requests []*pb.ChangeRequest, refusals []*catalog.Error, process func([]*pb.ChangeRequest) ([]placement.Submission, error)) ([]placement.Submission, error) {
-	var admitted []*pb.ChangeRequest
-	for index, request := range requests {
-		if refusals[index] == nil {
-			admitted = append(admitted, request)
-		}
-	}
-	answers, err := process(admitted)
-	if err != nil {
-		return nil, err
-	}
-	submissions := make([]placement.Submission, len(requests))
-	for index, refusal := range refusals {
-		if refusal != nil {
-			submissions[index].Err = refusal
-		} else {
-			submissions[index], answers = answers[0], answers[1:]
-		}
+		submissions[index] = admitted
 	}
 	return submissions, nil
 }
 
 // admitChange makes the checks that depend on the caller or on this scheduler's
 // configuration, which the state machine therefore cannot make.
-func (s apiService) admitChange(ctx context.Context, clusterID string, request *pb.ChangeRequest) error {
+func (s apiService) admitChange(ctx context.Context, request *pb.ChangeRequest) error {
 	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
 		return err
 	}
 	if err := s.authorizeAdditions(getCaller(ctx), request.GetAdd()); err != nil {
 		return err
 	}
-	if err := s.checkForeignUploads(ctx, request); err != nil {
-		return err
-	}
-	if id := request.GetRevertChange(); id != 0 {
-		_, err := readAsLeader(s.server, func(time.Duration) (any, error) {
-			return nil, s.machine.State().CheckChangeID(clusterID, id)
-		})
-		return err
-	}
-	return nil
+	return s.checkForeignUploads(ctx, request)
 }
 
 func (s apiService) authorizeAdditions(caller pki.Identity, chunks []*pb.ChunkSpec) error {
@@ -149,31 +161,9 @@ func (s apiService) authorizeAdditions(caller pki.Identity, chunks []*pb.ChunkSp
 	return nil
 }
 
-func (s apiService) validateChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest) ([]placement.Submission, error) {
-	checkCluster := func(time.Duration) (any, error) {
-		return nil, s.machine.State().CheckClusterID(submission.GetClusterId())
-	}
-	if _, err := readLinearizable(ctx, s.server, checkCluster); err != nil {
-		return nil, err
-	}
-	var submissions []placement.Submission
-	for len(requests) > 0 {
-		count, endBatch, err := s.beginBatch(ctx, &pb.SubmitChanges{Author: getCaller(ctx).Name, Requests: requests[:min(len(requests), dryRunBatchSize)]})
-		if err != nil {
-			return nil, err
-		}
-		s.mutex.Lock()
-		answers := s.machine.State().ValidateChanges(requests[:count])
-		s.mutex.Unlock()
-		endBatch()
-		submissions, requests = append(submissions, answers...), requests[len(answers):]
-	}
-	return submissions, nil
-}
-
 // getChange requires the mutex. A refusal does not name another publisher's dataset.
 func (s apiService) getChange(ctx context.Context, clusterID string, id uint64, now time.Duration) (*pb.Change, error) {
-	if err := s.machine.State().CheckChangeID(clusterID, id); err != nil {
+	if err := s.getCatalog().CheckClusterID(clusterID); err != nil {
 		return nil, err
 	}
 	change, err := s.core.GetChange(id, now)
@@ -247,17 +237,10 @@ func (s *server) listOldestChanges(request *pb.ListChangesRequest, isAllowed fun
 }
 
 func (s apiService) CancelChange(ctx context.Context, request *pb.CancelChangeRequest) (*pb.CancelChangeResponse, error) {
-	id, clusterID := request.GetId(), request.GetClusterId()
-	// A change never moves to another dataset, so this check still holds at the commit.
-	_, err := readLinearizable(ctx, s.server, func(now time.Duration) (*pb.Change, error) { return s.getChange(ctx, clusterID, id, now) })
-	if _, err := s.commitCheckedCall(ctx, request, &pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: id}}}, err); err != nil {
-		return nil, err
-	}
-	return readLocal(s.server, func(time.Duration) (*pb.CancelChangeResponse, error) {
-		change, err := s.machine.State().GetChange(id)
-		if err == nil {
-			change.ClusterId = s.machine.State().ClusterID()
-		}
-		return &pb.CancelChangeResponse{Change: change}, err
+	outcome, err := s.commitResolvedCall(ctx, request, func(now time.Duration) (*pb.CatalogEffect, error) {
+		// A change never moves to another dataset, so the authorization still holds at the commit.
+		_, err := s.getChange(ctx, request.GetClusterId(), request.GetId(), now)
+		return catalog.NewCancelEffect(request.GetId(), getCaller(ctx).Name), err
 	})
+	return &pb.CancelChangeResponse{Change: outcome.Change}, err
 }

@@ -40,12 +40,13 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 
 // registerUpload implements origin.RegisterFunc.
 func (s apiService) registerUpload(ctx context.Context, contentURL string, request *pb.CreateUploadRequest) (objectURL string, isNew bool, err error) {
-	registration := &pb.RegisterUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
-	result, err := s.commitCommand(ctx, &pb.Command{Command: &pb.Command_RegisterUpload{RegisterUpload: registration}})
+	registration := &pb.AddUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
+	// It does not wait for the archive: the submission does, and a lost registration only leaks an object.
+	outcome, err := s.proposeEffect(ctx, &pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: registration}})
 	if err != nil {
 		return "", false, err
 	}
-	objectURL = result.Objects[0].GetUrl()
+	objectURL = outcome.Objects[0].GetUrl()
 	return objectURL, strings.HasSuffix(objectURL, registration.GetToken()), nil
 }
 
@@ -56,7 +57,7 @@ func (s apiService) CompleteUpload(ctx context.Context, request *pb.CompleteUplo
 	return s.origins.CompleteUpload(ctx, request, func(contentURL string) string {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		return s.machine.State().FindUpload(contentURL)
+		return s.getCatalog().FindUpload(contentURL)
 	})
 }
 
@@ -66,7 +67,7 @@ func (s apiService) checkUpload(ctx context.Context, dataset string) error {
 	if err := authorizeDataset(ctx, dataset); err != nil {
 		return err
 	}
-	findDataset := func(time.Duration) (*placement.Dataset, error) { return s.machine.State().RequireDataset(dataset) }
+	findDataset := func(time.Duration) (*placement.Dataset, error) { return s.getCatalog().RequireDataset(dataset) }
 	_, err := readAsLeader(s.server, findDataset)
 	if err != nil {
 		_, err = readLinearizable(ctx, s.server, findDataset)
@@ -114,14 +115,14 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	}
 	var unsubmitted []*pb.OriginObject
 	response, err := readLinearizable(ctx, s.server, func(time.Duration) (*pb.CollectOriginResponse, error) {
-		objects, nextCursor := s.machine.State().ListCollectableUploads(minAge, cursor)
+		objects, nextCursor := s.getCatalog().ListCollectableUploads(s.machine.State().Elapsed(), minAge, cursor)
 		objects = s.machine.State().ExcludeRebuildSources(objects)
 		page := &pb.CollectOriginResponse{Objects: objects, NextCursor: nextCursor}
 		if !request.GetForce() {
-			page.Objects = slices.DeleteFunc(objects, s.machine.State().IsInheritedUpload)
+			page.Objects = slices.DeleteFunc(objects, s.getCatalog().IsInheritedUpload)
 			page.InheritedCount = uint32(len(objects) - len(page.Objects))
 		}
-		unsubmitted = slices.DeleteFunc(slices.Clone(page.Objects), s.machine.State().WasUploadSubmitted)
+		unsubmitted = slices.DeleteFunc(slices.Clone(page.Objects), s.getCatalog().WasUploadSubmitted)
 		return page, nil
 	})
 	if err != nil {
@@ -139,7 +140,7 @@ func (s apiService) CollectOrigin(ctx context.Context, request *pb.CollectOrigin
 	}
 	deleted, failure := s.deleteObjects(ctx, result.Objects)
 	if len(deleted) > 0 {
-		_, err = s.commitCommand(ctx, &pb.Command{Command: &pb.Command_ForgetUploads{ForgetUploads: &pb.NameList{Names: listObjectURLs(deleted)}}})
+		_, err = s.commitEffect(ctx, &pb.CatalogEffect{Effect: &pb.CatalogEffect_ForgetUploads{ForgetUploads: &pb.NameList{Names: listObjectURLs(deleted)}}})
 	}
 	if connect.CodeOf(failure) == connect.CodeFailedPrecondition {
 		refusal, failure = cmp.Or(refusal, convertError(failure).Message()), nil

@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -17,7 +19,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file gives the command of an API call the identity by which package state
+// This file gives the effect of an API call the identity by which the catalog
 // recognizes a further attempt of that call.
 
 const maxCallIDLength = 128
@@ -38,17 +40,22 @@ func needsCallID(request callRequest) bool {
 	return true
 }
 
-func (s *server) identifyCall(ctx context.Context, request callRequest) (*pb.Call, error) {
-	id := request.GetCallId()
-	switch {
+func checkCallID(request callRequest) error {
+	switch id := request.GetCallId(); {
 	case len(id) > maxCallIDLength:
-		return nil, catalog.Errorf(catalog.Invalid, "the call_id has %d bytes, expected at most %d", len(id), maxCallIDLength)
+		return catalog.Errorf(catalog.Invalid, "the call_id has %d bytes, expected at most %d", len(id), maxCallIDLength)
 	case id == "" && needsCallID(request):
-		return nil, catalog.Errorf(catalog.Invalid,
+		return catalog.Errorf(catalog.Invalid,
 			"the request has no call_id, so a late attempt could undo later calls: set callId to a unique value that only its retries repeat, or upgrade the client")
 	}
-	call, caller := &pb.Call{}, getCaller(ctx).Name
-	if id != "" {
+	return nil
+}
+
+// identifyCall is for every call but a submission, whose requests each have their own identity.
+func identifyCall(ctx context.Context, request callRequest) (*pb.Call, error) {
+	caller := getCaller(ctx).Name
+	call := &pb.Call{RequestHash: binary.BigEndian.Uint64(hashMessage([]byte(proto.MessageName(request)), request))}
+	if id := request.GetCallId(); id != "" {
 		call.ReceiptKey = hashMessage(fmt.Appendf(nil, "%q %q", caller, id), nil)
 	}
 	if request, concernsChange := request.(changeCallRequest); concernsChange {
@@ -57,7 +64,13 @@ func (s *server) identifyCall(ctx context.Context, request callRequest) (*pb.Cal
 	if request, isOrdered := request.(interface{ GetPreviousCall() uint64 }); isOrdered {
 		call.PreviousCall = request.GetPreviousCall()
 	}
-	return call, nil
+	if request, hasDataset := request.(interface{ GetDataset() *pb.Dataset }); hasDataset {
+		// The resolution would drop an unknown field.
+		if err := placement.CheckKnownFields(request.GetDataset()); err != nil {
+			return nil, err
+		}
+	}
+	return call, checkCallID(request)
 }
 
 // changeCallRequest is that of a call that a publisher may make.
@@ -70,45 +83,55 @@ type changeCallRequest interface {
 func hashMessage(prefix []byte, message proto.Message) []byte {
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(prefix, message) // A message that was decoded can be encoded.
 	digest := sha256.Sum256(encoded)
-	return digest[:placement.CallKeyBytes]
+	return digest[:catalog.CallKeyBytes]
 }
 
-// commitCall is commitCommand for the first attempt of a call. Any other gets the first one's outcome.
-func (s *server) commitCall(ctx context.Context, request callRequest, command *pb.Command) (*placement.Result, error) {
-	return s.commitCheckedCall(ctx, request, command, nil)
+// commitCall is commitEffect for the first attempt of a call. Any other gets the first one's outcome.
+func (s *server) commitCall(ctx context.Context, request callRequest, effect *pb.CatalogEffect) (catalog.Outcome, error) {
+	return s.commitResolvedCall(ctx, request, func(time.Duration) (*pb.CatalogEffect, error) { return effect, nil })
 }
 
-// commitCheckedCall takes the result of the checks that only the leader can make. Their
-// refusal is committed instead of command, because a late attempt might pass them.
-func (s *server) commitCheckedCall(ctx context.Context, request callRequest, command *pb.Command, checkErr error) (*placement.Result, error) {
-	call, err := s.identifyCall(ctx, request)
+// commitResolvedCall is commitCall for an effect that depends on the state. It calls resolve under the mutex.
+func (s *server) commitResolvedCall(ctx context.Context, request callRequest, resolve func(now time.Duration) (*pb.CatalogEffect, error)) (catalog.Outcome, error) {
+	call, err := identifyCall(ctx, request)
 	if err != nil {
-		return nil, err
+		return catalog.Outcome{}, err
 	}
-	if checkErr != nil {
-		refusal := placement.EncodeRefusal(checkErr)
-		if call.GetReceiptKey() == nil || refusal == nil || catalog.ErrorCode(refusal.GetErrorCode()) == catalog.Unavailable {
-			return nil, checkErr
+	for range maxStaleCommits {
+		effect, err := readAsLeader(s, resolve)
+		if err != nil {
+			if effect = buildRefusalEffect(call, err); effect == nil {
+				// No commit has shown that the state was current.
+				return catalog.Outcome{}, cmp.Or(s.node.Barrier(ctx), err)
+			}
 		}
-		command = &pb.Command{Command: &pb.Command_RecordOutcome{RecordOutcome: refusal}}
+		effect.Call = call
+		if outcome, err := s.commitEffect(ctx, effect); !hasErrorCode(err, catalog.Stale) {
+			return outcome, err
+		}
 	}
-	if command.Call = call; call != nil {
-		call.RequestHash = binary.BigEndian.Uint64(hashMessage([]byte(proto.MessageName(request)), request))
-	}
-	return s.commitCommand(ctx, command)
+	return catalog.Outcome{}, errContention
 }
 
-// claimCall precedes an effect that is no command. It returns the claim of the call's first attempt.
+// buildRefusalEffect stores a refusal, because a late attempt of the call might be accepted. It
+// returns nil if err is transient, or if the call has no identity.
+func buildRefusalEffect(call *pb.Call, err error) *pb.CatalogEffect {
+	if refusal, isRefusal := errors.AsType[*catalog.Error](err); !isRefusal || refusal.Code == catalog.Unavailable || len(call.GetReceiptKey()) == 0 {
+		return nil
+	}
+	return catalog.NewRefusalEffect(call, err)
+}
+
+// claimCall precedes an action that is no effect. It returns the claim of the call's first attempt.
 func (s *server) claimCall(ctx context.Context, request callRequest, claim string) (string, error) {
-	call, err := s.identifyCall(ctx, request)
-	if call.GetReceiptKey() == nil {
+	call, err := identifyCall(ctx, request)
+	if err != nil || call.GetReceiptKey() == nil {
 		return claim, err
 	}
-	result, err := s.commitCall(ctx, request, &pb.Command{Command: &pb.Command_RecordOutcome{RecordOutcome: &pb.CallOutcome{Message: claim}}})
-	if err != nil {
-		return "", err
-	}
-	return result.Claim, nil
+	// It does not wait for the archive, because a transfer may be the remedy for a leader that cannot reach it.
+	effect := &pb.CatalogEffect{Call: call, Effect: &pb.CatalogEffect_RecordOutcome{RecordOutcome: &pb.CallOutcome{Message: claim}}}
+	outcome, err := s.proposeEffect(ctx, effect)
+	return outcome.Claim, err
 }
 
 // claimTransfer admits a transfer only in the term of the call's first attempt. isDone
@@ -159,16 +182,16 @@ func (s *server) claimRestore(ctx context.Context, first *pb.RestoreRequest) (ch
 }
 
 // commitCollection lets a further attempt of the call only finish the deletions that were committed.
-func (s *server) commitCollection(ctx context.Context, request *pb.CollectOriginRequest, collection *pb.CollectUploads) (*placement.Result, error) {
+func (s *server) commitCollection(ctx context.Context, request *pb.CollectOriginRequest, collection *pb.CollectUploads) (catalog.Outcome, error) {
 	if len(collection.GetUrls()) == 0 {
 		_, err := s.claimCall(ctx, request, "")
-		return &placement.Result{}, err
+		return catalog.Outcome{}, err
 	}
-	command := &pb.Command_CollectUploads{CollectUploads: collection}
-	result, err := s.commitCall(ctx, request, &pb.Command{Command: command})
+	effect := &pb.CatalogEffect_CollectUploads{CollectUploads: collection}
+	result, err := s.commitCall(ctx, request, &pb.CatalogEffect{Effect: effect})
 	if err != nil || !result.IsRepeated {
 		return result, err
 	}
 	collection.OlderThanNanoseconds = math.MaxInt64
-	return s.commitCommand(ctx, &pb.Command{Command: command})
+	return s.commitEffect(ctx, &pb.CatalogEffect{Effect: effect})
 }

@@ -48,7 +48,7 @@ func convertError(err error) *connect.Error {
 		if refusal.Code != catalog.KeyConflict {
 			return converted
 		}
-		detail, _ := connectproto.NewErrorDetail(cmp.Or(refusal.Conflict, &pb.Conflict{})) // Its strings are valid UTF-8.
+		detail, _ := connectproto.NewErrorDetail(getConflict(err)) // Its strings are valid UTF-8.
 		return converted.WithDetail(detail)
 	}
 	switch {
@@ -62,12 +62,34 @@ func convertError(err error) *connect.Error {
 }
 
 // convertRefusal is the inverse of convertError. It returns nil unless err is a final refusal.
-func convertRefusal(err error) *catalog.Error {
+func convertRefusal(err error) error {
 	converted := convertError(err)
 	for code, connectCode := range connectCodes {
 		if connectCode == converted.Code() && code != catalog.Unavailable && code != catalog.KeyConflict {
 			return &catalog.Error{Code: code, Message: fmt.Sprintf("%.*s", maxErrorLength, converted.Message())}
 		}
+	}
+	return nil
+}
+
+func hasErrorCode(err error, code catalog.ErrorCode) bool {
+	refusal, isRefusal := errors.AsType[*catalog.Error](err)
+	return isRefusal && refusal.Code == code
+}
+
+// extendRefusal returns a copy of err whose message ends with suffix.
+func extendRefusal(err error, suffix string) error {
+	refusal, isRefusal := errors.AsType[*catalog.Error](err)
+	if !isRefusal {
+		return err
+	}
+	return &catalog.Error{Code: refusal.Code, Message: refusal.Message + suffix, Conflict: refusal.Conflict}
+}
+
+// getConflict returns nil unless err is a conflict of keys.
+func getConflict(err error) *pb.Conflict {
+	if refusal, isRefusal := errors.AsType[*catalog.Error](err); isRefusal && refusal.Code == catalog.KeyConflict {
+		return cmp.Or(refusal.Conflict, &pb.Conflict{})
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func TestAuthorHasOneExpensiveBatchAtATime(t *testing.T) {
 		beginBatch := func(author string, revertedID uint64) (func(), error) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			_, endBatch, err := leader.beginBatch(ctx, &pb.SubmitChanges{Author: author, Requests: []*pb.ChangeRequest{{Dataset: placementtest.DatasetName, RevertChange: revertedID}}})
+			_, endBatch, err := leader.beginBatch(ctx, author, []*submission{{request: &pb.ChangeRequest{Dataset: placementtest.DatasetName, RevertChange: revertedID}}})
 			return endBatch, err
 		}
 		endFirst, err := beginBatch("busy", 1)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -59,11 +58,11 @@ func (s *server) deleteObjects(ctx context.Context, objects []*pb.OriginObject) 
 // cluster cannot learn of the reference.
 func (s *server) checkForeignUploads(ctx context.Context, request *pb.ChangeRequest) error {
 	for _, chunk := range request.GetAdd() {
-		if request.GetForce() || !placement.HasUploadName(chunk.GetUrl()) {
+		if request.GetForce() || !catalog.HasUploadName(chunk.GetUrl()) {
 			continue
 		}
 		checkOwner := func(time.Duration) (any, error) {
-			current, visible := s.machine.State(), s.machine.Snapshot().Lookup(request.GetDataset(), chunk.GetStart())
+			current, visible := s.getCatalog(), s.machine.Snapshot().Lookup(request.GetDataset(), chunk.GetStart())
 			if current.IsKnownUpload(chunk.GetUrl()) || visible != nil && current.Version(visible.Version).URL == chunk.GetUrl() {
 				return nil, nil
 			}

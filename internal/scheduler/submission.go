@@ -3,259 +3,194 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
-	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// This file commits change requests. The scheduler that holds a large submission sends each
-// of its log entries to whichever scheduler leads, so a change of leader repeats only one.
+// This file resolves change requests to effects, and commits those in batches. The state
+// refuses an effect whose resolution has gone stale, and its request is then resolved again.
 
 const (
-	// largeSubmissionBytes is the size of one log entry.
-	largeSubmissionBytes = 256 << 10
-	// maxCommandBytes is above the size of any entry of valid requests.
-	maxCommandBytes = consensus.MaxCommandSize * 3 / 4
-	// maxRefusalTextBytes applies to one entry.
-	maxRefusalTextBytes = 4 * largeSubmissionBytes
-	// stagingTimeout follows the last part of a staging that its scheduler has abandoned.
-	stagingTimeout = 5 * time.Minute
+	// maxRefusalTextBytes bounds the texts that one batch stores.
+	maxRefusalTextBytes = 1 << 20
+	// maxStaleCommits is the number of consecutive commits without an answer that fail a call.
+	maxStaleCommits = 16
 )
 
-func isLargeSubmission(request proto.Message) bool {
-	submission, isSubmission := request.(submissionRequest)
-	return isSubmission && !submission.GetDryRun() && proto.Size(request) > largeSubmissionBytes
+var errContention = catalog.Errorf(catalog.Unavailable, "concurrent calls have invalidated this one %d times", maxStaleCommits)
+
+// submission is one change request, and its answer: change or err.
+type submission struct {
+	request *pb.ChangeRequest
+	// call has no receipt key if the request has neither a call ID nor an idempotency key.
+	call *pb.Call
+	// admissionErr is the refusal of admitChange.
+	admissionErr error
+
+	change *pb.Change
+	err    error
 }
 
-// submissionRequest is a SubmitChangeRequest or a SubmitChangesRequest.
-type submissionRequest interface {
-	changeCallRequest
-	GetDryRun() bool
-	GetAllowShrink() bool
+// submissionCall is a call of SubmitChange or SubmitChanges.
+type submissionCall struct {
+	*server
+	caller    pki.Identity
+	clusterID string
+	hasCallID bool
+	isDryRun  bool
+	// isRelayed means that this scheduler need not be the leader; see submission_relay.go.
+	isRelayed   bool
+	submissions []*submission
 }
 
-// listReceiptKeys has an empty key for a request with neither a call ID nor an idempotency key.
-// The contents are part of a key, so that a refusal does not apply to a corrected request.
-func listReceiptKeys(caller, callID string, requests []*pb.ChangeRequest) [][]byte {
-	keys := make([][]byte, len(requests))
-	for index, request := range requests {
-		if callID != "" {
-			keys[index] = hashMessage(fmt.Appendf(nil, "%q %q %d ", caller, callID, index), request)
-		} else if request.GetIdempotencyKey() != "" {
-			keys[index] = hashMessage(fmt.Appendf(nil, "%q:", caller), request)
-		}
-	}
-	return keys
-}
-
-func hasAllKeys(receiptKeys [][]byte) bool {
-	return !slices.ContainsFunc(receiptKeys, func(key []byte) bool { return len(key) == 0 })
-}
-
-// commitChanges takes the result of admitChange for each request. It commits the refusals too, because
-// another attempt of the call may be admitted, earlier or later.
-func (s apiService) commitChanges(ctx context.Context, submission submissionRequest, requests []*pb.ChangeRequest, refusals []*catalog.Error) ([]placement.Submission, error) {
-	call, err := s.identifyCall(ctx, submission)
-	if err != nil {
-		return nil, err
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	caller := getCaller(ctx)
-	keys := listReceiptKeys(caller.Name, submission.GetCallId(), requests)
-	commitRequests := func(requests []*pb.ChangeRequest) ([]placement.Submission, error) {
-		commands := placement.BuildSubmitCommands(requests, newRandomID())
-		if err := prepareCommands(commands, caller.Name, call, keys, refusals); err != nil {
-			return nil, err
-		}
-		// An abandoned staging would hold memory on every scheduler.
-		return s.proposeChanges(context.WithoutCancel(ctx), commands, call != nil)
-	}
-	return s.submissions.commitOnce(keys, func() ([]placement.Submission, error) {
-		if call == nil {
-			return processAdmitted(requests, refusals, commitRequests)
-		}
-		redacted := slices.Clone(requests)
-		for index, request := range requests {
-			if !caller.CanPublish(request.GetDataset()) {
-				// Its idempotency key must not select another publisher's change.
-				redacted[index] = &pb.ChangeRequest{}
-			}
-		}
-		return commitRequests(redacted)
-	})
-}
-
-// encodeRefusals returns the field SubmitChanges.refusals. Beyond maxRefusalTextBytes, it omits the texts.
-func encodeRefusals(refusals []*catalog.Error) []*pb.CallOutcome {
-	if cmp.Or(refusals...) == nil {
-		return nil
-	}
-	outcomes, textBytes := make([]*pb.CallOutcome, len(refusals)), 0
-	for index, refusal := range refusals {
-		if outcomes[index] = new(pb.CallOutcome); refusal == nil {
-			continue
-		}
-		outcomes[index].ErrorCode = uint32(refusal.Code)
-		if textBytes += len(refusal.Message); textBytes <= maxRefusalTextBytes {
-			outcomes[index].Message = strings.ToValidUTF8(refusal.Message, "")
-		}
-	}
-	return outcomes
-}
-
-// prepareCommands checks the size of every command, before any is proposed.
-func prepareCommands(commands []*pb.Command, author string, call *pb.Call, receiptKeys [][]byte, refusals []*catalog.Error) error {
-	// Each staging has its own ID, so that a late copy of a part cannot enter the next one.
-	stagingID, partIndex := newRandomID(), uint32(0)
-	for _, command := range commands {
-		submit, stage := command.GetSubmitChanges(), command.GetStageChunks()
-		if submit != nil {
-			submit.Author = author
-		}
-		if call != nil && stage != nil {
-			stage.StagingId, stage.PartIndex = stagingID, partIndex
-			partIndex++
-		} else if call != nil {
-			count := len(submit.GetRequests())
-			command.Call, submit.ReceiptKeys, receiptKeys = call, receiptKeys[:count], receiptKeys[count:]
-			submit.Refusals, refusals = encodeRefusals(refusals[:count]), refusals[count:]
-			if submit.GetStagingId() != 0 {
-				submit.StagingId, stagingID, partIndex = stagingID, newRandomID(), 0
-			}
-		}
-		if size := proto.Size(command); size > maxCommandBytes {
-			return catalog.Errorf(catalog.Invalid, "a chunk or the idempotency key of a change has about %d bytes, above the limit of %d MiB", size, maxCommandBytes>>20)
-		}
+// computeReceiptKey includes the contents, so that a refusal does not apply to a corrected request.
+func computeReceiptKey(caller, callID string, index int, request *pb.ChangeRequest) []byte {
+	if callID != "" {
+		return hashMessage(fmt.Appendf(nil, "%q %q %d ", caller, callID, index), request)
+	} else if request.GetIdempotencyKey() != "" {
+		return hashMessage(fmt.Appendf(nil, "%q:", caller), request)
 	}
 	return nil
 }
 
-// proposeChanges proposes one entry at a time, so that cycles commit in between.
-func (s apiService) proposeChanges(ctx context.Context, commands []*pb.Command, hasVersion3 bool) ([]placement.Submission, error) {
-	commit := s.commitSubmissionEntry
-	if hasVersion3 && len(commands) > 1 {
-		commit = s.commitOnAnyLeader
-	}
-	var submissions []placement.Submission
-	for len(commands) > 0 {
-		answers, err := commit(ctx, commands[0])
-		if err != nil && len(submissions) > 0 {
-			return nil, connect.Errorf(connect.CodeUnavailable, "the call was interrupted after %d changes: %s", len(submissions), convertError(err).Message())
-		}
-		if err != nil {
-			return nil, err
-		}
-		submissions = append(submissions, answers...)
-		if count := len(commands[0].GetSubmitChanges().GetRequests()); len(answers) < count {
-			commands[0] = sliceCommand(commands[0], len(answers), count)
-		} else {
-			commands = commands[1:]
-		}
-	}
-	return submissions, nil
+func hasAllKeys(submissions []*submission) bool {
+	return !slices.ContainsFunc(submissions, func(s *submission) bool { return len(s.call.GetReceiptKey()) == 0 })
 }
 
-// sliceCommand returns a copy of a submission that has only the requests from start to end.
-func sliceCommand(command *pb.Command, start, end int) *pb.Command {
-	command = proto.CloneOf(command)
-	submit := command.GetSubmitChanges()
-	submit.Requests = submit.Requests[start:end]
-	if len(submit.ReceiptKeys) >= end {
-		submit.ReceiptKeys = submit.ReceiptKeys[start:end]
+// answerRequests returns once every submission has an answer that the archive would reproduce.
+func (c *submissionCall) answerRequests(ctx context.Context) error {
+	if c.isDryRun || c.isRelayed {
+		if err := c.synchronizeState(ctx); err != nil {
+			return err
+		}
 	}
-	if len(submit.Refusals) >= end {
-		submit.Refusals = submit.Refusals[start:end]
+	unanswered, limit, staleCount := slices.Clone(c.submissions), maxBatchRequests, 0
+	for len(unanswered) > 0 {
+		count, stale, err := c.processBatch(ctx, unanswered[:min(limit, len(unanswered))])
+		answeredCount := count - len(stale)
+		if staleCount++; answeredCount > 0 {
+			staleCount = 0
+		} else if staleCount == maxStaleCommits {
+			err = cmp.Or(err, errContention)
+		}
+		if committedCount := len(c.submissions) - len(unanswered); err != nil && committedCount > 0 && !c.isDryRun {
+			return connect.Errorf(connect.CodeUnavailable, "the call was interrupted after %d changes: %s", committedCount, convertError(err).Message())
+		} else if err != nil {
+			return err
+		}
+		unanswered = unanswered[answeredCount:]
+		copy(unanswered, stale)
+		// Requests that invalidate each other would otherwise take quadratic space in the log.
+		limit = min(2*answeredCount+1, maxBatchRequests)
 	}
-	return command
+	// The answer to a dry run has an ID if it repeats a committed change.
+	if c.isDryRun && !slices.ContainsFunc(c.submissions, func(s *submission) bool { return s.change.GetId() != 0 }) {
+		return nil
+	}
+	if c.isRelayed {
+		// The leader learns of a write to the archive before the other schedulers.
+		_, err := c.commitOnAnyLeader(ctx, &pb.Command{}, true)
+		return err
+	}
+	return c.waitForArchive(ctx)
 }
 
-// commitSubmissionEntry may answer only the first requests of command. The others then had no effect.
-func (s *server) commitSubmissionEntry(ctx context.Context, command *pb.Command) ([]placement.Submission, error) {
-	if stage := command.GetStageChunks(); stage != nil {
-		s.mutex.Lock()
-		stage.ExpiresAtNanoseconds = int64(s.machine.State().Elapsed() + stagingTimeout)
-		s.mutex.Unlock()
-	}
-	count, endBatch, err := s.beginBatch(ctx, command.GetSubmitChanges())
+// processBatch answers the first count submissions, except for those in stale.
+func (c *submissionCall) processBatch(ctx context.Context, batch []*submission) (count int, stale []*submission, err error) {
+	batch, endBatch, err := c.beginBatch(ctx, c.caller.Name, batch)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	defer endBatch()
-	if count < len(command.GetSubmitChanges().GetRequests()) {
-		command = sliceCommand(command, 0, count)
+	proposed, effects, err := c.resolveBatch(batch)
+	if err != nil || c.isDryRun {
+		return len(batch), nil, err
 	}
-	result, err := s.proposeCommand(ctx, command)
-	if err != nil {
-		return nil, err
+	if len(effects) == 0 {
+		// No commit has shown that the state was current.
+		return len(batch), nil, c.synchronizeState(ctx)
 	}
-	return result.Submissions, nil
-}
-
-// commitOnAnyLeader requires command version 3.
-func (s *server) commitOnAnyLeader(ctx context.Context, command *pb.Command) (submissions []placement.Submission, err error) {
-	err = s.retryOnLeader(ctx, func(route *leaderRoute) (err error) {
-		if route.name == s.name {
-			submissions, err = s.commitSubmissionEntry(ctx, command)
-		} else {
-			submissions, err = relayCommand(ctx, route, command)
+	// One entry is proposed at a time, so that cycles commit in between.
+	for _, command := range placement.BuildEffectCommands(effects, newRandomID()) {
+		outcomes, err := c.commitEntry(ctx, command)
+		if err != nil {
+			return 0, nil, err
 		}
-		return err
-	}, func(err error) bool {
-		return errors.Is(err, consensus.ErrNotLeader) || hasAllKeys(command.GetSubmitChanges().GetReceiptKeys()) && errors.Is(err, consensus.ErrLeadershipLost)
-	})
-	return submissions, err
+		for index, outcome := range outcomes {
+			// A repeated last fragment is unavailable. The next resolution finds its receipt.
+			if hasErrorCode(outcome.Err, catalog.Stale) || command.GetStageEffect() != nil && hasErrorCode(outcome.Err, catalog.Unavailable) {
+				stale = append(stale, proposed[index])
+			}
+			proposed[index].change, proposed[index].err = outcome.Change, outcome.Err
+		}
+		proposed = proposed[len(outcomes):]
+	}
+	if len(stale) > 0 && c.isRelayed {
+		err = c.synchronizeState(ctx)
+	}
+	return len(batch), stale, err
 }
 
-func relayCommand(ctx context.Context, route *leaderRoute, command *pb.Command) ([]placement.Submission, error) {
-	ctx, cancel := route.newRelayContext(ctx)
-	defer cancel()
-	response, err := api.NewCommandServiceClient(route.api).CommitCommand(ctx, command)
-	if err != nil {
-		return nil, convertRelayError(err)
+// resolveBatch answers each submission as a dry run does. Those in proposed need their effects committed.
+func (c *submissionCall) resolveBatch(batch []*submission) (proposed []*submission, effects []*pb.CatalogEffect, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leadership == nil && !c.isRelayed {
+		return nil, nil, consensus.ErrNotLeader
 	}
-	var submissions []placement.Submission
-	for _, submission := range response.GetSubmissions() {
-		submissions = append(submissions, placement.Submission{Change: submission.GetChange(), Err: placement.DecodeRefusal(submission.GetRefusal())})
+	if err := c.getCatalog().CheckClusterID(c.clusterID); err != nil {
+		return nil, nil, err
 	}
-	return submissions, nil
+	textBytes := 0
+	for _, s := range batch {
+		effect := c.resolveSubmission(s)
+		if effect == nil {
+			continue
+		}
+		if refusal := effect.GetRecordOutcome(); refusal != nil {
+			if textBytes += len(refusal.Message); textBytes > maxRefusalTextBytes {
+				refusal.Message = ""
+			}
+		}
+		effect.Call = s.call
+		proposed, effects = append(proposed, s), append(effects, effect)
+	}
+	return proposed, effects, nil
 }
 
-// commandService implements CommandService.
-type commandService struct{ *server }
-
-func (s commandService) CommitCommand(ctx context.Context, command *pb.Command) (*pb.CommitCommandResponse, error) {
-	if command.GetSubmitChanges() == nil && command.GetStageChunks() == nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, "expected submit_changes or stage_chunks")
+// resolveSubmission requires the mutex. It returns nil if the answer needs no commit.
+func (c *submissionCall) resolveSubmission(s *submission) *pb.CatalogEffect {
+	current := c.getCatalog()
+	if first, isRepeated := current.FindOutcome(s.call); isRepeated && c.hasCallID {
+		s.change, s.err = first.Change, first.Err
+		return nil
+	} else if isRepeated && first.Err != nil {
+		s.change, s.err = nil, extendRefusal(first.Err, " (the first outcome of this request; to have it evaluated again, set a new call_id or idempotency key)")
+		return nil
 	}
-	if author := command.GetSubmitChanges().GetAuthor(); s.credentials.IsRevoked(author) {
-		// The peer may not have applied the revocation yet.
-		return nil, connect.Errorf(connect.CodePermissionDenied, "%q %v", author, pki.ErrRevoked)
+	var resolution catalog.Resolution
+	switch {
+	case s.admissionErr == nil:
+		resolution, s.err = current.ResolveChange(s.request, c.caller.Name, c.machine.State().Number())
+	case c.caller.CanPublish(s.request.GetDataset()):
+		// An earlier attempt may have been admitted.
+		if resolution.Change, s.err = current.FindRepetition(s.request); resolution.Change == nil {
+			s.err = cmp.Or(s.err, s.admissionErr)
+		}
+	default:
+		s.err = s.admissionErr
 	}
-	// The peer may be of a newer release.
-	if err := placement.CheckKnownFields(command); err != nil {
-		return nil, convertError(err)
+	s.change = resolution.Change
+	if s.err != nil {
+		return buildRefusalEffect(s.call, s.err)
 	}
-	submissions, err := s.commitSubmissionEntry(ctx, command)
-	if err != nil {
-		return nil, convertError(markNotLeader(err))
-	}
-	response := &pb.CommitCommandResponse{}
-	for _, submission := range submissions {
-		response.Submissions = append(response.Submissions, &pb.CommittedSubmission{Change: submission.Change, Refusal: placement.EncodeRefusal(submission.Err)})
-	}
-	return response, nil
+	return resolution.Effect
 }

@@ -1,23 +1,25 @@
 package scheduler
 
 import (
-	"slices"
+	"strings"
 
 	"golang.org/x/sync/singleflight"
-
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // submissionGroup makes a retry wait for the attempt that is still being committed.
 // Otherwise each retry would write the requests to the log again, and slow the others.
 type submissionGroup struct{ calls singleflight.Group }
 
-// commitOnce returns the result of commit, or that of a call in progress with equal
-// receiptKeys, which the callers must not modify.
-func (g *submissionGroup) commitOnce(receiptKeys [][]byte, commit func() ([]placement.Submission, error)) ([]placement.Submission, error) {
-	if !hasAllKeys(receiptKeys) {
-		return commit()
+// commitOnce calls answer and returns submissions, or returns those of a call in progress with
+// equal receipt keys. The callers must not modify them.
+func (g *submissionGroup) commitOnce(submissions []*submission, answer func() error) ([]*submission, error) {
+	if !hasAllKeys(submissions) {
+		return submissions, answer()
 	}
-	submissions, err, _ := g.calls.Do(string(slices.Concat(receiptKeys...)), func() (any, error) { return commit() })
-	return submissions.([]placement.Submission), err
+	var key strings.Builder
+	for _, s := range submissions {
+		key.Write(s.call.GetReceiptKey())
+	}
+	answered, err, _ := g.calls.Do(key.String(), func() (any, error) { return submissions, answer() })
+	return answered.([]*submission), err
 }

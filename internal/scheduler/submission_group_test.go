@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -26,17 +25,17 @@ func TestOnlyARetrySharesACommitInProgress(t *testing.T) {
 				var group submissionGroup
 				var commitCount atomic.Uint64
 				release := make(chan struct{})
-				commit := func() ([]placement.Submission, error) {
-					change := &pb.Change{Id: commitCount.Add(1)}
-					<-release
-					return []placement.Submission{{Change: change}}, t.Context().Err()
-				}
 				ids := make([]uint64, len(test.requests))
 				for index, request := range test.requests {
 					go func() {
-						submissions, err := group.commitOnce(listReceiptKeys("caller", "", []*pb.ChangeRequest{request}), commit)
+						own := &submission{call: &pb.Call{ReceiptKey: computeReceiptKey("caller", "", 0, request)}}
+						submissions, err := group.commitOnce([]*submission{own}, func() error {
+							own.change = &pb.Change{Id: commitCount.Add(1)}
+							<-release
+							return nil
+						})
 						assert.NoError(t, err)
-						ids[index] = submissions[0].Change.Id
+						ids[index] = submissions[0].change.Id
 					}()
 					synctest.Wait()
 				}
