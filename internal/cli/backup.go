@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -13,7 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -92,15 +93,21 @@ func checkReplacement(path, replacementPath string) error {
 	case former.GetClusterId() != replacement.GetClusterId():
 		return fmt.Errorf("%s is a backup of cluster %q, and this is cluster %q: restore it if the schedulers have lost their disks, or use another file or --force",
 			path, former.GetClusterId(), replacement.GetClusterId())
-	case !placement.ContainsCommit(replacement, former.GetNumber()):
+	case !containsCommit(replacement, former.GetLastNumber()):
 		return fmt.Errorf("%s is a backup of snapshot %d, which the cluster, at snapshot %d, has lost or discarded in a restore: use another file or --force",
-			path, former.GetNumber(), replacement.GetNumber())
+			path, former.GetLastNumber(), replacement.GetLastNumber())
 	}
 	return nil
 }
 
+func containsCommit(header *pb.CatalogHeader, number uint64) bool {
+	return number <= header.GetLastNumber() && !slices.ContainsFunc(header.GetLostHistories(), func(lost *pb.LostHistory) bool {
+		return lost.GetLastKnownNumber() < number && number < lost.GetNextNumber()
+	})
+}
+
 // readBackupHeader returns nil if path does not exist or is no backup.
-func readBackupHeader(path string) (*pb.CheckpointHeader, error) {
+func readBackupHeader(path string) (*pb.CatalogHeader, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -109,7 +116,7 @@ func readBackupHeader(path string) (*pb.CheckpointHeader, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return placement.ReadBackupHeader(file), nil
+	return checkpoint.ReadCatalogHeader(file), nil
 }
 
 func newRestoreCommand() *cobra.Command {

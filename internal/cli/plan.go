@@ -14,8 +14,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/protocol/describe"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/forecast"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 func newPlanCommand() *cobra.Command {
@@ -58,11 +58,11 @@ submitted, and that the workers that are silent or unreachable now are lost.`,
 }
 
 func runForecast(call invocation, request forecast.Request) (*forecast.Result, error) {
-	var checkpoint bytes.Buffer
-	if err := call.client.DownloadCheckpoint(call.Context(), &checkpoint); err != nil {
+	var encoded bytes.Buffer
+	if err := call.client.DownloadCheckpoint(call.Context(), &encoded); err != nil {
 		return nil, err
 	}
-	current, err := placement.Decode(&checkpoint)
+	current, err := checkpoint.Decode(&encoded)
 	if err != nil {
 		return nil, fmt.Errorf("decode the scheduler's state: %w", err)
 	}

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,10 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -36,66 +33,21 @@ func (s apiService) Backup(ctx context.Context, request *pb.BackupRequest, strea
 	if _, err := readLinearizable(ctx, s.server, func(now time.Duration) (any, error) { return nil, s.core.CheckNotAwaitingRestore(now) }); err != nil {
 		return err
 	}
-	checkpoint := s.beginCheckpoint()
-	defer checkpoint.Release()
+	current := s.beginCheckpoint()
+	defer current.Release()
 	writer := bufio.NewWriterSize(backupWriter{stream}, backupMessageBytes)
-	encode := checkpoint.view.EncodeBackup
+	encode := checkpoint.EncodeCatalog
 	if request.GetCheckpoint() {
-		encode = checkpoint.view.Encode
+		encode = checkpoint.Encode
 	}
-	if err := encode(writer, &s.mutex); err != nil {
+	if err := encode(writer, current.view, &s.mutex); err != nil {
 		return err
 	}
 	return writer.Flush()
 }
 
-func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.SchedulerServiceRestoreServerStream) (*pb.RestoreResponse, error) {
-	if !s.restoreSlots.TryAcquire(1) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, "another restore is in progress")
-	}
-	defer s.restoreSlots.Release(1)
-	// Until its second message is read, the call can be repeated on another leader.
-	if err := s.node.Barrier(ctx); err != nil {
-		return nil, err
-	}
-	upload := &backupReader{stream: stream}
-	first := upload.receiveMessage()
-	if upload.err != nil {
-		return nil, upload.err
-	}
-	checkOrder, err := s.claimRestore(ctx, first)
-	if err != nil {
-		return nil, err
-	}
-	// A trial load keeps a damaged backup out of the log, which every start replays. It
-	// reads the stream, so that the size of a valid backup needs no limit.
-	backup, err := placement.InspectBackup(upload)
-	if err != nil {
-		return nil, cmp.Or(upload.err, err)
-	}
-	schedulercore.NewMachine(backup)
-	missingVersions, err := s.checkRestore(ctx, backup, upload.last.GetForce())
-	if err != nil {
-		return nil, err
-	}
-	options := &pb.RestoreOptions{UnixMilliseconds: s.readMedianClock().UnixMilli(), MissingVersions: missingVersions, Force: upload.last.GetForce()}
-	if options.NodeEpoch, err = readLocal(s.server, func(time.Duration) (uint64, error) { return s.core.FindRefusedEpoch(backup), nil }); err != nil {
-		return nil, err
-	}
-	header := bytes.NewBufferString(optionsPrefix)
-	if _, err := protodelim.MarshalTo(header, options); err != nil {
-		return nil, err
-	}
-	if err := checkOrder(); err != nil {
-		return nil, err
-	}
-	if err := s.node.Restore(ctx, io.MultiReader(header, &upload.parts)); err != nil {
-		return nil, err
-	}
-	s.logger.Warn("restored a backup", "caller", getCaller(ctx).Name, "forced", upload.last.GetForce())
-	return readLocal(s.server, func(time.Duration) (*pb.RestoreResponse, error) {
-		return &pb.RestoreResponse{Snapshot: s.machine.State().Number()}, nil
-	})
+func (s apiService) Restore(context.Context, chunkschedv1connect.SchedulerServiceRestoreServerStream) (*pb.RestoreResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "restore is not yet implemented for command version 4")
 }
 
 // backupReader reads the messages of a restore, and keeps their data.

@@ -216,7 +216,7 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 func (s *server) listOldestChanges(request *pb.ListChangesRequest, isAllowed func(dataset string) bool, now time.Duration) (*pb.ListChangesResponse, error) {
 	const maxLimit = 100
 	if dataset := request.GetDataset(); dataset != "" {
-		if _, err := s.machine.State().RequireDataset(dataset); err != nil {
+		if _, err := s.machine.State().Catalog().RequireDataset(dataset); err != nil {
 			return nil, err
 		}
 	}

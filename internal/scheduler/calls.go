@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -150,35 +149,6 @@ func (s *server) claimTransfer(ctx context.Context, request *pb.TransferLeaderRe
 		return true, nil
 	}
 	return false, catalog.Errorf(catalog.AlreadyExists, "the call was first attempted on %s, and the leader is now %s: to repeat it, use a new call_id", first, claim)
-}
-
-// claimRestore admits only the first attempt of a restore. The function that it returns must
-// precede the commit: it refuses a call that another restore has overtaken.
-func (s *server) claimRestore(ctx context.Context, first *pb.RestoreRequest) (checkOrder func() error, err error) {
-	claim := rand.Text()
-	if firstClaim, err := s.claimCall(ctx, &pb.RestoreRequest{CallId: first.GetCallId()}, claim); err != nil {
-		return nil, err
-	} else if firstClaim != claim {
-		return nil, catalog.Errorf(catalog.AlreadyExists, "a restore with this call_id was attempted already: `status` shows whether it took effect")
-	}
-	clusterID, number := first.GetObservedClusterId(), first.GetObservedSnapshot()
-	checkOrder = func() error {
-		if err := s.node.Barrier(ctx); err != nil {
-			// After the claim, no other leader may repeat the attempt.
-			return catalog.Errorf(catalog.Unavailable, "nothing was restored: %v", err)
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		current := s.machine.State()
-		if clusterID == "" {
-			clusterID, number = current.ClusterID(), current.Number()
-		}
-		if clusterID != current.ClusterID() || current.HasRestoreSince(number) {
-			return catalog.Errorf(catalog.Conflict, "another restore has followed snapshot %d, at which this one began", number)
-		}
-		return nil
-	}
-	return checkOrder, checkOrder()
 }
 
 // commitCollection lets a further attempt of the call only finish the deletions that were committed.

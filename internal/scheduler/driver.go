@@ -13,7 +13,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -28,9 +27,6 @@ type driver struct {
 	core    *schedulercore.Core
 	// leadership is nil unless the core is the leader. Each period has its own pointer.
 	leadership *consensus.Leadership
-
-	// storedLog belongs to the goroutine of stateMachine.
-	storedLog placement.StoredLog
 
 	startTime time.Time
 	timer     *time.Timer

@@ -25,7 +25,7 @@ type event struct {
 // logCommit queues what an operator would look for after an incident. Only the
 // leader calls it, so each event is logged once, and a replayed log logs nothing.
 func (s *server) logCommit(commit *schedulercore.Commit) {
-	if commit.Err != nil || commit.IsRepeated {
+	if commit.Err != nil {
 		return
 	}
 	addEvent := func(level slog.Level, message string, attributes ...any) {
@@ -35,11 +35,17 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 			s.metrics.lostEvents.Inc()
 		}
 	}
-	switch command := commit.Command.GetCommand().(type) {
-	case *pb.Command_UpdateSettings:
-		addEvent(slog.LevelInfo, "settings changed", "values", command.UpdateSettings.GetValues())
-	case *pb.Command_RevokeNode:
-		addEvent(slog.LevelWarn, "node revoked", "node", command.RevokeNode.GetName())
+	for _, record := range commit.Records {
+		switch effect := record.GetEffect().GetEffect().(type) {
+		case *pb.CatalogEffect_UpdateSettings:
+			addEvent(slog.LevelInfo, "settings changed", "values", effect.UpdateSettings.GetValues())
+		case *pb.CatalogEffect_RevokeNode:
+			addEvent(slog.LevelWarn, "node revoked", "node", effect.RevokeNode.GetName())
+		case *pb.CatalogEffect_SetObjectState:
+			if effect.SetObjectState.GetState() == catalog.ObjectWrong {
+				addEvent(slog.LevelError, "the origin's object of a visible version is missing or wrong", "version", effect.SetObjectState.GetVersion())
+			}
+		}
 	}
 	for _, delta := range commit.Assignments {
 		if worker := delta.Worker; delta.StatusChanged && s.machine.State().Worker(worker.ID) != nil {
@@ -52,19 +58,12 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 				"connected", worker.IsConnected(), "draining", worker.Draining, "probe_error", worker.ProbeError, "quarantine_reason", worker.QuarantineReason)
 		}
 	}
-	for _, operation := range commit.Command.GetCycle().GetOperations() {
-		switch {
-		case operation.GetKind() == placement.OpRequireProofs:
-			addEvent(slog.LevelInfo, "proofs are now required")
-		case operation.GetKind() == placement.OpReplaceRoot:
-			addEvent(slog.LevelError, "a false root was replaced: the version's first holders may have served wrong bytes", "version", operation.GetVersion())
-		case operation.GetObjectState() == catalog.ObjectWrong:
-			addEvent(slog.LevelError, "the origin's object of a visible version is missing or wrong", "version", operation.GetVersion())
-		}
+	for _, id := range commit.FalseRootVersions {
+		addEvent(slog.LevelError, "a false root was replaced: the version's first holders may have served wrong bytes", "version", id)
 	}
 	for _, change := range commit.Changes {
 		if change.State == pb.ChangeState_CHANGE_STATE_FAILED {
-			status, _ := s.machine.State().GetChange(change.ID)
+			status, _ := s.machine.State().Catalog().GetChange(change.ID)
 			s.metrics.failedChanges.Inc()
 			addEvent(slog.LevelWarn, "change failed", "change", change.ID, "dataset", change.Dataset.Name, "error", status.GetError())
 		}

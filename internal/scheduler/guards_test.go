@@ -75,9 +75,9 @@ func TestURLOfAForeignObjectNeedsItsVerifiedHash(t *testing.T) {
 }
 
 func TestURLOfAnImportAwaitsItsHashAfterAnUpgrade(t *testing.T) {
-	f := placementtest.NewAtVersion(t, 2, nil)
+	f := placementtest.New(t, nil)
 	version := f.AddVisible(0, 1, 10, f.AddWorkers(3, 100)...)
-	f.MustRun(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Barrier{Barrier: &pb.Barrier{}}})
+	f.MustRunEffect(catalog.NewObjectStateEffect(version.ID, catalog.ObjectPresent))
 	leader := newOfflineLeader(f)
 	leader.core = schedulercore.New(schedulercore.Config{}, leader.machine, leader.server, 0)
 	ctx := context.WithValue(t.Context(), callerKey{}, pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{placementtest.DatasetName}})

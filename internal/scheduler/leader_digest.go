@@ -9,8 +9,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -48,7 +48,7 @@ func (s *server) fetchLeaderDigest(ctx context.Context, name string) (uint64, er
 		}
 		content = append(content, response.GetData())
 	}
-	leaderState, err := placement.Decode(&content)
+	leaderState, err := checkpoint.Decode(&content)
 	if err != nil {
 		return 0, err
 	}

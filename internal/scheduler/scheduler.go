@@ -208,7 +208,6 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.machine = schedulercore.NewMachine(placement.New())
 	s.core = schedulercore.New(schedulercore.Config{
 		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
-		GetCommonCommandVersion: func() uint32 { return s.node.GetCommonCommandVersion() },
 	}, s.machine, s, 0)
 	return s, nil
 }
@@ -235,7 +234,6 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			return identity.Name, err
 		},
 		FetchDigest:       s.fetchLeaderDigest,
-		OnStoredCommand:   s.storedLog.AddCommand,
 		OnLeadership:      s.handleLeadership,
 		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },
 		HeartbeatInterval: s.getSettings().HeartbeatInterval,

@@ -1,33 +1,21 @@
 package scheduler
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
-
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
-)
-
-// These precede a backup in the log, to tell it from a checkpoint. They are a stored format.
-const (
-	backupPrefix = "restore 1\n"
-	// optionsPrefix is followed by a length-delimited pb.RestoreOptions. It needs command version 3.
-	optionsPrefix = "restore 2\n"
 )
 
 // stateMachine implements consensus.StateMachine. Its caller is the only
 // goroutine that modifies the state, so it may read the state without the mutex.
 type stateMachine struct{ *server }
 
-// Apply returns a *placement.Result, of which only Err and Submissions stay valid.
+// Apply returns a *placement.Result, of which only Err and Effects stay valid.
 func (m stateMachine) Apply(term uint64, data []byte) any {
 	committedAt := time.Now()
 	command, err := placement.DecodeCommand(data)
@@ -35,20 +23,8 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 		// Skipping the entry would make this replica diverge.
 		panic(fmt.Sprintf("decode a committed command of term %d: %v", term, err))
 	}
-	if m.machine.State().NeedsReplay(command) {
-		panic("the log that this scheduler has just received builds on the results of 673dc45: start it again, to replay the log by those rules")
-	}
 	var commit *schedulercore.Commit
 	m.runEvent(func(now time.Duration) {
-		current := m.machine.State()
-		m.storedLog.DiscardCommands()
-		if m.storedLog.HasRaiseToVersion2 {
-			current.UseSecondReleaseRules()
-		}
-		if command.GetCommandVersion() > current.CommandVersion() && current.LastVersion() > 0 {
-			// The results of earlier command versions can depend on where a replay begins.
-			m.node.DiscardAppliedEntries()
-		}
 		commit = m.machine.Apply(term, command)
 		m.lastCommandAt = committedAt
 		if commit.Delta != nil {
@@ -63,11 +39,6 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 			m.metrics.cycleSeconds.Observe((m.planDuration + time.Since(m.startTime) - now).Seconds())
 		}
 	})
-	for _, submission := range commit.Submissions {
-		if submission.Change != nil {
-			submission.Change.ClusterId = m.machine.State().ClusterID()
-		}
-	}
 	if commit.SettingsChanged {
 		m.publishSettings()
 	}
@@ -96,14 +67,8 @@ func (m stateMachine) Snapshot() (consensus.Snapshot, error) {
 	return m.beginCheckpoint(), nil
 }
 
-// Restore loads a checkpoint, or a backup. Each replica derives the epoch of a
-// backup from its state at the same log position, so all derive the same one.
 func (m stateMachine) Restore(source io.Reader) error {
-	restored, err := m.decodeState(bufio.NewReader(source))
-	// The leader has decoded the backup, so only a conflict with the replicated state is the same on every replica.
-	if refusal, isRefusal := errors.AsType[*catalog.Error](err); isRefusal && refusal.Code == catalog.Conflict {
-		return fmt.Errorf("%w: %w", consensus.ErrRestoreRefused, err)
-	}
+	restored, err := checkpoint.Decode(source)
 	if err != nil {
 		return err
 	}
@@ -117,37 +82,23 @@ func (m stateMachine) Restore(source io.Reader) error {
 	return nil
 }
 
-func (m stateMachine) decodeState(reader *bufio.Reader) (*placement.State, error) {
-	switch prefix, _ := reader.Peek(len(backupPrefix)); string(prefix) {
-	case backupPrefix:
-		_, _ = reader.Discard(len(prefix)) // The bytes are buffered.
-		return placement.DecodeBackup(reader, m.machine.State())
-	case optionsPrefix:
-		_, _ = reader.Discard(len(prefix))
-		options := &pb.RestoreOptions{}
-		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(reader, options); err != nil {
-			return nil, err
-		}
-		return placement.DecodeBackupWithOptions(reader, m.machine.State(), options)
-	}
-	return m.storedLog.DecodeCheckpoint(reader)
-}
-
-// checkpoint implements consensus.Snapshot.
-type checkpoint struct {
+// stateView implements consensus.Snapshot.
+type stateView struct {
 	view   *placement.Checkpoint
 	driver *driver
 }
 
-func (d *driver) beginCheckpoint() checkpoint {
+func (d *driver) beginCheckpoint() stateView {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return checkpoint{d.machine.State().BeginCheckpoint(), d}
+	return stateView{d.machine.State().BeginCheckpoint(), d}
 }
 
-func (c checkpoint) Persist(writer io.Writer) error { return c.view.Encode(writer, &c.driver.mutex) }
+func (c stateView) Persist(writer io.Writer) error {
+	return checkpoint.Encode(writer, c.view, &c.driver.mutex)
+}
 
-func (c checkpoint) Release() {
+func (c stateView) Release() {
 	c.driver.mutex.Lock()
 	defer c.driver.mutex.Unlock()
 	c.view.Release()

@@ -12,6 +12,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
@@ -51,7 +52,7 @@ func (r *run) preloadSchedulers(context.Context) error {
 	}
 	var content bytes.Buffer
 	var placementErr error
-	encodingErr := placement.EncodeRecords(&content, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })
+	encodingErr := checkpoint.EncodeRecords(&content, p.generateCatalog, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })
 	if err := errors.Join(placementErr, encodingErr); err != nil {
 		return err
 	}
@@ -68,16 +69,27 @@ func (r *run) preloadSchedulers(context.Context) error {
 
 func getCommitNumber(version uint64) uint64 { return preloadIncarnation + 1 + version/chunksPerCommit }
 
-func (p *preloader) generateRecords(yield func(*pb.CheckpointRecord) bool) error {
+func (p *preloader) generateCatalog(yield func(*pb.CatalogCheckpointRecord) bool) {
 	lastVersion := uint64(p.catalog.CountChunks())
-	header := &pb.CheckpointHeader{
-		ClusterId: rand.Text(), Number: getCommitNumber(lastVersion), LastVersion: lastVersion,
-		LastWorker: uint32(len(p.fleet.Workers)), Settings: p.scenario.Settings.ToProto(),
-		ProofsRequired: true,
+	isActive := yield(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Header{Header: &pb.CatalogHeader{
+		ClusterId: rand.Text(), LastNumber: getCommitNumber(lastVersion), LastVersion: lastVersion,
+		LastDataset: uint64(len(p.scenario.Datasets)), Settings: p.scenario.Settings.ToProto(),
+	}}})
+	for index, dataset := range p.scenario.Datasets {
+		record := &pb.CatalogDataset{Id: uint64(index + 1), Definition: &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas), KeyField: rows.DefaultKeyField}}
+		isActive = isActive && yield(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Dataset{Dataset: record}})
 	}
-	for _, dataset := range p.scenario.Datasets {
-		header.Datasets = append(header.Datasets, &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas), KeyField: rows.DefaultKeyField})
+	var version uint64
+	for index := range p.scenario.Datasets {
+		for _, chunk := range p.catalog.ListChunks(index) {
+			version++
+			isActive = isActive && yield(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Version{Version: p.buildVersionRecord(version, chunk)}})
+		}
 	}
+}
+
+func (p *preloader) generateRecords(yield func(*pb.CheckpointRecord) bool) error {
+	header := &pb.CheckpointHeader{Number: getCommitNumber(uint64(p.catalog.CountChunks())), LastWorker: uint32(len(p.fleet.Workers))}
 	if !yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Header{Header: header}}) {
 		return nil
 	}
@@ -90,13 +102,12 @@ func (p *preloader) generateRecords(yield func(*pb.CheckpointRecord) bool) error
 	for index := range p.scenario.Datasets {
 		for _, chunk := range p.catalog.ListChunks(index) {
 			version++
-			record, err := p.buildVersionRecord(version, chunk)
-			if err != nil || !yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Version{Version: record}}) {
+			record, err := p.buildPlacementRecord(version, chunk)
+			if err != nil || !yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Placement{Placement: record}}) {
 				return err
 			}
 		}
 	}
-	yield(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_End{End: true}})
 	return nil
 }
 
@@ -112,18 +123,22 @@ func (p *preloader) buildWorkerRecord(member scenario.Worker) *pb.WorkerRecord {
 	}
 }
 
-func (p *preloader) buildVersionRecord(version uint64, chunk scenario.Chunk) (*pb.VersionRecord, error) {
-	dataset, hash, spec := p.scenario.Datasets[chunk.Dataset], hashObject(chunk.Object), &pb.ChunkSpec{}
+func (p *preloader) buildVersionRecord(version uint64, chunk scenario.Chunk) *pb.CatalogVersion {
+	hash, spec, number := hashObject(chunk.Object), &pb.ChunkSpec{}, getCommitNumber(version)
 	p.describeChunk(chunk, spec)
-	record := &pb.VersionRecord{
-		Id: version, Dataset: dataset.Name, Start: chunk.Start, End: chunk.End, Size: chunk.Size, Url: spec.Url, Sha256: hash[:],
-		Root: hash[:], Format: spec.Format, Phase: uint32(catalog.Visible), VisibleFrom: getCommitNumber(version),
+	return &pb.CatalogVersion{
+		Id: version, Dataset: uint64(chunk.Dataset + 1), Start: chunk.Start, End: chunk.End, Size: chunk.Size, Url: spec.Url, Sha256: hash[:], Format: spec.Format,
+		Root: hash[:], RootSource: pb.RootSource_ROOT_SOURCE_PUBLISHER, Phase: uint32(catalog.Visible), VisibleFrom: number, Stamp: number,
 	}
+}
+
+func (p *preloader) buildPlacementRecord(version uint64, chunk scenario.Chunk) (*pb.PlacementRecord, error) {
+	record := &pb.PlacementRecord{Version: version}
 	holders := p.placer.PlaceChunk(chunk)
 	for _, holder := range holders {
 		p.fleet.copies[holder] = append(p.fleet.copies[holder], heldCopy{Version: version, Object: chunk.Object, Size: chunk.Size})
 		record.Replicas = append(record.Replicas, &pb.ReplicaRecord{
-			Worker: uint32(holder + 1), State: placement.Listed, Reason: pb.Reason_REASON_BULK_CHANGE, Since: record.VisibleFrom,
+			Worker: uint32(holder + 1), State: placement.Listed, Reason: pb.Reason_REASON_BULK_CHANGE, Since: getCommitNumber(version),
 		})
 	}
 	return record, p.scenario.CheckHolders(chunk, holders)

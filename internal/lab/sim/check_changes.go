@@ -6,6 +6,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 

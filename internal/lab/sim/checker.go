@@ -77,7 +77,7 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 	if entry.backup != nil {
 		c.observeRestore(source)
 	}
-	c.checkSubmissions(entry.command.GetSubmitChanges(), commit.Submissions)
+	c.checkSubmissions(entry.submitted, commit.Effects)
 	delta := commit.Delta
 	if delta == nil {
 		return

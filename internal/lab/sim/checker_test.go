@@ -46,14 +46,11 @@ func TestChecksCanFail(t *testing.T) {
 		return message
 	}}
 	doubleBudget := Options{ConfigureWorker: func(_ string, config *workercore.Config) { config.Spec.DownloadBudget *= 2 }}
-	// A repeated request is changed so that it no longer matches its receipt.
-	submittedKeys := map[string]bool{}
 	forgetReceipts := editCommands(func(command *pb.Command) {
-		for _, request := range command.GetSubmitChanges().GetRequests() {
-			if submittedKeys[request.IdempotencyKey] {
-				request.Add[0].Size++
+		for _, effect := range command.GetEffects().GetEffects() {
+			if submission := effect.GetSubmitChange(); submission != nil {
+				submission.Receipt = nil
 			}
-			submittedKeys[request.IdempotencyKey] = true
 		}
 	})
 	for promise, options := range map[string]Options{

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
@@ -202,10 +203,10 @@ func (l *replicatedLog) restoreReplica(entryCount int) replica {
 }
 
 func (l *replicatedLog) encodeState(source *placement.State) []byte {
-	checkpoint := source.BeginCheckpoint()
-	defer checkpoint.Release()
+	view := source.BeginCheckpoint()
+	defer view.Release()
 	var encoded bytes.Buffer
-	if err := checkpoint.Encode(&encoded, new(sync.Mutex)); err != nil {
+	if err := checkpoint.Encode(&encoded, view, new(sync.Mutex)); err != nil {
 		l.s.abort(fmt.Errorf("encode a checkpoint: %w", err))
 	}
 	return encoded.Bytes()
@@ -215,7 +216,7 @@ func (l *replicatedLog) decodeState(encoded []byte) *placement.State {
 	if encoded == nil {
 		return placement.New()
 	}
-	decoded, err := placement.Decode(bytes.NewReader(encoded))
+	decoded, err := checkpoint.Decode(bytes.NewReader(encoded))
 	if err != nil {
 		l.s.abort(fmt.Errorf("decode a checkpoint: %w", err))
 		return placement.New()

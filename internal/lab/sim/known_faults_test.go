@@ -268,7 +268,7 @@ events:
 			// These include changes that delete chunks.
 			random := rand.New(rand.NewPCG(1, 1))
 			for range 30 {
-				c.runAfter(drawBetween(random, 0, time.Minute), func() { c.propose(c.edits.drawSubmission(random)) })
+				c.runAfter(drawBetween(random, 0, time.Minute), func() { c.propose(c.edits.drawSubmission(random, c.getState())) })
 			}
 			require.NoError(t, c.runFor(79*time.Second))
 			for change := range c.getState().PendingChanges() {

@@ -32,8 +32,7 @@ func (c *testCluster) waitForConvergence() error {
 	deadline, hasAddedWorkers, leastPendingCount := c.now+maxStallTime, false, math.MaxInt
 	quietSince, number := c.now, c.getState().Number()
 	for {
-		// A restore needs `resume deletions` after its end, even if deletions were resumed during it.
-		if current := c.settings; current.PauseDeletions || current.PauseDownloads || current.PauseRebalance || c.getState().ArePublishersPaused() {
+		if current := c.settings; current.PauseDeletions || current.PauseDownloads || current.PauseRebalance {
 			c.updateSettings(map[string]string{"pause_deletions": "false", "pause_downloads": "false", "pause_rebalance": "false"})
 		}
 		if err := c.runFor(4 * c.settings.HeartbeatInterval); err != nil {
@@ -241,7 +240,7 @@ func (c *testCluster) checkChanges(space map[*workerHost]int64) (errs []error) {
 			}
 		}
 		floor, cause := change.Dataset.Replicas, errNoCapacity
-		if change.FindPendingDependency() == nil && (len(change.Adds) == 0 || len(operators) >= floor && float64(change.AddedBytes*int64(floor)) <= spareBytes) {
+		if len(change.Adds) == 0 || len(operators) >= floor && float64(change.AddedBytes*int64(floor)) <= spareBytes {
 			cause = errors.New("it fits")
 		}
 		_, reason := c.planners[c.getState()].ExplainChange(change)

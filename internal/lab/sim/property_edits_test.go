@@ -37,8 +37,8 @@ type edit struct {
 	hasBadObject bool
 }
 
-// drawSubmission returns an addition, a correction, a deletion or an N-to-M change.
-func (m *editModel) drawSubmission(random *rand.Rand) *pb.Command {
+// drawSubmission returns an addition, a correction, a deletion or an N-to-M change. The command is empty if the leader refuses it.
+func (m *editModel) drawSubmission(random *rand.Rand, current *placement.State) *pb.Command {
 	start := drawBetween[int64](random, 0, editedKeyCount-1)
 	end := drawBetween(random, start+1, editedKeyCount)
 	change := &scenario.Change{Dataset: editedDataset, IdempotencyKey: "edit-" + strconv.Itoa(len(m.byKey))}
@@ -59,7 +59,6 @@ func (m *editModel) drawSubmission(random *rand.Rand) *pb.Command {
 	}
 	if isDeletion || random.IntN(3) > 0 {
 		submitted.request.Replace = []*pb.KeyRange{{Start: start, End: end}}
-		submitted.request.Force = len(change.Add) == 0 // A later deletion of the same range is no rerun.
 	}
 	if len(change.Add) > 0 && random.IntN(8) == 0 {
 		// An empty chunk is never fetched, so only its hash can be wrong.
@@ -74,12 +73,21 @@ func (m *editModel) drawSubmission(random *rand.Rand) *pb.Command {
 		m.byKey = map[string]*edit{}
 	}
 	m.byKey[change.IdempotencyKey] = submitted
-	return placement.BuildSubmitCommands([]*pb.ChangeRequest{submitted.request}, 1)[0]
+	submitted.request.BasedOn = new(current.Number())
+	for pending := range current.Dataset(editedDataset).IteratePendingChanges(start, end) {
+		submitted.request.Supersede = pending.ID
+	}
+	// The author identifies the edit in its outcome.
+	resolution, err := current.Catalog().ResolveChange(submitted.request, change.IdempotencyKey, current.Number())
+	if err != nil {
+		return placement.NewEffectCommand()
+	}
+	return placement.NewEffectCommand(resolution.Effect)
 }
 
 func (m *editModel) checkCommit(commit *schedulercore.Commit, c *checker) error {
-	for index, submission := range commit.Submissions {
-		if submitted := m.byKey[commit.Command.GetSubmitChanges().Requests[index].IdempotencyKey]; submitted != nil && submission.Err == nil {
+	for _, submission := range commit.Effects {
+		if submitted := m.byKey[submission.Change.GetAuthor()]; submitted != nil && submitted.id == 0 && submission.Err == nil {
 			submitted.id, m.accepted = submission.Change.Id, append(m.accepted, submitted)
 			c.addVersions(submission.Change.FirstVersion, submitted.chunks)
 		}
@@ -87,7 +95,7 @@ func (m *editModel) checkCommit(commit *schedulercore.Commit, c *checker) error 
 	if commit.Command == nil {
 		// A restore loses the changes that were accepted after the backup.
 		m.accepted = slices.DeleteFunc(m.accepted, func(accepted *edit) bool {
-			_, err := c.newestState.GetChange(accepted.id)
+			_, err := c.newestState.Catalog().GetChange(accepted.id)
 			return err != nil
 		})
 	} else if !slices.ContainsFunc(commit.Changes, func(change *placement.Change) bool { return change.Dataset.Name == editedDataset }) {
@@ -116,19 +124,13 @@ func (m *editModel) computeObjects(current *placement.State) (objects [editedKey
 			objects[key] = object
 		}
 	}
-	// A bad object in an earlier change explains the failure of its dependents too.
-	mayFail := false
 	for _, accepted := range m.accepted {
-		status, err := current.GetChange(accepted.id)
+		status, err := current.Catalog().GetChange(accepted.id)
 		if err == nil && status.State == pb.ChangeState_CHANGE_STATE_VISIBLE && accepted.hasBadObject {
 			return objects, fmt.Errorf("change %d is visible with a bad object", accepted.id)
 		}
-		mayFail = mayFail || accepted.hasBadObject || status.GetState() == pb.ChangeState_CHANGE_STATE_CANCELLED
-		if status.GetState() == pb.ChangeState_CHANGE_STATE_FAILED && !mayFail {
+		if status.GetState() == pb.ChangeState_CHANGE_STATE_FAILED && !accepted.hasBadObject {
 			return objects, fmt.Errorf("change %d failed without a cause: %s", accepted.id, status.Error)
-		}
-		for status.GetState() == pb.ChangeState_CHANGE_STATE_SUPERSEDED {
-			status, err = current.GetChange(status.SupersededBy)
 		}
 		if err != nil {
 			return objects, err

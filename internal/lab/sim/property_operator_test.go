@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -32,7 +35,7 @@ func scheduleOperatorActions(c *testCluster, random *rand.Rand) {
 
 func (o *randomOperator) submitEdits() {
 	for range drawBetween(o.random, 1, 3) {
-		o.propose(o.edits.drawSubmission(o.random))
+		o.propose(o.edits.drawSubmission(o.random, o.getState()))
 	}
 	if o.random.IntN(3) == 0 {
 		o.runAfter(drawBetween(o.random, 0, 3*o.settings.HeartbeatInterval), o.cancelEdit)
@@ -47,7 +50,7 @@ func (o *randomOperator) cancelEdit() {
 		}
 	}
 	if len(ids) > 0 {
-		o.propose(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: drawItem(o.random, ids...)}}})
+		o.propose(placement.NewEffectCommand(catalog.NewCancelEffect(drawItem(o.random, ids...), "admin")))
 	}
 }
 
@@ -79,7 +82,7 @@ func (o *randomOperator) togglePause() {
 func (o *randomOperator) setDraining() {
 	name := drawItem(o.random, o.workers...).Name
 	setDraining := func(isDraining bool) {
-		o.propose(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: name, Draining: isDraining}}})
+		o.propose(placement.NewEffectCommand(catalog.NewDrainEffect(name, isDraining)))
 	}
 	setDraining(true)
 	if o.random.IntN(3) > 0 {
@@ -89,7 +92,7 @@ func (o *randomOperator) setDraining() {
 
 func (o *randomOperator) changeFloor() {
 	definition := &pb.Dataset{Name: drawItem(o.random, o.scenario.Datasets...).Name, Replicas: uint32(drawBetween(o.random, 1, maxFloor))}
-	o.propose(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: definition}})
+	o.propose(placement.NewEffectCommand(&pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: definition}}))
 }
 
 func (o *randomOperator) markDead() {
@@ -99,7 +102,7 @@ func (o *randomOperator) markDead() {
 // revokeWorker also stops the worker, which no node would talk to any more.
 func (o *randomOperator) revokeWorker() {
 	if host := drawItem(o.random, o.workers...); !host.hasLeft {
-		o.propose(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: host.Name}}})
+		o.propose(placement.NewEffectCommand(catalog.NewRevokeEffect(host.Name)))
 		host.leave()
 	}
 }
@@ -115,14 +118,13 @@ func (o *randomOperator) backUpOrRestore() {
 }
 
 func (c *testCluster) takeBackup() []byte {
-	checkpoint := c.getState().BeginCheckpoint()
-	defer checkpoint.Release()
+	view := c.getState().BeginCheckpoint()
+	defer view.Release()
 	var backup bytes.Buffer
-	c.abort(checkpoint.EncodeBackup(&backup, new(sync.Mutex)))
+	c.abort(checkpoint.EncodeCatalog(&backup, view, new(sync.Mutex)))
 	return backup.Bytes()
 }
 
 func (c *testCluster) restoreBackup(backup []byte) {
-	options := &pb.RestoreOptions{UnixMilliseconds: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).Add(c.now).UnixMilli()}
-	c.log.propose(c.log.leader, &logEntry{backup: backup, restoreOptions: options})
+	c.log.propose(c.log.leader, &logEntry{backup: backup})
 }

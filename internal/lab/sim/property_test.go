@@ -18,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -238,7 +239,7 @@ func (c *testCluster) describeCommit(commit *schedulercore.Commit) string {
 	case command == nil:
 		text.WriteString("restore")
 	case command.GetCycle() == nil:
-		fmt.Fprint(&text, command, commit.Submissions)
+		fmt.Fprint(&text, command, commit.Effects)
 	}
 	describeOperations := func(operations []*pb.Operation) {
 		for _, operation := range operations {
@@ -315,5 +316,5 @@ func (c *testCluster) propose(command *pb.Command) {
 }
 
 func (c *testCluster) updateSettings(values map[string]string) {
-	c.propose(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: values}}})
+	c.propose(placement.NewEffectCommand(catalog.NewSettingsEffect(values)))
 }

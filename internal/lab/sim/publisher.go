@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"

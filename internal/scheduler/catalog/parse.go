@@ -38,8 +38,8 @@ func parseChunk(dataset *Dataset, chunk *pb.ChunkSpec) (version *Version, err er
 	switch err := parseDigest(&version.SHA256, "sha256", chunk.GetSha256()); {
 	case err != nil:
 		return nil, err
-	case version.Size < 0 || version.Size > maxChunkSize:
-		return nil, Errorf(Invalid, "size %d must be from 0 to %d bytes", version.Size, maxChunkSize)
+	case version.Size < 0 || version.Size > MaxChunkSize:
+		return nil, Errorf(Invalid, "size %d must be from 0 to %d bytes", version.Size, MaxChunkSize)
 	case version.URL == "" || len(version.URL) > maxURLLength:
 		return nil, Errorf(Invalid, "url must have 1 to %d characters", maxURLLength)
 	}
@@ -68,8 +68,8 @@ func parsePatch(message *pb.Patch) (*Patch, error) {
 		return nil, Errorf(Invalid, "the patch has %d bases, expected 1 to %d", len(patch.Bases), chunkpatch.MaxBaseCount)
 	case patch.URL == "" || len(patch.URL) > maxURLLength:
 		return nil, Errorf(Invalid, "the patch's url must have 1 to %d characters", maxURLLength)
-	case patch.Size <= 0 || patch.Size > maxChunkSize:
-		return nil, Errorf(Invalid, "the patch's size %d must be from 1 to %d bytes", patch.Size, maxChunkSize)
+	case patch.Size <= 0 || patch.Size > MaxChunkSize:
+		return nil, Errorf(Invalid, "the patch's size %d must be from 1 to %d bytes", patch.Size, MaxChunkSize)
 	}
 	for i, text := range message.GetBaseSha256() {
 		if err := parseDigest(&patch.Bases[i], "base_sha256", text); err != nil {

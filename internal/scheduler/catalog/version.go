@@ -40,7 +40,8 @@ const (
 )
 
 const (
-	maxChunkSize = 1 << 40
+	// MaxChunkSize is the limit of an object, in bytes.
+	MaxChunkSize = 1 << 40
 	maxURLLength = 2048
 )
 

@@ -148,3 +148,13 @@ func readRecord(reader *bufio.Reader, buffer *bytes.Buffer) (*pb.CheckpointRecor
 	record := &pb.CheckpointRecord{}
 	return record, proto.Unmarshal(buffer.Bytes(), record)
 }
+
+// ReadCatalogHeader reads only the header of a backup. It returns nil for other data.
+func ReadCatalogHeader(reader io.Reader) (header *pb.CatalogHeader) {
+	// The unread records always give an error.
+	_ = decodeFormat(reader, backupFormat, func(records *recordReader) error {
+		header = records.current.GetCatalog().GetHeader()
+		return nil
+	})
+	return header
+}

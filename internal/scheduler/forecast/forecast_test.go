@@ -26,7 +26,6 @@ const (
 // buildFleet returns workers that are 75% full, with replicas on random workers of distinct operators.
 func buildFleet(t testing.TB, operatorCount, workersPerOperator, chunksPerWorker int) *placementtest.Fixture {
 	fixture := placementtest.New(t, nil)
-	fixture.HasOutdatedWorkers = true
 	return fillFleet(t, fixture, operatorCount, workersPerOperator, chunksPerWorker)
 }
 

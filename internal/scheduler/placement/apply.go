@@ -15,6 +15,8 @@ type Result struct {
 	Effects []catalog.Outcome
 	// Records holds the catalog's new records, which are never modified.
 	Records []*pb.CatalogRecord
+	// FalseRootVersions holds the IDs of the versions whose root was replaced.
+	FalseRootVersions []uint64
 	// Skipped holds the operations of a Cycle whose preconditions did not hold.
 	Skipped []*pb.Operation
 

@@ -85,7 +85,7 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 	switch kind := operation.GetKind(); {
 	case kind == OpRegisterWorker:
 		return s.registerWorker(operation.GetRegistration())
-	case kind == OpEndRetentionHold && s.catalog.RetentionHold() <= expiredNumber:
+	case kind == OpEndRetentionHold && s.catalog.RetentionHold() != 0 && s.catalog.RetentionHold() <= expiredNumber:
 		return s.tryEffect(catalog.NewEndRetentionHoldEffect())
 	case kind == OpEndRestore && s.restoring:
 		s.endRestore()

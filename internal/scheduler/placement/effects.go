@@ -40,6 +40,11 @@ func (s *State) applyProposedEffect(effect *pb.CatalogEffect) {
 		outcome.Err = catalog.Errorf(catalog.Invalid, "the effect %T has preconditions on the placement, and cannot be proposed directly", effect.GetEffect())
 	case *pb.CatalogEffect_SetDraining:
 		outcome = s.applySetDraining(effect)
+	case *pb.CatalogEffect_CollectUploads:
+		if s.restoring {
+			effect = catalog.NewRefusalEffect(effect.GetCall(), catalog.Errorf(catalog.Conflict, "a recovery is in progress, so no object was deleted"))
+		}
+		outcome = s.applyEffect(effect)
 	default:
 		outcome = s.applyEffect(effect)
 	}
@@ -62,6 +67,9 @@ func (s catalogObserver) OnVersionUpdating(stored *catalog.Version) {
 
 func (s catalogObserver) OnVersionUpdated(stored, previous *catalog.Version) {
 	version := s.Version(stored.ID)
+	if previous.HasOtherRoot(version.Root[:]) {
+		s.transaction.result.FalseRootVersions = append(s.transaction.result.FalseRootVersions, version.ID)
+	}
 	if version.Root != previous.Root || version.Format != previous.Format {
 		// The routing entry and the download orders describe the version.
 		s.transaction.numbered = true

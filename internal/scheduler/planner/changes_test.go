@@ -53,7 +53,7 @@ func TestFaultyObjectFailsTheChange(t *testing.T) {
 	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "origin answered 404"}
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runUntil(5, func() bool { return !change.IsPending() })
-	status, err := h.GetChange(change.ID)
+	status, err := h.Catalog().GetChange(change.ID)
 	require.NoError(t, err)
 	assert.Contains(t, status.GetError(), "origin answered 404")
 	assert.Equal(t, catalog.Visible, old.Phase)

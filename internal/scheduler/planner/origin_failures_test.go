@@ -78,7 +78,7 @@ func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
 	require.Zero(t, version.CountEligible(placement.Listed), "the repair must be postponed")
 
 	step := &planner.Step{Now: h.now}
-	step.Add(&pb.Operation{Kind: placement.OpReplaceRoot, Version: version.ID, Root: trueRoot[:]})
+	step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: trueRoot[:]})
 	h.planner.Plan(step)
 	h.TryCycle(step.Operations...)
 	h.runUntil(15, func() bool { return version.CountEligible(placement.Listed) > 0 })

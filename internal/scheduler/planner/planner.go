@@ -280,13 +280,13 @@ func (p *Planner) collectConfirmations() {
 	}
 	for _, operation := range p.step.Operations {
 		kind := operation.GetKind()
-		if kind != placement.OpRecordComplete && kind != placement.OpSetRoot && kind != placement.OpSetObjectState && kind != placement.OpReplaceRoot {
+		if kind != placement.OpRecordComplete && kind != placement.OpSetRoot && kind != placement.OpSetObjectState {
 			continue
 		}
 		version := p.state.Version(operation.GetVersion())
 		switch {
 		case version == nil:
-		case kind == placement.OpReplaceRoot:
+		case kind == placement.OpSetRoot && version.HasOtherRoot(operation.GetRoot()):
 			p.resetObjectFailures(p.getTask(version))
 		case kind == placement.OpRecordComplete:
 			p.confirming[replicaKey{version.ID, operation.GetWorker()}] = true

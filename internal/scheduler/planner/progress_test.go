@@ -11,6 +11,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -27,9 +28,7 @@ func (h *harness) putInOtherDataset(floor uint32, count int64) {
 	for _, chunk := range h.newChunks(0, count) {
 		requests = append(requests, &pb.ChangeRequest{Dataset: "other", Add: []*pb.ChunkSpec{chunk}})
 	}
-	for _, command := range placement.BuildSubmitCommands(requests, 1) {
-		h.MustRun(command)
-	}
+	h.MustRun(placementtest.NewSubmitCommand(h.t, h.State, requests...))
 	require.EqualValues(h.t, count, h.PendingChangeCount())
 }
 

@@ -17,7 +17,10 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -33,10 +36,10 @@ func buildPlacedMachine(b testing.TB, workerCount, chunkCount int) *schedulercor
 		return result
 	}
 	applyCycle := func(operations []*pb.Operation) {
-		apply(&pb.Command{Command: &pb.Command_Cycle{Cycle: &pb.Cycle{Base: current.Number(), Operations: operations}}})
+		apply(&pb.Command{ArchivedSequence: current.Catalog().Sequence(), Command: &pb.Command_Cycle{Cycle: &pb.Cycle{Base: current.Number(), Operations: operations}}})
 	}
 	apply(&pb.Command{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}})
-	apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "history", Replicas: floor}}})
+	apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "history", Replicas: floor}))
 	var operations []*pb.Operation
 	incarnation := current.Number() + 1
 	for id := uint32(1); id <= uint32(workerCount); id++ {
@@ -51,17 +54,19 @@ func buildPlacedMachine(b testing.TB, workerCount, chunkCount int) *schedulercor
 		for index := first; index < first+batchSize; index++ {
 			hash := fmt.Sprintf("%016x%016x%016x%016x", random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64())
 			request.Add = append(request.Add, &pb.ChunkSpec{
-				Start: index * keysPerChunk, End: (index + 1) * keysPerChunk, Size: 1e8 + random.Int64N(2e8), Sha256: hash, Url: "s3://archive/history/" + hash,
+				Start: index * keysPerChunk, End: (index + 1) * keysPerChunk, Size: 1e8 + random.Int64N(2e8), Sha256: hash, Root: hash, Format: jsonLines,
+				Url: "s3://archive/history/" + hash,
 			})
 		}
-		change := apply(&pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: &pb.SubmitChanges{Requests: []*pb.ChangeRequest{request}}}}).Submissions[0].Change
+		change := apply(placementtest.NewSubmitCommand(b, current, request)).Effects[0].Change
 		operations = []*pb.Operation{{Kind: placement.OpStartChange, Change: change.Id}}
 		for index := range floor * batchSize {
 			version, worker := change.FirstVersion+uint64(index/floor), uint32(1+index%floor+floor*random.IntN(workerCount/floor))
 			operations = append(operations, &pb.Operation{Kind: placement.OpAssign, Version: version, Worker: worker, Reason: pb.Reason_REASON_BULK_CHANGE},
 				&pb.Operation{Kind: placement.OpRecordComplete, Version: version, Worker: worker, Incarnation: incarnation, Applied: current.Number() + 1})
 		}
-		applyCycle(append(operations, &pb.Operation{Kind: placement.OpPublishChange, Change: change.Id}))
+		applyCycle(append(operations, &pb.Operation{Kind: placement.OpDecideChange, Change: change.Id}))
+		applyCycle([]*pb.Operation{{Kind: placement.OpPublishChange, Change: change.Id}})
 	}
 	return schedulercore.NewMachine(current)
 }
@@ -112,7 +117,7 @@ func BenchmarkTenfold(b *testing.B) {
 	machine := buildPlacedMachine(b, 20_000, 5_000_000)
 	// Churn leaves some workers draining or silent at any time.
 	for id := 1; id <= 50; id++ {
-		require.NoError(b, machine.Apply(0, &pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: fmt.Sprint("worker-", id), Draining: true}}}).Err)
+		require.NoError(b, machine.Apply(0, placement.NewEffectCommand(catalog.NewDrainEffect(fmt.Sprint("worker-", id), true))).Err)
 	}
 	runtime.GC()
 	var memory runtime.MemStats
@@ -122,10 +127,10 @@ func BenchmarkTenfold(b *testing.B) {
 	runWithCPUTime(b, "become_leader", func(*testing.B) { core.BecomeLeader(1, 0) })
 	benchmarkTransfer(b, "columns", machine.Snapshot().Pages())
 	runWithCPUTime(b, "encode_checkpoint", func(b *testing.B) {
-		checkpoint := machine.State().BeginCheckpoint()
-		defer checkpoint.Release()
+		view := machine.State().BeginCheckpoint()
+		defer view.Release()
 		var output bytes.Buffer
-		require.NoError(b, checkpoint.Encode(&output, new(sync.Mutex)))
+		require.NoError(b, checkpoint.Encode(&output, view, new(sync.Mutex)))
 		b.ReportMetric(float64(output.Len())/1e6, "file-MB")
 	})
 }

@@ -33,7 +33,7 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 	if request.GetBelowFloor() && request.GetDataset() == "" {
 		return c.listChunksBelowFloor(nil, limit, now), nil
 	}
-	dataset, err := c.state.RequireDataset(request.GetDataset())
+	dataset, err := c.state.Catalog().RequireDataset(request.GetDataset())
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 		return c.listChunksBelowFloor(dataset, limit, now), nil
 	}
 	keys := cmp.Or(request.GetRange(), &pb.KeyRange{Start: math.MinInt64, End: math.MaxInt64})
-	if err := placement.ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
+	if err := catalog.ValidateRange(keys.GetStart(), keys.GetEnd()); err != nil {
 		return nil, err
 	}
 	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
@@ -72,7 +72,7 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 	if c.leader == nil {
 		return nil, ErrNotLeader
 	}
-	dataset, err := c.state.RequireDataset(request.GetDataset())
+	dataset, err := c.state.Catalog().RequireDataset(request.GetDataset())
 	if err != nil {
 		return nil, err
 	}

@@ -77,9 +77,6 @@ type Config struct {
 	// leader of a new cluster. Zero settings select the defaults.
 	ClusterID       string
 	InitialSettings settings.Settings
-	// GetCommonCommandVersion returns the newest command version that every scheduler
-	// applies. Nil means that all run this release.
-	GetCommonCommandVersion func() uint32
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
 	// NewPlanner is called at the start of each term. Nil selects planner.New.
@@ -171,20 +168,8 @@ func (c *Core) BecomeLeader(term uint64, now time.Duration) {
 	c.leader = newLeader(c, term, now)
 	if c.state.ClusterID() == "" {
 		initialize := &pb.Initialize{ClusterId: c.config.ClusterID, Settings: c.config.InitialSettings.ToProto()}
-		c.output.Propose(&pb.Command{CommandVersion: c.getRaisedCommandVersion(), Command: &pb.Command_Initialize{Initialize: initialize}})
+		c.output.Propose(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: initialize}})
 	}
-}
-
-// getRaisedCommandVersion returns the command version to commit, or zero to keep the current one.
-func (c *Core) getRaisedCommandVersion() uint32 {
-	common := uint32(placement.CommandVersion)
-	if c.config.GetCommonCommandVersion != nil {
-		common = c.config.GetCommonCommandVersion()
-	}
-	if common <= c.state.CommandVersion() {
-		return 0
-	}
-	return common
 }
 
 // StepDown ends leadership, if any.

@@ -37,15 +37,15 @@ func (l *leader) runDueCycle(now time.Duration) {
 		// Gateways get no commit of a recovery, so its rate of cycles needs no limit.
 		l.extraCycleAt, l.burstRefilledAt = now, now
 	}
-	if len(step.Operations) > 0 {
+	if len(step.Operations) > 0 || l.state.HasUnroutedDataset(step.ArchivedSequence) {
 		l.isCycleInFlight = true
 		cycle := &pb.Cycle{Term: l.term, Base: l.state.Number(), ExpiredNumber: step.ExpiredNumber, Operations: step.Operations}
-		l.core.output.Propose(&pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}})
+		l.core.output.Propose(&pb.Command{ArchivedSequence: step.ArchivedSequence, Command: &pb.Command_Cycle{Cycle: cycle}})
 	}
 }
 
 func (l *leader) planStep(now time.Duration) *planner.Step {
-	step := &planner.Step{Now: now, ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
+	step := &planner.Step{Now: now, ArchivedSequence: l.getArchivedSequence(), ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
 	step.AreProbeRequestsConfirmed, step.PartitionedSites = l.workers.areProbeRequestsConfirmed, l.workers.partitionedSites
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
@@ -53,11 +53,8 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	// The first publication would end the wait for a restore, and a change can precede the first refused node.
 	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
 	l.addWorkerOperations(step)
-	if l.state.HasVersion2() {
-		l.advanceUpgrade(step)
-		l.addObjectOperations(step)
-		l.addQuarantineOperations(step)
-	}
+	l.addObjectOperations(step)
+	l.addQuarantineOperations(step)
 	l.planner.Plan(step)
 	// A drop relies on the liveness of the other holders.
 	if l.areVerdictsCurrent(now) {
@@ -74,8 +71,7 @@ func (l *leader) isUrgentCommit(commit *Commit) bool {
 		return cycle != nil
 	}
 	for _, change := range commit.Changes {
-		hasReleasedOthers := !change.IsPending() && len(change.Dependents) > 0
-		if !change.IsBulk() && (cycle == nil || hasReleasedOthers) {
+		if !change.IsBulk() && cycle == nil || change.IsPending() && change.IsDecisionArchived(l.getArchivedSequence()) {
 			return true
 		}
 	}
@@ -135,3 +131,5 @@ func (l *leader) hasCompleteFloor(version *placement.Version) bool {
 		return slices.Contains(tracker.report.GetComplete(), version.ID) || slices.Contains(tracker.proposedReport.GetComplete(), version.ID)
 	}) >= version.Floor()
 }
+
+func (l *leader) getArchivedSequence() uint64 { return l.state.Catalog().Sequence() }

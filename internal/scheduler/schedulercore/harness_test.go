@@ -14,7 +14,9 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -62,19 +64,13 @@ type scriptedWorker struct {
 const gatewayStream = 1000
 
 func newHarness(t *testing.T, workerCount int) *harness {
-	return newHarnessAtVersion(t, workerCount, new(uint32(placement.CommandVersion)))
-}
-
-// newHarnessAtVersion starts outdated workers unless commandVersion is the current one.
-func newHarnessAtVersion(t *testing.T, workerCount int, commandVersion *uint32) *harness {
 	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
 	h.core = schedulercore.New(schedulercore.Config{
 		Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner, ReadWallClock: h.readWallClock,
-		GetCommonCommandVersion: func() uint32 { return *commandVersion },
 	}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)
-	h.addWorkers(workerCount, *commandVersion < placement.CommandVersion)
+	h.addWorkers(workerCount, false)
 	return h
 }
 
@@ -137,8 +133,8 @@ func (h *harness) readWallClock() time.Time { return time.Unix(1e9, 0).Add(h.now
 // restartFromCheckpoint loses everything but the state.
 func (h *harness) restartFromCheckpoint() {
 	var content bytes.Buffer
-	require.NoError(h.t, h.machine.State().BeginCheckpoint().Encode(&content, new(sync.Mutex)))
-	restored, err := placement.Decode(&content)
+	require.NoError(h.t, checkpoint.Encode(&content, h.machine.State().BeginCheckpoint(), new(sync.Mutex)))
+	restored, err := checkpoint.Decode(&content)
 	require.NoError(h.t, err)
 	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
 	h.core = schedulercore.New(schedulercore.Config{
@@ -158,9 +154,13 @@ func (h *harness) apply(command *pb.Command) {
 	h.core.Committed(h.machine.Apply(1, command), h.now)
 }
 
+func (h *harness) submitRequest(request *pb.ChangeRequest) {
+	h.apply(placementtest.NewSubmitCommand(h.t, h.machine.State(), request))
+}
+
 // commitNumber makes the state take a number.
 func (h *harness) commitNumber() uint64 {
-	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: fmt.Sprint("dataset-", h.machine.State().Number())}}})
+	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: fmt.Sprint("dataset-", h.machine.State().Number())}))
 	return h.machine.State().Number()
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -42,7 +43,7 @@ func TestRestoredClusterWelcomesOnlyForeignNodesWithoutChunks(t *testing.T) {
 
 func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
 	h := newHarness(t, 4)
-	h.apply(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: "worker-0", Draining: true}}})
+	h.apply(placement.NewEffectCommand(catalog.NewDrainEffect("worker-0", true)))
 	isDrained := func() bool {
 		nodes, err := h.core.ListNodes(h.now)
 		require.NoError(t, err)

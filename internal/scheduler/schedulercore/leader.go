@@ -33,7 +33,6 @@ type leader struct {
 	formerInterval formerInterval
 
 	grace      gracePeriod
-	upgrade    upgradeTimers
 	lastTickAt time.Duration
 	// The next periodic barrier commits the time since intervalStartedAt, when intervalNumber was the newest.
 	intervalStartedAt time.Duration
@@ -69,7 +68,6 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
 		objects:           objectTable{tasks: map[*placement.Version]*objectTask{}},
-		upgrade:           upgradeTimers{stageStartedAt: resumeTimer(core.timers.GetUpgradeMilliseconds(), now)},
 		intervalStartedAt: now, intervalNumber: current.Number(),
 		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
@@ -148,7 +146,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	if l.gateways.isChanged {
 		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.listProcessNames()}, false
 	}
-	l.core.output.Propose(&pb.Command{CommandVersion: l.core.getRaisedCommandVersion(), Command: &pb.Command_Barrier{Barrier: barrier}})
+	l.core.output.Propose(&pb.Command{ArchivedSequence: l.getArchivedSequence(), Command: &pb.Command_Barrier{Barrier: barrier}})
 }
 
 func (l *leader) observeCommit(commit *Commit, now time.Duration) {
@@ -180,10 +178,6 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		for _, version := range change.Adds {
 			l.observeObject(version)
 		}
-	}
-	isSwitch := func(operation *pb.Operation) bool { return operation.GetKind() == placement.OpRequireProofs }
-	if commit.Err == nil && slices.ContainsFunc(commit.Command.GetCycle().GetOperations(), isSwitch) {
-		l.observeProofsRequired(now)
 	}
 	if l.isUrgentCommit(commit) {
 		l.requestCycle(now)

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -150,9 +152,9 @@ func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
 	h := newHarness(t, 4)
 	// The change issues version 1, and ends without a replica.
 	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 1, Sha256: strings.Repeat("0", 64)}
-	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}})
-	h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
-	h.apply(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: 1}}})
+	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events"}))
+	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
+	h.apply(placement.NewEffectCommand(catalog.NewCancelEffect(1, "admin")))
 	h.reportUnreachable(0, 0, 130*time.Second)
 	require.Equal(t, placement.Dead, h.getRecord(0).Liveness)
 
@@ -167,8 +169,8 @@ func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
 func TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded(t *testing.T) {
 	h := newHarness(t, 4)
 	chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 2000, Sha256: strings.Repeat("a", 64)}
-	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}})
-	h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events"}))
+	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 	for i, sha256 := range []string{strings.Repeat("b", 64), chunk.GetSha256()} {
 		unknown := []*pb.UnknownCopy{{Version: 1, Size: 2000, Fingerprint: nodeprotocol.ComputeFingerprint(sha256)}}
 		h.workers[i] = &scriptedWorker{name: h.workers[i].name, session: 2, unknown: unknown}
@@ -182,7 +184,7 @@ func TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded(t *testing.T) {
 func TestStoppingDrainedWorkersIsNoMassFailure(t *testing.T) {
 	h := newHarness(t, 10)
 	for _, worker := range h.workers[:4] {
-		h.apply(&pb.Command{Command: &pb.Command_SetDraining{SetDraining: &pb.SetDraining{Name: worker.name, Draining: true}}})
+		h.apply(placement.NewEffectCommand(catalog.NewDrainEffect(worker.name, true)))
 	}
 	for _, worker := range h.workers[:5] {
 		worker.isSilent = true

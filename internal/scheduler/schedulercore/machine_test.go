@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,12 +17,12 @@ func TestRebuiltSnapshotHasThePublishedChecksum(t *testing.T) {
 	machine := NewMachine(placement.New())
 	for _, command := range []*pb.Command{
 		{Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: "cluster", Settings: settings.Default().ToProto()}}},
-		{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events"}}},
-		// A submission issues a version ID and takes no number.
-		placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0],
+		placementtest.NewDatasetCommand(&pb.Dataset{Name: "events"}),
 	} {
 		require.NoError(t, machine.Apply(1, command).Err)
 	}
+	// A submission issues a version ID and takes no number.
+	machine.Apply(1, placementtest.NewSubmitCommand(t, machine.State(), &pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}))
 	require.Equal(t, 1, machine.State().PendingChangeCount())
 	require.Equal(t, machine.Snapshot().Checksum(), NewMachine(machine.State()).Snapshot().Checksum())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -51,8 +52,8 @@ func TestOneMisreportingWorkerCannotPostponeAChangeOrARepair(t *testing.T) {
 				h.workers[0].findings.Spec = &pb.WorkerSpec{DownloadBudget: budget}
 				h.runFor(10 * time.Second)
 				chunk := &pb.ChunkSpec{End: 1, Url: "http://origin.test/1", Size: 900, Sha256: digest, Root: hex.EncodeToString(trueRoot), Format: jsonLines}
-				h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: 3}}})
-				h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+				h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events", Replicas: 3}))
+				h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 				downloadSeconds, second := make([]int, len(h.workers)), 0
 				// Once the chunk is visible, a holder crashes. The repair has ended when the floor holds for a minute.
 				var crashed *placement.Worker

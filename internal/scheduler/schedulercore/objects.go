@@ -119,7 +119,7 @@ func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
 
 // observeObject follows every change of a version.
 func (l *leader) observeObject(version *placement.Version) {
-	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object != catalog.ObjectVerified || l.state.NeedsRoot(version)) {
+	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object != catalog.ObjectVerified || version.NeedsRoot()) {
 		l.objects.markDirty(l.objects.getTask(version))
 	}
 }
@@ -172,7 +172,7 @@ func (t *objectTask) isWidelyRefused() bool {
 
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
-	needsRoot := l.state.NeedsRoot(version)
+	needsRoot := version.NeedsRoot()
 	needsContents := version.Phase == catalog.Pending && (!version.HasRoot() || l.state.NeedsObjectHash(version))
 	switch {
 	case needsContents && version.Change.IsBulk():
@@ -220,11 +220,11 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 // addObjectResult reports whether the report is still needed, because the step may be fenced.
 func (l *leader) addObjectResult(step *planner.Step, version *placement.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
-	hasFalseRoot := result == catalog.ObjectVerified && l.state.HasVersion3() && version.HasOtherRoot(report.GetRoot())
+	hasFalseRoot := result == catalog.ObjectVerified && version.HasOtherRoot(report.GetRoot())
 	if hasFalseRoot {
-		step.Add(&pb.Operation{Kind: placement.OpReplaceRoot, Version: version.ID, Root: report.GetRoot()})
+		step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: report.GetRoot(), Format: version.Format})
 	}
-	needsRoot := l.state.NeedsRoot(version) && (result == catalog.ObjectVerified || result == catalog.ObjectPresent && version.HasRoot())
+	needsRoot := version.NeedsRoot() && (result == catalog.ObjectVerified || result == catalog.ObjectPresent && version.HasRoot())
 	if needsRoot && !l.addRoot(step, version, report) {
 		return true
 	}
@@ -246,7 +246,7 @@ func (l *leader) addObjectResult(step *planner.Step, version *placement.Version,
 
 // addRoot sets the root and the format of version. It returns false if the call has to be repeated in a later cycle.
 func (l *leader) addRoot(step *planner.Step, version *placement.Version, report *pb.ObjectReport) bool {
-	if report.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && l.state.FindUndetectedFirstVersion(version) != nil {
+	if report.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && version.FindUndetectedFirstVersion() != nil {
 		return false
 	}
 	root := report.GetRoot()
@@ -270,7 +270,7 @@ func (l *leader) startObjectChecks() {
 			running.byVersion[task.version.ID] = kind
 			running.counts[kind]++
 			l.core.output.CheckObject(ObjectCheck{
-				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, DetectsFormat: l.state.NeedsRoot(task.version),
+				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, DetectsFormat: task.version.NeedsRoot(),
 				IsBackground:    task.version.Phase == catalog.Visible,
 				ValidatesFormat: task.version.Object == catalog.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),

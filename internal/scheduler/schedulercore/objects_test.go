@@ -11,6 +11,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -64,25 +65,6 @@ func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 		assert.Empty(t, h.getStatus().GetWrongObjects(), "the object has been restored")
 		assert.Empty(t, h.checks)
 	}
-}
-
-func TestAdoptionDuringAnUpgradeWaitsForItsCheck(t *testing.T) {
-	commandVersion := uint32(2)
-	h := newHarnessAtVersion(t, 0, &commandVersion)
-	h.addWorkers(3, false)
-	h.submitChunkWithRoot(3, nil, trueRoot)
-	for _, worker := range h.workers {
-		worker.session, worker.incarnation, worker.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
-	}
-	h.runFor(5 * time.Second)
-	h.completeChunk()
-	h.runFor(5 * time.Second)
-	require.Contains(t, h.getChange().GetWaitingReason(), "every scheduler is upgraded")
-	commandVersion = placement.CommandVersion
-	h.runFor(10 * time.Second)
-	require.Equal(t, catalog.Pending, h.getVersion().Phase)
-	h.answerCheck(catalog.ObjectPresent, "")
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
 }
 
 // answerChecksFor gives every check the same answer for duration.
@@ -139,9 +121,7 @@ func TestUpgradeChecksAnAdoptedObjectWithoutAnAdoptingHolder(t *testing.T) {
 // assertObjectCheckAfterUpgrade starts from the state that an adoption by an earlier
 // release leaves, which equals that of a download.
 func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
-	commandVersion := uint32(2)
-	h := newHarnessAtVersion(t, 0, &commandVersion)
-	h.addWorkers(3, false)
+	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, trueRoot)
 	h.completeChunk()
 	if holder := h.workers[0]; holderAdopts {
@@ -150,7 +130,7 @@ func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
 	h.runFor(5 * time.Second)
 	require.Equal(t, catalog.Visible, h.getVersion().Phase)
 	require.Empty(t, h.checks)
-	commandVersion = placement.CommandVersion
+	h.requireBackgroundHashes()
 	h.runFor(10 * time.Second)
 	require.NotEmpty(t, h.checks, "the adopted object is not checked")
 	assert.True(t, h.answerCheck(catalog.ObjectWrong, wrongHashMessage).IsBackground)
@@ -172,7 +152,7 @@ func TestFinishedCheckIsNotRepeatedBeforeItsReportArrives(t *testing.T) {
 	h.submitChunk(2, testPatch)
 	for key := int64(1); key < slotCount; key++ {
 		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: fmt.Sprint("http://origin.test/other-", key), Size: 10, Sha256: fmt.Sprintf("%064x", key), Patch: testPatch}
-		h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 	}
 	h.runFor(time.Second)
 	require.Len(t, h.checks, slotCount)
@@ -189,21 +169,19 @@ func TestFinishedCheckIsNotRepeatedBeforeItsReportArrives(t *testing.T) {
 // newHarnessWithQueuedChecks upgrades a cluster of 20 versions, whose first checks never end.
 func newHarnessWithQueuedChecks(t *testing.T) *harness {
 	const versionCount = 20
-	commandVersion := uint32(2)
-	h := newHarnessAtVersion(t, 0, &commandVersion)
-	h.addWorkers(3, false)
-	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: 3}}})
+	h := newHarness(t, 3)
+	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events", Replicas: 3}))
 	for key := range int64(versionCount) {
 		digest := fmt.Sprintf("%064x", key+1)
 		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: "http://origin.test/" + digest, Size: 10, Sha256: digest, Root: digest, Format: jsonLines}
-		h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 		h.runFor(100 * time.Millisecond)
 		for _, worker := range h.workers {
 			worker.findings.Complete = append(worker.findings.Complete, uint64(key+1))
 		}
 		h.sendReports()
 	}
-	commandVersion = placement.CommandVersion
+	h.requireBackgroundHashes()
 	h.runFor(3 * time.Second)
 	require.NotEmpty(t, h.checks)
 	h.checks = nil
@@ -242,4 +220,11 @@ func TestInconclusiveRefusalsFailAChangeAfterHalfAnHour(t *testing.T) {
 	}
 	assert.Contains(t, h.getChange().GetError(), "status 404")
 	assert.InDelta(t, 30.5, (h.now - started).Minutes(), 0.5)
+}
+
+// requireBackgroundHashes does what the conversion does to the versions of an earlier release.
+func (h *harness) requireBackgroundHashes() {
+	for version := range h.machine.State().Versions() {
+		h.apply(placement.NewEffectCommand(catalog.NewObjectStateEffect(version.ID, catalog.ObjectPresent)))
+	}
 }

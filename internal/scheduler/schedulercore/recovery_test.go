@@ -10,25 +10,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // restoreOnEmptySchedulers restores a backup of the current state, in epoch 1.
-func (h *harness) restoreOnEmptySchedulers() { h.restoreBackup(h.encodeBackup(), placement.New(), nil) }
+func (h *harness) restoreOnEmptySchedulers() { h.restoreBackup(h.encodeBackup()) }
 
 func (h *harness) encodeBackup() *bytes.Buffer {
 	var backup bytes.Buffer
-	checkpoint := h.machine.State().BeginCheckpoint()
-	require.NoError(h.t, checkpoint.EncodeBackup(&backup, &sync.Mutex{}))
-	checkpoint.Release()
+	view := h.machine.State().BeginCheckpoint()
+	require.NoError(h.t, checkpoint.EncodeCatalog(&backup, view, &sync.Mutex{}))
+	view.Release()
 	return &backup
 }
 
-func (h *harness) restoreBackup(backup *bytes.Buffer, current *placement.State, options *pb.RestoreOptions) {
-	restored, err := placement.DecodeBackupWithOptions(backup, current, options)
+func (h *harness) restoreBackup(backup *bytes.Buffer) {
+	stored, err := checkpoint.DecodeCatalog(backup)
 	require.NoError(h.t, err)
+	restored := placement.NewFromCatalog(stored)
+	require.NoError(h.t, restored.BeginRecovery(stored.Epoch()+1, 0))
 	h.machine, h.proposals = schedulercore.NewMachine(restored), nil
 	h.core.ReplaceMachine(h.machine, h.now)
 }
@@ -135,7 +139,7 @@ func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
 	}
 	h.runFor(time.Minute)
 	values := map[string]string{"pause_deletions": "false", "grace_window": "20s", "max_query_duration": "20s"}
-	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: values}}})
+	h.apply(placement.NewEffectCommand(catalog.NewSettingsEffect(values)))
 	h.runFor(time.Hour) // The former retention ends.
 	h.restartInEpoch(0, 1)
 	worker, isDeleted := h.workers[0], map[uint64]bool{}

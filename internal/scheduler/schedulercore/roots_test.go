@@ -12,6 +12,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -34,8 +35,8 @@ func (h *harness) submitChunkWithRoot(floor uint32, patch *pb.Patch, root []byte
 
 func (h *harness) submitSpec(floor uint32, chunk *pb.ChunkSpec) {
 	chunk.End, chunk.Url, chunk.Size, chunk.Sha256 = 1, "http://origin.test/1", 10, strings.Repeat("a", 64)
-	h.apply(&pb.Command{Command: &pb.Command_CreateDataset{CreateDataset: &pb.Dataset{Name: "events", Replicas: floor}}})
-	h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events", Replicas: floor}))
+	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 	h.runFor(50 * time.Millisecond)
 	require.Len(h.t, h.getVersion().Replicas, int(floor), "the assignment must not wait for the periodic cycle")
 }
@@ -78,7 +79,7 @@ func TestOnlyTheOriginSuppliesAMissingRoot(t *testing.T) {
 		h := newHarness(t, 3)
 		h.submitChunkWithRoot(3, nil, nil)
 		require.Len(t, h.checks, 1, "the hash must overlap with the downloads")
-		h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"migrating": isMigrating}}}})
+		h.apply(placement.NewEffectCommand(catalog.NewSettingsEffect(map[string]string{"migrating": isMigrating})))
 		h.completeChunk()
 		h.restartFromCheckpoint()
 		h.runFor(time.Minute)
@@ -111,7 +112,7 @@ func (h *harness) getChange() *pb.Change {
 func migrateWithFalseRoot(t *testing.T) *harness {
 	h := newHarness(t, 3)
 	h.submitChunkWithRoot(3, nil, falseRoot)
-	h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"migrating": "true"}}}})
+	h.apply(placement.NewEffectCommand(catalog.NewSettingsEffect(map[string]string{"migrating": "true"})))
 	h.completeChunk()
 	h.runFor(2 * time.Second)
 	h.answerCheck(catalog.ObjectPresent, "")

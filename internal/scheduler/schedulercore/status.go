@@ -27,7 +27,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
 		UsedBytes: totals.UsedBytes, ListedBytes: totals.Bytes[placement.Listed], Downloads: totals.Count[placement.Assigned],
 		RetiredBytes: totals.Bytes[placement.Retired] + totals.Bytes[placement.Dropping], Gateways: uint32(l.gateways.byName.Len()),
-		CommandVersion: c.state.CommandVersion(), ProofsRequired: c.state.AreProofsRequired(), VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
+		CommandVersion: placement.CommandVersion, ProofsRequired: true, VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
@@ -58,7 +58,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 
 // getChangeAge counts from the start of the term if an earlier release recorded the submission.
 func (l *leader) getChangeAge(change *placement.Change, now time.Duration) time.Duration {
-	status, _ := l.state.GetChange(change.ID) // A pending change is always found.
+	status, _ := l.state.Catalog().GetChange(change.ID) // A pending change is always found.
 	submittedAt := status.GetSubmittedAtUnixMilliseconds()
 	if submittedAt == 0 {
 		return now - l.startedAt
@@ -89,7 +89,7 @@ func (c *Core) GetChange(id uint64, now time.Duration) (*pb.Change, error) {
 	if c.leader == nil {
 		return nil, ErrNotLeader
 	}
-	status, err := c.state.GetChange(id)
+	status, err := c.state.Catalog().GetChange(id)
 	if err != nil {
 		return nil, err
 	}
@@ -115,19 +115,19 @@ func joinReasons(first, second string) string {
 func (c *Core) ListChanges(request *pb.ListChangesRequest, isAllowed func(dataset string) bool, now time.Duration) (*pb.ListChangesResponse, error) {
 	const defaultLimit, maxLimit, maxScanned = 100, 1000, 20_000
 	if name := request.GetDataset(); name != "" {
-		if _, err := c.state.RequireDatasetRecord(name); err != nil {
+		if _, err := c.state.Catalog().RequireDatasetRecord(name); err != nil {
 			return nil, err
 		}
 	}
 	response := &pb.ListChangesResponse{}
 	limit, scannedCount := int(min(cmp.Or(request.GetLimit(), defaultLimit), maxLimit)), 0
-	for id := range c.state.RecentChangeIDs(request.GetBeforeId(), request.GetPendingOnly()) {
+	for id := range c.state.Catalog().RecentChangeIDs(request.GetBeforeId(), request.GetPendingOnly()) {
 		scannedCount++
 		if len(response.Changes) == limit || scannedCount > maxScanned {
 			response.NextBeforeId = id + 1
 			break
 		}
-		committed, _ := c.state.GetChange(id)
+		committed, _ := c.state.Catalog().GetChange(id)
 		if !isAllowed(committed.GetDataset()) || !c.isSelected(committed, request) {
 			continue
 		}

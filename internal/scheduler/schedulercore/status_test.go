@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -31,7 +33,7 @@ func TestAgeOfAChangeSurvivesARestart(t *testing.T) {
 	h.restartFromCheckpoint()
 	assert.InDelta(t, 3, h.getStatus().GetOldestChangeSeconds(), 0.1)
 
-	h.apply(&pb.Command{Command: &pb.Command_CancelChange{CancelChange: &pb.CancelChange{Id: 1}}})
+	h.apply(placement.NewEffectCommand(catalog.NewCancelEffect(1, "admin")))
 	h.runFor(2 * time.Second)
 	for since, expectedCount := range map[int64]int{1000: 0, 3000: 1} {
 		response, err := h.core.ListChanges(&pb.ListChangesRequest{SinceMilliseconds: since}, func(string) bool { return true }, h.now)

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -18,7 +20,7 @@ func TestHelloIsRefusedWithAReason(t *testing.T) {
 	foreign.ClusterId = "other"
 	assert.ErrorContains(t, h.core.OpenGatewayStream(5, "new", foreign, h.now), `belongs to cluster "other"`)
 
-	h.apply(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: "worker-0"}}})
+	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect("worker-0")))
 	assert.ErrorContains(t, h.closed[0], "revoked")
 	assert.ErrorContains(t, h.core.OpenWorkerStream(0, "worker-0", "worker-0", newHello(0), h.now), "revoked")
 }
@@ -122,7 +124,7 @@ func TestRestartingGatewaysShareARecentSnapshot(t *testing.T) {
 
 func TestSettingsReachWorkersAsADelta(t *testing.T) {
 	h := newHarness(t, 2)
-	h.apply(&pb.Command{Command: &pb.Command_RevokeNode{RevokeNode: &pb.RevokeNode{Name: "worker-0"}}})
+	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect("worker-0")))
 	received := h.workers[1].lastAssignment
 	assert.False(t, received.GetFull())
 	assert.Equal(t, h.machine.State().Number(), received.GetNumber())

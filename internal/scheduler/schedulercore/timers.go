@@ -129,7 +129,7 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 
 	timers := &pb.LeaderTimers{
 		WorkerSilenceMilliseconds: map[uint32]int64{}, GatewaySilenceMilliseconds: map[string]int64{},
-		UpgradeMilliseconds: (now - l.upgrade.stageStartedAt).Milliseconds(), Overloaded: now < l.grace.overloadEndsAt,
+		Overloaded:          now < l.grace.overloadEndsAt,
 		RestoreMilliseconds: l.recovery.encodeTimer(now),
 	}
 	if l.isInGrace(now) {

@@ -47,7 +47,7 @@ func (h *harness) repeatUntil(limit time.Duration, step func(*harness), isDone f
 
 // deleteChunk returns a function that reports whether worker 1 has been ordered to drop its copy.
 func (h *harness) deleteChunk() func() bool {
-	h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Replace: []*pb.KeyRange{{End: 1}}}}, 1)[0])
+	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Replace: []*pb.KeyRange{{End: 1}}})
 	h.runFor(100 * time.Millisecond)
 	require.Equal(h.t, catalog.Replaced, h.getVersion().Phase)
 	return func() bool { return h.getVersion().FindReplica(h.getRecord(1)).State == placement.Dropping }
@@ -96,7 +96,7 @@ func TestExtraCyclesHaveABoundedRate(t *testing.T) {
 	h.cycleCount = 0
 	for key := range int64(200) {
 		chunk := &pb.ChunkSpec{Start: key + 1, End: key + 2, Url: "http://origin.test/2", Size: 1, Sha256: strings.Repeat("b", 64)}
-		h.apply(placement.BuildSubmitCommands([]*pb.ChangeRequest{{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}}, 1)[0])
+		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 		h.runFor(50 * time.Millisecond)
 	}
 	assert.InDelta(t, 120, h.cycleCount, 5, "10 s have 10 periodic cycles, 100 extra ones and a burst of 10")
@@ -105,7 +105,7 @@ func TestExtraCyclesHaveABoundedRate(t *testing.T) {
 func TestLoweredHeartbeatIntervalAppliesToEachWorkerThatHasIt(t *testing.T) {
 	h := newHarness(t, 7)
 	setInterval := func(interval string) {
-		h.apply(&pb.Command{Command: &pb.Command_UpdateSettings{UpdateSettings: &pb.Settings{Values: map[string]string{"heartbeat_interval": interval}}}})
+		h.apply(placement.NewEffectCommand(catalog.NewSettingsEffect(map[string]string{"heartbeat_interval": interval})))
 		require.Equal(t, interval, h.machine.State().Settings().HeartbeatInterval.String())
 	}
 	setInterval("30s")

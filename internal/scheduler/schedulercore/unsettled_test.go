@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -33,7 +34,7 @@ func TestNewLeaderVisitsOnlyUnsettledVersions(t *testing.T) {
 	expected = append(expected, chunkCount+1)
 	request := &pb.ChangeRequest{Dataset: "history", Add: []*pb.ChunkSpec{current.Version(1).ToSpec()}}
 	request.Add[0].Size++
-	assert.Equal(t, expected, applyAndList(&pb.Command{Command: &pb.Command_SubmitChanges{SubmitChanges: &pb.SubmitChanges{Requests: []*pb.ChangeRequest{request}}}}))
+	assert.Equal(t, expected, applyAndList(placementtest.NewSubmitCommand(t, current, request)))
 
 	// A registration disconnects the worker, and this one also merges two operators.
 	holders := current.Version(9).Replicas
@@ -44,5 +45,5 @@ func TestNewLeaderVisitsOnlyUnsettledVersions(t *testing.T) {
 	registration := &pb.Registration{Name: worker.Name, Operator: holders[1].Worker.Operator, Session: 2, Spec: worker.Spec}
 	assert.Equal(t, slices.Compact(slices.Sorted(slices.Values(expected))), applyAndList(buildCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})))
 
-	assert.Len(t, applyAndList(&pb.Command{Command: &pb.Command_UpdateDataset{UpdateDataset: &pb.Dataset{Name: "history", Replicas: 2}}}), chunkCount+1)
+	assert.Len(t, applyAndList(placement.NewEffectCommand(&pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: &pb.Dataset{Name: "history", Replicas: 2}}})), chunkCount+1)
 }

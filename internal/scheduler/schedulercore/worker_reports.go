@@ -52,7 +52,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		tracker.offeredBelow = 0
 	}
 	tracker.report = nil
-	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0 || slices.ContainsFunc(report.GetFailures(), isLinkFailure)
+	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0
 	if hasDifferences || !worker.Reconciled || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		tracker.report = report
 		t.markChanged(tracker)
@@ -63,10 +63,6 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
 		l.requestCycle(now)
 	}
-}
-
-func isLinkFailure(failure *pb.DownloadFailure) bool {
-	return failure.GetKind() == pb.FailureKind_FAILURE_KIND_LINK
 }
 
 func (l *leader) isDeadAndRevoked(tracker *workerTracker) bool {
@@ -186,12 +182,6 @@ func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worke
 	for _, id := range report.GetAbsent() {
 		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {
 			add(placement.OpRecordAbsent, id, 0)
-		}
-	}
-	for _, failure := range report.GetFailures() {
-		version := l.state.Version(failure.GetVersion())
-		if isLinkFailure(failure) && version != nil && version.CanChargeLink(worker) {
-			add(placement.OpChargeLink, version.ID, 0)
 		}
 	}
 	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -71,10 +72,7 @@ func (f *Fixture) MustRunEffect(effect *pb.CatalogEffect) {
 
 // CreateDataset creates a dataset, and reports that as archived.
 func (f *Fixture) CreateDataset(definition *pb.Dataset) {
-	effect, err := f.Catalog().ResolveCreateDataset(definition)
-	require.NoError(f.T, err)
-	effect.Call = &pb.Call{ReceiptKey: fmt.Appendf(nil, "%0*d", catalog.CallKeyBytes, f.Catalog().Sequence())}
-	f.MustRunEffect(effect)
+	f.MustRunEffect(NewDatasetCommand(definition).GetEffects().GetEffects()[0])
 	f.MustRun(&pb.Command{ArchivedSequence: f.GetArchivedSequence()})
 }
 
@@ -217,4 +215,25 @@ func GetReplicaState(version *placement.Version, worker *placement.Worker) pb.Re
 		return replica.State
 	}
 	return placement.Gone
+}
+
+// NewDatasetCommand returns the command that creates a dataset. It panics on an invalid definition.
+func NewDatasetCommand(definition *pb.Dataset) *pb.Command {
+	effect, err := catalog.New().ResolveCreateDataset(definition)
+	if err != nil {
+		panic(err)
+	}
+	return placement.NewEffectCommand(effect)
+}
+
+// NewSubmitCommand resolves valid, new requests that are based on the current snapshot.
+func NewSubmitCommand(t require.TestingT, current *placement.State, requests ...*pb.ChangeRequest) *pb.Command {
+	var effects []*pb.CatalogEffect
+	for _, request := range requests {
+		request.BasedOn = new(current.Number())
+		resolution, err := current.Catalog().ResolveChange(request, "publisher", current.Number())
+		require.NoError(t, err)
+		effects = append(effects, resolution.Effect)
+	}
+	return placement.NewEffectCommand(effects...)
 }
