@@ -37,7 +37,7 @@ func (s apiService) SubmitChange(ctx context.Context, request *pb.SubmitChangeRe
 	if err != nil {
 		return nil, err
 	}
-	return &pb.SubmitChangeResponse{Change: submissions[0].change}, addUpgradeStep(request, submissions[0])
+	return &pb.SubmitChangeResponse{Change: submissions[0].change}, submissions[0].err
 }
 
 func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChangesRequest) (*pb.SubmitChangesResponse, error) {
@@ -51,7 +51,7 @@ func (s apiService) SubmitChanges(ctx context.Context, request *pb.SubmitChanges
 			results[index] = &pb.SubmitResult{Change: submission.change}
 			continue
 		}
-		refusal := convertError(addUpgradeStep(request, submission))
+		refusal := convertError(submission.err)
 		if refusal.Code() == connect.CodeUnavailable {
 			// A result's error is final, whereas the client retries this one.
 			return nil, refusal
@@ -66,16 +66,6 @@ type submissionRequest interface {
 	changeCallRequest
 	GetDryRun() bool
 	GetAllowShrink() bool
-}
-
-// addUpgradeStep returns answered.err. A conflict names a flag that a client of an earlier release lacks.
-// Such a client sends no call ID, or fields that are now reserved.
-func addUpgradeStep(message submissionRequest, answered *submission) error {
-	mayBeEarlier := message.GetCallId() == "" || len(message.ProtoReflect().GetUnknown()) > 0
-	if !mayBeEarlier || getConflict(answered.err) == nil || answered.request.BasedOn != nil {
-		return answered.err
-	}
-	return extendRefusal(answered.err, "; if your client lacks --based-on, upgrade it, or pass --expect VERSION or --force")
 }
 
 // submitChanges answers each request, in order.
