@@ -1,8 +1,12 @@
 package frozen
 
 import (
+	"bufio"
+	"bytes"
 	"io"
 	"slices"
+
+	"github.com/klauspost/compress/gzip"
 
 	pb "github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen/frozenpb"
 )
@@ -91,4 +95,24 @@ func (s *State) IsFormerHistoryRetained(expiredNumber uint64) bool {
 
 func (s *State) recordEpochChange(firstNumber uint64) {
 	s.epochChanges = append(slices.Clip(s.epochChanges), &pb.EpochChange{PreviousNumber: s.number, FirstNumber: firstNumber})
+}
+
+// HasUnfinishedRestore reports whether a restore is in progress, or awaits `resume deletions`.
+func (s *State) HasUnfinishedRestore() bool { return s.restoring || s.arePublishersPaused }
+
+// ReadBackupHeader reads the header of a backup of any format version. It returns nil for other data.
+func ReadBackupHeader(reader io.Reader) *pb.CheckpointHeader {
+	buffered := bufio.NewReader(reader)
+	if _, err := readFormatLine(buffered, backupFormat); err != nil {
+		return nil
+	}
+	decompressor, err := gzip.NewReader(buffered)
+	if err != nil {
+		return nil
+	}
+	record, err := readRecord(bufio.NewReader(decompressor), &bytes.Buffer{})
+	if err != nil {
+		return nil
+	}
+	return record.GetHeader()
 }

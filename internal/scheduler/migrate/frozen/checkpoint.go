@@ -2,6 +2,7 @@ package frozen
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"iter"
@@ -195,4 +196,24 @@ func (c *Change) toRecord() *pb.PendingChangeRecord {
 		record.Dependencies = append(record.Dependencies, dependency.ID)
 	}
 	return record
+}
+
+// IterateVersion3Records yields the records that the checkpoint has once command version 3 is committed.
+// A record is valid until the next one. The caller does not hold lock.
+func (c *Checkpoint) IterateVersion3Records(lock sync.Locker) (iter.Seq[*pb.CheckpointRecord], error) {
+	if c.commandVersion == CommandVersion {
+		return c.iterateRecords(lock, false), nil
+	}
+	// The copy also lacks what no checkpoint of an earlier version stores, which differs between replicas.
+	var encoded bytes.Buffer
+	if err := c.Encode(&encoded, lock); err != nil {
+		return nil, err
+	}
+	copied, err := Decode(&encoded)
+	if err != nil {
+		return nil, err
+	}
+	copied.commandVersion = CommandVersion
+	copied.migrateBackup(c.commandVersion)
+	return copied.BeginCheckpoint().iterateRecords(&sync.Mutex{}, false), nil
 }

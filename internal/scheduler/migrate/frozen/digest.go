@@ -1,6 +1,9 @@
 package frozen
 
 import (
+	"fmt"
+	"hash/fnv"
+
 	pb "github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen/frozenpb"
 )
 
@@ -16,4 +19,12 @@ func isRaiseToVersion2(command *pb.Command) bool { return command.GetCommandVers
 // NeedsReplay reports whether command shows that an earlier entry was applied by the wrong release's rule.
 func (s *State) NeedsReplay(command *pb.Command) bool {
 	return s.hasUsedFirstReleaseRule && !s.HasVersion2() && isRaiseToVersion2(command)
+}
+
+// ComputeDigest hashes, in constant time, counters that are equal on identical replicas.
+func (s *State) ComputeDigest() uint64 {
+	hash := fnv.New64a()
+	hash.Write(fmt.Appendln(nil, s.clusterID, s.commandVersion, s.number, s.lastVersion, s.lastChange, s.lastWorker, s.totals, s.restoring,
+		s.pendingChanges.Len(), s.uploads.Len(), s.history.receipts.Len(), s.history.tombstones.Len()))
+	return hash.Sum64()
 }
