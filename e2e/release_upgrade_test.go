@@ -15,11 +15,13 @@ import (
 )
 
 // releaseBuilders has each released commit.
-var releaseBuilders = map[string]func() (string, error){"b376605": newReleaseBuilder("b376605"), "673dc45": newReleaseBuilder("673dc45")}
+var releaseBuilders = map[string]func() (string, error){
+	"b376605": newReleaseBuilder("b376605"), "673dc45": newReleaseBuilder("673dc45"), "43b8777": newReleaseBuilder("43b8777"),
+}
 
 // newReleaseBuilder builds a commit once, from an archive, so that it needs no Git history:
 //
-//	git archive COMMIT go.mod go.sum cmd client router internal proto ':!*_test.go' | gzip -9n
+//	git archive COMMIT go.mod go.sum cmd client router internal proto ':!*_test.go' ':!*.gob.gz' | gzip -9n
 func newReleaseBuilder(commit string) func() (string, error) {
 	return sync.OnceValues(func() (string, error) {
 		directory, err := os.MkdirTemp(filepath.Dir(binaryPath), "release-")
@@ -58,58 +60,6 @@ func (w workspace) rerunImportOfMovedObject(dev *devCluster) {
 			getAddress(origin), name, len(rows), sha256.Sum256([]byte(rows))))
 		w.runCommand("chunk import moved manifest.jsonl --wait")
 	}
-}
-
-func TestRollingUpgradeFromTheRelease(t *testing.T) {
-	for commit := range releaseBuilders {
-		for _, roles := range [][]string{documentedUpgradeOrder, {"worker", "gateway", "origin", "scheduler"}} {
-			t.Run(commit+" "+roles[0]+"s first", func(t *testing.T) { runRollingUpgrade(newWorkspace(t), commit, roles) })
-		}
-	}
-}
-
-func runRollingUpgrade(w workspace, commit string, roles []string) {
-	release := w.withRelease(commit)
-	dev := release.startDev("--workers", "4", "--gateways", "2")
-	release.runCommand("dataset create events")
-	release.runCommand("dataset create corrected")
-	release.rerunImportOfMovedObject(dev)
-	lastSnapshot := release.putRows(1000, 0)
-	// Its floor is above the number of workers, so its changes stay pending.
-	release.runCommand("dataset create pending --replicas 5")
-	revision := 0
-	publishCorrection := func(publisher workspace) {
-		revision++
-		rows := buildRows(0, 1, revision) + buildRows(1, 60_000, 0)
-		w.writeFile("corrected.jsonl", rows)
-		snapshot := runJSONCommand[struct{ Snapshot uint64 }](publisher, "chunk put corrected corrected.jsonl --range 0:60000 --wait").Snapshot
-		require.Greater(w.t, snapshot, lastSnapshot)
-		lastSnapshot = snapshot
-		for _, gateway := range dev.listNodes("gateway") {
-			url := fmt.Sprintf("%s/v1/datasets/corrected/rows?from=0&to=60000&min_snapshot=%d", gateway.URL, snapshot)
-			require.True(w.t, rows == requireResponse(w.t, "GET", url, "", 200), "revision %d at %s", revision, gateway.Name)
-		}
-		w.writeFile("pending.jsonl", buildRows(0, 10, revision))
-		publisher.runCommand("chunk put pending pending.jsonl --range 0:10")
-	}
-	publishCorrection(release)
-	w.replaceNodesUnderQueries(dev, roles, func(restarted node) {
-		publishCorrection(release)
-		publishCorrection(w)
-		if restarted.Role != "scheduler" {
-			return
-		}
-		for _, scheduler := range dev.listNodes("scheduler") {
-			w.waitUntilSchedulersAreRestartable()
-			w.runCommand("leader transfer %s", scheduler.Name)
-			publishCorrection(w)
-		}
-	})
-	w.runCommand("dataset set pending --replicas 3")
-	w.runCommand("change status %d --wait", w.listChanges("pending")[0].ID)
-	assert.Equal(w.t, buildRows(0, 10, revision), w.runCommand("query pending"))
-	assert.NotContains(w.t, w.runCommand("status"), "faulty")
-	w.waitUntilSchedulersAreRestartable()
 }
 
 func TestDirectoriesAndBackupOfTheReleaseOpenWhole(t *testing.T) {

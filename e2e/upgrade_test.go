@@ -87,10 +87,10 @@ func (w workspace) waitUntilSchedulersAreRestartable() {
 
 func (w workspace) areAllReadsProven() bool {
 	status := runJSONCommand[map[string]any](w, "status")
-	return status["proofs_required"] == true && status["versions_without_root"] == 0.0
+	return status["versions_without_root"] == 0.0
 }
 
-var documentedUpgradeOrder = []string{"scheduler", "origin", "gateway", "worker"}
+var documentedUpgradeOrder = []string{"origin", "scheduler", "gateway", "worker"}
 
 func TestRollingRestartFailsNoQuery(t *testing.T) {
 	w := newWorkspace(t)

@@ -76,6 +76,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	monitoringMux := http.NewServeMux()
 	monitoring.Mount(monitoringMux)
 	mux := http.NewServeMux()
+	mux.Handle("GET "+trialPath, require(http.HandlerFunc(s.serveTrial), pki.RoleScheduler))
 	mux.Handle(consensus.PathPrefix, require(s.node.Handler(), pki.RoleScheduler))
 	// Until it is ready, a scheduler may not know that an administrator is revoked. This call reveals no replicated state.
 	mux.Handle(api.SchedulerServiceListSchedulersProcedure, apiHandler)

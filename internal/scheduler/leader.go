@@ -101,8 +101,8 @@ func (s *server) watchLeader(ctx context.Context) {
 	}
 }
 
-// newPeerClient closes its connections when ctx ends.
-func (s *server) newPeerClient(ctx context.Context, name, address string) *connect.Client {
+// newPeerTransport closes its connections when ctx ends.
+func (s *server) newPeerTransport(ctx context.Context, name string) *http.Transport {
 	timeout := s.getTimeout()
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: timeout}).DialContext,
@@ -114,6 +114,12 @@ func (s *server) newPeerClient(ctx context.Context, name, address string) *conne
 	}
 	transport.Protocols.SetHTTP2(true)
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
+	return transport
+}
+
+// newPeerClient closes its connections when ctx ends.
+func (s *server) newPeerClient(ctx context.Context, name, address string) *connect.Client {
+	transport := s.newPeerTransport(ctx, name)
 	// The leader is trusted, and its answers are limited by the caller that they are relayed to.
 	options := append(httpserver.ConnectOptions(), connecthttp.WithReadMaxBytes(0))
 	return connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: transport}, "https://"+address, options...))

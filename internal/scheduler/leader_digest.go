@@ -9,15 +9,14 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	api "github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
 
-// fetchLeaderDigest implements consensus.Config.FetchDigest. Every release sends
+// fetchLeaderDigest implements consensus.Config.FetchDigest. 43b8777 sends
 // a checkpoint, after a barrier, to a scheduler that relays an administrator's Backup.
 func (s *server) fetchLeaderDigest(ctx context.Context, name string) (uint64, error) {
 	route := s.getLeaderRoute()
@@ -41,16 +40,12 @@ func (s *server) fetchLeaderDigest(ctx context.Context, name string) (uint64, er
 	for {
 		response, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
-			break // placement.Decode detects a truncated checkpoint.
+			break // The decoder detects a truncated checkpoint.
 		}
 		if err != nil {
 			return 0, err
 		}
 		content = append(content, response.GetData())
 	}
-	leaderState, err := checkpoint.Decode(&content)
-	if err != nil {
-		return 0, err
-	}
-	return schedulercore.NewMachine(leaderState).ComputeDigest(), nil
+	return migrate.ComputeCheckpointDigest(&content)
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -70,6 +71,7 @@ type Config struct {
 // server is a running scheduler. It implements schedulercore.Output.
 type server struct {
 	driver
+	conversion conversion
 
 	name           string
 	memberNames    []string
@@ -132,7 +134,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if err := s.openConsensus(config, listener.Addr().String()); err != nil {
 		return err
 	}
-	monitoring := httpserver.Monitoring{Registry: s.metrics.registry, CheckReady: s.checkReady, Profiling: config.Profiling}
+	monitoring := httpserver.Monitoring{Registry: s.metrics.registry, CheckReady: s.checkProcessReady, Profiling: config.Profiling}
 	s.logger.Info("scheduler started", "address", listener.Addr().String())
 	s.tasks.Go(func() { s.runTimers(ctx) })
 	s.tasks.Go(func() { s.watchLeader(ctx) })
@@ -140,6 +142,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s.tasks.Go(func() { s.origins.SynchronizeClocks(ctx) })
 	s.tasks.Go(func() { s.credentials.RunRenewal(ctx, s.logger) })
 	s.tasks.Go(func() { s.pollPeerClocks(ctx, config.Peers) })
+	group.Go(func() error { return s.runConversion(ctx) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
 		serverTLS := s.credentials.PublicServerTLS()
@@ -233,11 +236,14 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			identity, err := s.credentials.Authorize(request.TLS, pki.RoleScheduler)
 			return identity.Name, err
 		},
-		FetchDigest:       s.fetchLeaderDigest,
-		OnLeadership:      s.handleLeadership,
-		ProbeProposer:     func() { s.runEvent(func(time.Duration) {}) },
-		HeartbeatInterval: s.getSettings().HeartbeatInterval,
-		Logger:            s.logger,
+		FetchDigest:           s.fetchLeaderDigest,
+		MinPeerCommandVersion: migrate.MinPeerCommandVersion,
+		OnStoredCommand:       s.conversion.machine.AddStoredCommand,
+		CheckCanLead:          s.checkConversion,
+		OnLeadership:          s.filterLeadership,
+		ProbeProposer:         func() { s.runEvent(func(time.Duration) {}) },
+		HeartbeatInterval:     s.getSettings().HeartbeatInterval,
+		Logger:                s.logger,
 	})
 	s.memberNames = append(slices.Collect(maps.Keys(peers)), s.name)
 	s.credentials.SetSchedulerNames(s.memberNames)
@@ -254,10 +260,20 @@ func (s *server) pollPeerClocks(ctx context.Context, peers map[string]string) {
 	})
 }
 
+// checkProcessReady also passes while this scheduler waits for the upgrade of the others, so that a rollout continues.
+func (s *server) checkProcessReady() error {
+	if s.ctx.Err() == nil && s.conversion.isPending.Load() && s.node.IsReady() {
+		return s.checkConversion()
+	}
+	return s.checkReady()
+}
+
 func (s *server) checkReady() error {
 	switch {
 	case s.ctx.Err() != nil:
 		return errors.New(errShuttingDown.Message())
+	case s.conversion.isPending.Load():
+		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it serves once two schedulers are upgraded, and one of them leads"))
 	case !s.node.IsReady() || !s.isInitialized.Load():
 		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it is recovering, and waits for the initialization of the cluster"))
 	}

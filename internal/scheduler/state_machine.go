@@ -7,6 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 )
@@ -17,6 +18,12 @@ type stateMachine struct{ *server }
 
 // Apply returns a *placement.Result, of which only Err and Effects stay valid.
 func (m stateMachine) Apply(term uint64, data []byte) any {
+	if m.conversion.isPending.Load() || !m.isInitialized.Load() && migrate.BeginsEarlierLog(data) {
+		if err := m.runMigration(func(earlier *migrate.Machine) (*placement.State, error) { return earlier.Apply(term, data) }); err != nil {
+			panic(fmt.Sprintf("apply a committed command of term %d to the state of an earlier release: %v", term, err))
+		}
+		return nil
+	}
 	committedAt := time.Now()
 	command, err := placement.DecodeCommand(data)
 	if err != nil {
@@ -48,9 +55,19 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 
 var _ consensus.Comparable = stateMachine{}
 
-func (m stateMachine) ComputeDigest() uint64 { return m.machine.ComputeDigest() }
+func (m stateMachine) ComputeDigest() uint64 {
+	if m.conversion.isPending.Load() {
+		return m.conversion.machine.ComputeDigest()
+	}
+	return m.machine.ComputeDigest()
+}
 
-func (m stateMachine) ContradictsLeader() bool { return m.machine.State().ContradictsLeader() }
+func (m stateMachine) ContradictsLeader() bool {
+	if m.conversion.isPending.Load() {
+		return m.conversion.machine.ContradictsLeader()
+	}
+	return m.machine.State().ContradictsLeader()
+}
 
 // publishSettings copies the parts of the state that are read without the mutex.
 func (m stateMachine) publishSettings() {
@@ -64,14 +81,17 @@ func (m stateMachine) publishSettings() {
 
 func (m stateMachine) Snapshot() (consensus.Snapshot, error) {
 	m.metrics.checkpoints.Inc()
+	if view := m.conversion.beginCheckpoint(); view != nil {
+		return view, nil
+	}
 	return m.beginCheckpoint(), nil
 }
 
 func (m stateMachine) Restore(source io.Reader) error {
-	restored, err := checkpoint.Decode(source)
-	if err != nil {
-		return err
-	}
+	return m.runMigration(func(earlier *migrate.Machine) (*placement.State, error) { return earlier.Restore(source) })
+}
+
+func (m stateMachine) replaceState(restored *placement.State) {
 	machine := schedulercore.NewMachine(restored)
 	m.runEvent(func(now time.Duration) {
 		m.machine = machine
@@ -79,7 +99,6 @@ func (m stateMachine) Restore(source io.Reader) error {
 		m.notifyProgress()
 	})
 	m.publishSettings()
-	return nil
 }
 
 // stateView implements consensus.Snapshot.

@@ -92,6 +92,10 @@ type Config struct {
 	StateMachine  StateMachine
 	// CommandVersion is the newest format of commands that StateMachine applies. It is announced to the peers.
 	CommandVersion uint32
+	// MinPeerCommandVersion is the lowest CommandVersion of a peer that this node talks to.
+	MinPeerCommandVersion uint32
+	// CheckCanLead is optional, and must not block. While it fails, a follower reports itself as recovering, with that problem.
+	CheckCanLead func() error
 	// FetchDigest is optional. It returns what Comparable.ComputeDigest gives for the state of
 	// the named leader, which has a lower CommandVersion, after a barrier of that leader.
 	FetchDigest func(ctx context.Context, name string) (uint64, error)

@@ -29,7 +29,7 @@ func (n *Node) DescribeProblem() string {
 	case n.isStalled():
 		return "it is blocked or overloaded, and applies no commits"
 	}
-	return ""
+	return n.describeLeadershipProblem()
 }
 
 // describeRemedy returns the step on this node's machine that ends its problem, if there is one.

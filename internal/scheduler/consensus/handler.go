@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -76,7 +77,7 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 	if own := n.applier.getHistoryID(); own != "" && hello.HistoryID != "" && own != hello.HistoryID {
 		return fmt.Errorf("the data directories of %q and %q belong to different clusters (history IDs %s and %s): empty the outdated one", sender.name, n.config.Name, hello.HistoryID, own)
 	}
-	return sender.checkDuplicate(hello.Address)
+	return cmp.Or(n.checkPeerVersion(sender, hello.CommandVersion), sender.checkDuplicate(hello.Address))
 }
 
 // buildRequest uses the scheme http because Config.Dial has already secured the connection.

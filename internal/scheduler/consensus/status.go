@@ -179,16 +179,6 @@ func (n *Node) GetAdvertisedAddresses() (addresses Addresses) {
 	return addresses
 }
 
-// GetCommonCommandVersion returns the lowest Config.CommandVersion of the members, without
-// a query. A peer that has not answered since Open counts as version 0.
-func (n *Node) GetCommonCommandVersion() uint32 {
-	version := n.config.CommandVersion
-	for _, p := range n.peers {
-		version = min(version, p.commandVersion.Load())
-	}
-	return version
-}
-
 func (n *Node) getState() MemberState {
 	instance := n.raft.Load()
 	switch {
@@ -200,6 +190,8 @@ func (n *Node) getState() MemberState {
 		return StateRecovering
 	case n.canLead(instance, instance.CurrentTerm()):
 		return StateLeader
+	case n.describeLeadershipProblem() != "":
+		return StateRecovering
 	default:
 		return StateFollower
 	}
@@ -227,6 +219,9 @@ func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeSta
 	}
 	if status.Name != p.name {
 		return nil, fmt.Errorf("the scheduler at %s is %q, expected %q", address, status.Name, p.name)
+	}
+	if err := n.checkPeerVersion(p, status.CommandVersion); err != nil {
+		return nil, err
 	}
 	if err := n.checkReverts(sent, observed, &status); err != nil {
 		return nil, err

@@ -1,0 +1,44 @@
+package consensus
+
+import "fmt"
+
+// This file has what the caller needs to convert the log of an earlier release.
+
+// Follower is a peer that could take over the leadership at its latest poll.
+type Follower struct {
+	Name string
+	// Address is the one at which this node reaches it.
+	Address string
+	// IsOlder means that it has a lower Config.CommandVersion.
+	IsOlder bool
+}
+
+// ListFollowers makes no query.
+func (n *Node) ListFollowers() (followers []Follower) {
+	for _, p := range n.peers {
+		if status := p.getStatus(); status != nil && status.State == StateFollower {
+			followers = append(followers, Follower{p.name, p.addresses.getActive(), status.CommandVersion < n.config.CommandVersion})
+		}
+	}
+	return followers
+}
+
+// GetAppliedIndex returns the index of the last entry or snapshot that a Comparable has applied.
+func (n *Node) GetAppliedIndex() uint64 { return n.agreement.getNewestDigest().Index }
+
+func (n *Node) checkPeerVersion(p *peer, version uint32) error {
+	if version < n.config.MinPeerCommandVersion {
+		return fmt.Errorf("scheduler %q has command version %d, and %q needs at least %d: upgrade the cluster to 43b8777 first, or upgrade all its nodes at once",
+			p.name, version, n.config.Name, n.config.MinPeerCommandVersion)
+	}
+	return nil
+}
+
+func (n *Node) describeLeadershipProblem() string {
+	if n.config.CheckCanLead != nil {
+		if err := n.config.CheckCanLead(); err != nil {
+			return err.Error()
+		}
+	}
+	return ""
+}
