@@ -31,6 +31,11 @@ func (s workerSet) isMajorityOf(roster workerSet) bool {
 	return 2*bits.OnesCount8(uint8(s&roster)) > bits.OnesCount8(uint8(roster))
 }
 
+// isHalfOf intersects every majority.
+func (s workerSet) isHalfOf(roster workerSet) bool {
+	return roster != 0 && 2*bits.OnesCount8(uint8(s&roster)) >= bits.OnesCount8(uint8(roster))
+}
+
 type fenceState struct {
 	archivedRoster workerSet
 	isSealed       bool
@@ -60,9 +65,9 @@ func (m fenceModel) findViolation(s fenceState) violation {
 			heard |= 1 << worker
 		}
 	}
-	hasMajority := (heard.isMajorityOf(s.roster) || m.omission == omitUnarchivedRoster) && (heard.isMajorityOf(s.previousRoster) || m.omission == omitArchivedRoster)
+	hasHalf := (heard.isHalfOf(s.roster) || m.omission == omitUnarchivedRoster) && (heard.isHalfOf(s.previousRoster) || m.omission == omitArchivedRoster)
 	hasPublished := s.waitedTicks == fenceTicks || s.isWaiting && m.omission == omitFenceDelay
-	if hasPublished && (s.headAge < fenceTicks || hasMajority || m.omission == omitFence) {
+	if hasPublished && (s.headAge < fenceTicks || hasHalf || m.omission == omitFence) {
 		return formerLeaderPublishes
 	}
 	return ""

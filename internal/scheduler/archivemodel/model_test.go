@@ -7,7 +7,11 @@ import (
 )
 
 func checkSegments(omitted omission) result {
-	return searchStates(segmentModel{slotCount: maxSlotCount, maxFaultCount: 1, omission: omitted})
+	slotCount := uint8(maxSlotCount)
+	if omitted == omitPredecessorRules {
+		slotCount--
+	}
+	return searchStates(segmentModel{slotCount: slotCount, maxFaultCount: 1, omission: omitted})
 }
 
 func checkFence(omitted omission) result { return searchStates(fenceModel{omitted}) }
