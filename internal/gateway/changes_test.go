@@ -105,22 +105,3 @@ func TestDeletedDatasetKeepsOnlyItsVersionURLs(t *testing.T) {
 	cluster.Publish(&pb.SnapshotDelta{ExpiredVersions: []uint64{1}})
 	requireProblem(t, g.waitUntilCurrent().get(url), http.StatusGone, "version_expired")
 }
-
-func TestSkippedNumberIsRefusedAsSinceAndMinSnapshot(t *testing.T) {
-	t.Parallel()
-	cluster := fakecluster.New(t, nil)
-	kept := cluster.PutChunks(0, 10)
-	running := startGateway(t, cluster)
-	first := cluster.Publish(&pb.SnapshotDelta{Number: 100, SkippedRanges: []uint64{kept, 100}})
-	cluster.PutChunks(10, 20)
-	for _, g := range []*testGateway{running, startGateway(t, cluster)} {
-		ranges, _ := g.readChanges("since", kept)
-		assert.Equal(t, "[{10 20}]", ranges)
-		requireProblem(t, g.get(fmt.Sprint(changesPath, "since=", kept+1)), http.StatusGone, "history_expired")
-		requireProblem(t, g.get(fmt.Sprint(datasetPath, "/rows?min_snapshot=", kept+1)), http.StatusGone, "history_expired")
-		requireProblem(t, g.get(fmt.Sprint(datasetPath, "/rows?min_snapshot=", kept+2)), http.StatusGone, "history_expired")
-		for _, number := range []uint64{kept, first} {
-			assert.Equal(t, http.StatusOK, g.get(fmt.Sprint(datasetPath, "/rows?min_snapshot=", number)).status)
-		}
-	}
-}

@@ -52,13 +52,3 @@ func TestUnservedReplacedVersionIsReportedUntilTheAttemptTimeout(t *testing.T) {
 		assert.Empty(t, runHeartbeats(6))
 	}
 }
-
-func TestGatewayReportsTheRevocationWarningOfItsSnapshot(t *testing.T) {
-	current := buildFleet(t, 3, 1)
-	for _, areUnknown := range []bool{true, false} {
-		current, _ = advanceSnapshot(t, current, &pb.SnapshotDelta{Number: current.Number() + 1, RevocationsUnknown: areUnknown})
-		h := newServingHarness(current)
-		h.connect("cluster")
-		assert.Equal(t, areUnknown, h.getLastReport().GetFormerRevocations().GetIncomplete())
-	}
-}

@@ -12,6 +12,8 @@ import (
 	"github.com/hashicorp/raft"
 )
 
+var errRestoreInProgress = errors.New("a restore is in progress")
+
 // applier adapts the StateMachine to raft.FSM. Raft calls it from one goroutine.
 type applier struct {
 	node    *Node
@@ -19,7 +21,7 @@ type applier struct {
 	// historyID is the data of the first kindBeginPeriod entry. It tells this log from
 	// that of an earlier bootstrap, which has the same positions but other entries.
 	historyID atomic.Pointer[string]
-	// restoreParts is the input of a Node.Restore that is in progress.
+	// restoreParts is the input of an earlier release's restore, until its last entry.
 	restoreParts net.Buffers
 	// hasFailed means that the state lacks a committed entry. Raft delivers further ones until it has shut down.
 	hasFailed    atomic.Bool

@@ -56,8 +56,8 @@ type StateMachine interface {
 	// Snapshot captures the state. It delays Apply, so it must be cheap.
 	Snapshot() (Snapshot, error)
 	// Restore replaces the state with what Snapshot.Persist wrote, or with the
-	// input of Node.Restore. After an error the state must be unchanged. An error
-	// stops the node, unless it wraps ErrRestoreRefused and the input is that of Node.Restore.
+	// backup in an earlier release's log. After an error the state must be unchanged. An error
+	// stops the node, unless it wraps ErrRestoreRefused and the input is such a backup.
 	Restore(reader io.Reader) error
 }
 

@@ -38,8 +38,8 @@ type Node struct {
 	proposals *proposalQueue
 	transfers chan transferRequest
 	// raft is nil until the recovery rule lets it start.
-	raft                          atomic.Pointer[raft.Raft]
-	restoreMutex, raftConfigMutex sync.Mutex
+	raft            atomic.Pointer[raft.Raft]
+	raftConfigMutex sync.Mutex
 	// While hasDiskFailed is set, the node exchanges no Raft message. diskChanged wakes runLeadership.
 	hasDiskFailed atomic.Bool
 	diskChanged   signal

@@ -120,7 +120,8 @@ func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
 		}
 	case stream.incarnation != 0:
 		stream.isUnregistered = true
-		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: &pb.Unregistered{}}})
+		unregistered := &pb.Unregistered{ByRecovery: nodeprotocol.GetEpoch(stream.incarnation) < nodeprotocol.GetEpoch(c.state.Number())}
+		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: unregistered}})
 	}
 }
 

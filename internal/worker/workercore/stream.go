@@ -69,7 +69,7 @@ func (c *Core) Receive(update *pb.WorkerUpdate, now time.Duration) {
 	case update.GetAssignment() != nil:
 		err = c.receiveAssignment(update.GetAssignment(), now)
 	case update.GetUnregistered() != nil:
-		c.receiveUnregistered(now)
+		c.receiveUnregistered(update.GetUnregistered(), now)
 	}
 	if err != nil {
 		c.reconnect(err)
@@ -176,7 +176,7 @@ func (c *Core) reconnect(reason error) {
 
 // receiveUnregistered pauses before the next session. The pause grows while
 // sessions are short, so that two processes with one name do not flood the log.
-func (c *Core) receiveUnregistered(now time.Duration) {
+func (c *Core) receiveUnregistered(message *pb.Unregistered, now time.Duration) {
 	if c.session.id == 0 {
 		return
 	}
@@ -187,6 +187,9 @@ func (c *Core) receiveUnregistered(now time.Duration) {
 	}
 	c.discardAssignment()
 	c.registerAt = now + c.addJitter(basePause<<min(c.evictionCount, maxDoublings))
+	if message.GetByRecovery() {
+		c.registerAt = now
+	}
 	c.evictionCount++
 	c.finishEvent(now)
 }

@@ -2458,14 +2458,8 @@ type GetStatusResponse struct {
 	// The last error, while so many workers' downloads from the origin fail that the
 	// fault is not theirs.
 	OriginProblem string `protobuf:"bytes,39,opt,name=origin_problem,json=originProblem,proto3" json:"origin_problem,omitempty"`
-	// Set, with the remedy, while publication is stopped because the schedulers have lost commits.
-	LostCommits string `protobuf:"bytes,45,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
-	// A restore has ended, and publishers' changes are unavailable until deletions are resumed.
-	PublishersPaused bool `protobuf:"varint,46,opt,name=publishers_paused,json=publishersPaused,proto3" json:"publishers_paused,omitempty"`
 	// The gateway names under which several processes report at once. Each counts as one gateway.
-	SharedGatewayNames []string `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
-	// A restore may have lost revocations. They must be repeated before deletions are resumed.
-	RevocationsUnknown bool           `protobuf:"varint,51,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
+	SharedGatewayNames []string       `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
 	Archive            *ArchiveStatus `protobuf:"bytes,140,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -2774,32 +2768,11 @@ func (x *GetStatusResponse) GetOriginProblem() string {
 	return ""
 }
 
-func (x *GetStatusResponse) GetLostCommits() string {
-	if x != nil {
-		return x.LostCommits
-	}
-	return ""
-}
-
-func (x *GetStatusResponse) GetPublishersPaused() bool {
-	if x != nil {
-		return x.PublishersPaused
-	}
-	return false
-}
-
 func (x *GetStatusResponse) GetSharedGatewayNames() []string {
 	if x != nil {
 		return x.SharedGatewayNames
 	}
 	return nil
-}
-
-func (x *GetStatusResponse) GetRevocationsUnknown() bool {
-	if x != nil {
-		return x.RevocationsUnknown
-	}
-	return false
 }
 
 func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
@@ -4620,7 +4593,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xcb\x0e\n" +
+	"\x10GetStatusRequest\"\xdc\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4665,12 +4638,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x13next_repair_seconds\x18$ \x01(\x01R\x11nextRepairSeconds\x12,\n" +
 	"\x12awaited_cluster_id\x18% \x01(\tR\x10awaitedClusterId\x124\n" +
 	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\x12%\n" +
-	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x12!\n" +
-	"\flost_commits\x18- \x01(\tR\vlostCommits\x12+\n" +
-	"\x11publishers_paused\x18. \x01(\bR\x10publishersPaused\x120\n" +
-	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\x12/\n" +
-	"\x13revocations_unknown\x183 \x01(\bR\x12revocationsUnknown\x127\n" +
-	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchive\"\x8b\x01\n" +
+	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x120\n" +
+	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\x127\n" +
+	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchiveJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x8b\x01\n" +
 	"\rArchiveStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12-\n" +
 	"\x12unarchived_records\x18\x02 \x01(\x03R\x11unarchivedRecords\x12\x1f\n" +

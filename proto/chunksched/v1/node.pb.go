@@ -147,11 +147,9 @@ type Hello struct {
 	FeatureLevel uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The node has no chunk of cluster_id. A restored cluster then answers with its Welcome
 	// alone, and the node connects again with that ID.
-	HasNoChunks bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
-	// SnapshotDelta.checksum of a gateway's snapshot applied, or zero if it is unknown.
-	AppliedChecksum uint64 `protobuf:"fixed64,10,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	HasNoChunks   bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -217,13 +215,6 @@ func (x *Hello) GetHasNoChunks() bool {
 		return x.HasNoChunks
 	}
 	return false
-}
-
-func (x *Hello) GetAppliedChecksum() uint64 {
-	if x != nil {
-		return x.AppliedChecksum
-	}
-	return 0
 }
 
 // Welcome is the first message of a scheduler on every stream.
@@ -363,10 +354,8 @@ type Heartbeat struct {
 	AcknowledgedSequence uint64 `protobuf:"varint,2,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// A new leader asks for a report without delay.
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
-	// Workers only: a restore is in progress, so gateways get no heartbeats either.
+	// For workers of 43b8777: a recovery is in progress, so gateways get no heartbeats.
 	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	// Workers only: as in CheckpointHeader.
-	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
 	// Gateways only: as in Barrier. A gateway probes those that it has not tried recently.
 	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
@@ -429,13 +418,6 @@ func (x *Heartbeat) GetReportNow() bool {
 func (x *Heartbeat) GetRestoring() bool {
 	if x != nil {
 		return x.Restoring
-	}
-	return false
-}
-
-func (x *Heartbeat) GetRevocationsUnknown() bool {
-	if x != nil {
-		return x.RevocationsUnknown
 	}
 	return false
 }
@@ -669,7 +651,9 @@ func (*WorkerUpdate_Unregistered) isWorkerUpdate_Update() {}
 func (*WorkerUpdate_Schedulers) isWorkerUpdate_Update() {}
 
 type Unregistered struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A recovery has ended the session, so the worker need not pause.
+	ByRecovery    bool `protobuf:"varint,1,opt,name=by_recovery,json=byRecovery,proto3" json:"by_recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +688,13 @@ func (*Unregistered) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
+func (x *Unregistered) GetByRecovery() bool {
+	if x != nil {
+		return x.ByRecovery
+	}
+	return false
+}
+
 // Assignment is a delta of one worker's records, or a page of all of them.
 // Every stream starts with a full assignment once the session is registered.
 type Assignment struct {
@@ -727,12 +718,10 @@ type Assignment struct {
 	// The committed command version. A registration at a lower one has lost the newer
 	// fields of its spec, so the worker registers again when it rises.
 	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
-	// A restore is in progress, so no gateway gets this number.
-	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	// As in CheckpointHeader.
-	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For workers of 43b8777: a recovery is in progress, so no gateway gets this number.
+	Restoring     bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -845,13 +834,6 @@ func (x *Assignment) GetCommandVersion() uint32 {
 func (x *Assignment) GetRestoring() bool {
 	if x != nil {
 		return x.Restoring
-	}
-	return false
-}
-
-func (x *Assignment) GetRevocationsUnknown() bool {
-	if x != nil {
-		return x.RevocationsUnknown
 	}
 	return false
 }
@@ -1168,9 +1150,6 @@ type WorkerReport struct {
 	DiskError string `protobuf:"bytes,19,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Peers that sent bytes which failed verification.
 	PeerFaults []*WorkerFault `protobuf:"bytes,20,rep,name=peer_faults,json=peerFaults,proto3" json:"peer_faults,omitempty"`
-	// During a restore: the names that were revoked before it, and that the assignment lacks.
-	// Absent if the worker never had a list.
-	FormerRevocations *RevokedNames `protobuf:"bytes,21,opt,name=former_revocations,json=formerRevocations,proto3" json:"former_revocations,omitempty"`
 	// Versions whose object the worker has just found missing or wrong, although it
 	// may get them from peers.
 	SuspectObjects []uint64 `protobuf:"varint,22,rep,packed,name=suspect_objects,json=suspectObjects,proto3" json:"suspect_objects,omitempty"`
@@ -1348,13 +1327,6 @@ func (x *WorkerReport) GetPeerFaults() []*WorkerFault {
 	return nil
 }
 
-func (x *WorkerReport) GetFormerRevocations() *RevokedNames {
-	if x != nil {
-		return x.FormerRevocations
-	}
-	return nil
-}
-
 func (x *WorkerReport) GetSuspectObjects() []uint64 {
 	if x != nil {
 		return x.SuspectObjects
@@ -1489,9 +1461,7 @@ type UnknownCopy struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Size    int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// nodeprotocol.ComputeFingerprint of the copy's SHA-256.
-	Fingerprint uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// The state of the copy's last entry outside a restore. Unspecified after a restart of the worker.
-	FormerState   ReplicaState `protobuf:"varint,4,opt,name=former_state,json=formerState,proto3,enum=chunksched.v1.ReplicaState" json:"former_state,omitempty"`
+	Fingerprint   uint64 `protobuf:"fixed64,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,13 +1515,6 @@ func (x *UnknownCopy) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
-}
-
-func (x *UnknownCopy) GetFormerState() ReplicaState {
-	if x != nil {
-		return x.FormerState
-	}
-	return ReplicaState_REPLICA_STATE_UNSPECIFIED
 }
 
 type DownloadFailure struct {
@@ -2206,8 +2169,6 @@ type GatewayReport struct {
 	// Reads that have had no response for a heartbeat interval. The cause can be load or the
 	// network, so these only start audits.
 	UnansweredReads []*WorkerFault `protobuf:"bytes,11,rep,name=unanswered_reads,json=unansweredReads,proto3" json:"unanswered_reads,omitempty"`
-	// Until the stream has delivered a heartbeat: the revoked names of the gateway's snapshot, if it has one.
-	FormerRevocations *RevokedNames `protobuf:"bytes,12,opt,name=former_revocations,json=formerRevocations,proto3" json:"former_revocations,omitempty"`
 	// Workers whose engine output differed from that of two other operators. A nondeterministic
 	// query causes this too, so status only names them.
 	OutvotedWorkers []*WorkerFault `protobuf:"bytes,15,rep,name=outvoted_workers,json=outvotedWorkers,proto3" json:"outvoted_workers,omitempty"`
@@ -2220,16 +2181,8 @@ type GatewayReport struct {
 	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
 	// Workers that have failed most test reads for repair_delay, repeated while they do.
 	FailedTestReads []*WorkerFault `protobuf:"bytes,160,rep,name=failed_test_reads,json=failedTestReads,proto3" json:"failed_test_reads,omitempty"`
-	// As in Hello.
-	AppliedChecksum uint64 `protobuf:"fixed64,20,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
-	// Set with former_revocations, unless the gateway's snapshot is older than the retention.
-	// Every version that was replaced up to this number has expired in that snapshot.
-	FormerHistoryStart *uint64 `protobuf:"varint,30,opt,name=former_history_start,json=formerHistoryStart,proto3,oneof" json:"former_history_start,omitempty"`
-	// Set with former_history_start. Unless it is zero, every higher number was committed within
-	// the last retention, by the gateway's settings and monotonic clock.
-	FormerRecentNumber uint64 `protobuf:"varint,70,opt,name=former_recent_number,json=formerRecentNumber,proto3" json:"former_recent_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -2339,13 +2292,6 @@ func (x *GatewayReport) GetUnansweredReads() []*WorkerFault {
 	return nil
 }
 
-func (x *GatewayReport) GetFormerRevocations() *RevokedNames {
-	if x != nil {
-		return x.FormerRevocations
-	}
-	return nil
-}
-
 func (x *GatewayReport) GetOutvotedWorkers() []*WorkerFault {
 	if x != nil {
 		return x.OutvotedWorkers
@@ -2381,80 +2327,6 @@ func (x *GatewayReport) GetFailedTestReads() []*WorkerFault {
 	return nil
 }
 
-func (x *GatewayReport) GetAppliedChecksum() uint64 {
-	if x != nil {
-		return x.AppliedChecksum
-	}
-	return 0
-}
-
-func (x *GatewayReport) GetFormerHistoryStart() uint64 {
-	if x != nil && x.FormerHistoryStart != nil {
-		return *x.FormerHistoryStart
-	}
-	return 0
-}
-
-func (x *GatewayReport) GetFormerRecentNumber() uint64 {
-	if x != nil {
-		return x.FormerRecentNumber
-	}
-	return 0
-}
-
-type RevokedNames struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// The last revocations_unknown that the node got outside a restore.
-	Incomplete    bool `protobuf:"varint,2,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokedNames) Reset() {
-	*x = RevokedNames{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokedNames) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokedNames) ProtoMessage() {}
-
-func (x *RevokedNames) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokedNames.ProtoReflect.Descriptor instead.
-func (*RevokedNames) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *RevokedNames) GetNames() []string {
-	if x != nil {
-		return x.Names
-	}
-	return nil
-}
-
-func (x *RevokedNames) GetIncomplete() bool {
-	if x != nil {
-		return x.Incomplete
-	}
-	return false
-}
-
 // ServingWorkers have answered a read of the gateway since its previous list. That shows which links work.
 type ServingWorkers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2465,7 +2337,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2349,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2362,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2510,7 +2382,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2394,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2407,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2587,18 +2459,13 @@ type SnapshotDelta struct {
 	// Like checksum, for the fields of feature level 1. A scheduler of level 0 sends
 	// neither, so a snapshot that came from one fails this check and is replaced.
 	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
-	// Pairs of exclusive bounds of all the numbers in this epoch that only lost commits can
-	// have had. Set in a full snapshot, and when they change. No checksum covers them.
-	SkippedRanges []uint64 `protobuf:"varint,30,rep,packed,name=skipped_ranges,json=skippedRanges,proto3" json:"skipped_ranges,omitempty"`
-	// As in CheckpointHeader. Set in every delta and first page. No checksum covers it.
-	RevocationsUnknown bool `protobuf:"varint,31,opt,name=revocations_unknown,json=revocationsUnknown,proto3" json:"revocations_unknown,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2477,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2490,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2745,20 +2612,6 @@ func (x *SnapshotDelta) GetExtendedChecksum() uint64 {
 	return 0
 }
 
-func (x *SnapshotDelta) GetSkippedRanges() []uint64 {
-	if x != nil {
-		return x.SkippedRanges
-	}
-	return nil
-}
-
-func (x *SnapshotDelta) GetRevocationsUnknown() bool {
-	if x != nil {
-		return x.RevocationsUnknown
-	}
-	return false
-}
-
 // ChunkColumns holds RoutingChunks of one dataset in fewer bytes. Each
 // list but replicas has one element for each chunk. A difference wraps around at
 // 64 bits, and the first chunk follows one whose fields are all zero.
@@ -2788,7 +2641,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2653,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2666,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2911,7 +2764,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +2776,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +2789,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3019,7 +2872,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +2884,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +2897,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3140,7 +2993,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3005,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3018,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3228,7 +3081,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3093,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3106,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3325,18 +3178,15 @@ type LeaderTimers struct {
 	UpgradeMilliseconds int64 `protobuf:"varint,4,opt,name=upgrade_milliseconds,json=upgradeMilliseconds,proto3" json:"upgrade_milliseconds,omitempty"`
 	// A scheduler has recently refused a worker.
 	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
-	// The time that the current restore has waited for inventories.
+	// The time since the last recovery got its majority of workers, or zero.
 	RestoreMilliseconds int64 `protobuf:"varint,6,opt,name=restore_milliseconds,json=restoreMilliseconds,proto3" json:"restore_milliseconds,omitempty"`
-	// The number of replicas that the current restore waits for, and the time since it last decreased.
-	RestoreMissingReplicas   int64 `protobuf:"varint,7,opt,name=restore_missing_replicas,json=restoreMissingReplicas,proto3" json:"restore_missing_replicas,omitempty"`
-	RestoreStallMilliseconds int64 `protobuf:"varint,8,opt,name=restore_stall_milliseconds,json=restoreStallMilliseconds,proto3" json:"restore_stall_milliseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3198,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3211,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3406,20 +3256,6 @@ func (x *LeaderTimers) GetRestoreMilliseconds() int64 {
 	return 0
 }
 
-func (x *LeaderTimers) GetRestoreMissingReplicas() int64 {
-	if x != nil {
-		return x.RestoreMissingReplicas
-	}
-	return 0
-}
-
-func (x *LeaderTimers) GetRestoreStallMilliseconds() int64 {
-	if x != nil {
-		return x.RestoreStallMilliseconds
-	}
-	return 0
-}
-
 type BatchID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random; new at every start of the scheduler.
@@ -3431,7 +3267,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3279,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3292,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3481,7 +3317,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3329,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3342,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 type ProbeOriginRequest struct {
@@ -3521,7 +3357,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3369,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3382,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3571,7 +3407,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3419,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3432,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 // The fields are those of the leader's own check.
@@ -3613,7 +3449,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3461,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3474,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3688,7 +3524,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3536,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3549,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3745,7 +3581,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3593,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,23 +3606,22 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xe5\x01\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xc0\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
-	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunks\x12)\n" +
-	"\x10applied_checksum\x18\n" +
-	" \x01(\x06R\x0fappliedChecksumJ\x04\b\x04\x10\x05\"\xd8\x01\n" +
+	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunksJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\v\"\xd8\x01\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3796,16 +3631,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xa2\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xf7\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
 	"report_now\x18\x03 \x01(\bR\treportNow\x12\x1c\n" +
-	"\trestoring\x18\x04 \x01(\bR\trestoring\x12/\n" +
-	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknown\x12)\n" +
+	"\trestoring\x18\x04 \x01(\bR\trestoring\x12)\n" +
 	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12/\n" +
-	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\"\x7f\n" +
+	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReadsJ\x04\b\x1f\x10 \"\x7f\n" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerReportH\x00R\x06reportB\t\n" +
@@ -3820,8 +3654,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x05 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\x0e\n" +
-	"\fUnregistered\"\xf6\x03\n" +
+	"\x06update\"/\n" +
+	"\fUnregistered\x12\x1f\n" +
+	"\vby_recovery\x18\x01 \x01(\bR\n" +
+	"byRecovery\"\xcb\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -3837,8 +3673,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
-	"\trestoring\x18\f \x01(\bR\trestoring\x12/\n" +
-	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknownJ\x04\b\r\x10\x0e\"L\n" +
+	"\trestoring\x18\f \x01(\bR\trestoringJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"L\n" +
 	"\tCommitAge\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12'\n" +
 	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\"\xd3\x01\n" +
@@ -3863,7 +3698,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"needs_rows\x18\n" +
 	" \x01(\bR\tneedsRows\x12\x1d\n" +
 	"\n" +
-	"needs_link\x18\v \x01(\bR\tneedsLink\"\xf1\x06\n" +
+	"needs_link\x18\v \x01(\bR\tneedsLink\"\xab\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3887,9 +3722,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"disk_error\x18\x13 \x01(\tR\tdiskError\x12;\n" +
 	"\vpeer_faults\x18\x14 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\n" +
-	"peerFaults\x12J\n" +
-	"\x12former_revocations\x18\x15 \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12'\n" +
-	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjects\"l\n" +
+	"peerFaults\x12'\n" +
+	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjectsJ\x04\b\x15\x10\x16\"l\n" +
 	"\bCopyRoot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x122\n" +
@@ -3897,12 +3731,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
-	"\x04kind\x18\x03 \x01(\x0e2\x1e.chunksched.v1.WorkerFaultKindR\x04kind\"\x9d\x01\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.chunksched.v1.WorkerFaultKindR\x04kind\"c\n" +
 	"\vUnknownCopy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprint\x12>\n" +
-	"\fformer_state\x18\x04 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\vformerState\"u\n" +
+	"\vfingerprint\x18\x03 \x01(\x06R\vfingerprintJ\x04\b\x04\x10\x05\"u\n" +
 	"\x0fDownloadFailure\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1a.chunksched.v1.FailureKindR\x04kind\x12\x18\n" +
@@ -3943,7 +3776,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\x9d\b\n" +
+	"\x06update\"\xbc\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3957,28 +3790,18 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12#\n" +
 	"\rfeature_level\x18\n" +
 	" \x01(\rR\ffeatureLevel\x12E\n" +
-	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12J\n" +
-	"\x12former_revocations\x18\f \x01(\v2\x1b.chunksched.v1.RevokedNamesR\x11formerRevocations\x12E\n" +
+	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12E\n" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
 	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12F\n" +
 	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12%\n" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
-	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12)\n" +
-	"\x10applied_checksum\x18\x14 \x01(\x06R\x0fappliedChecksum\x125\n" +
-	"\x14former_history_start\x18\x1e \x01(\x04H\x00R\x12formerHistoryStart\x88\x01\x01\x120\n" +
-	"\x14former_recent_number\x18F \x01(\x04R\x12formerRecentNumberB\x17\n" +
-	"\x15_former_history_startJ\x04\b(\x10)\"D\n" +
-	"\fRevokedNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1e\n" +
-	"\n" +
-	"incomplete\x18\x02 \x01(\bR\n" +
-	"incomplete\"*\n" +
+	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReadsJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"*\n" +
 	"\x0eServingWorkers\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xac\x06\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xe0\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -3998,10 +3821,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12@\n" +
 	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\x12'\n" +
 	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x120\n" +
-	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01\x12%\n" +
-	"\x0eskipped_ranges\x18\x1e \x03(\x04R\rskippedRanges\x12/\n" +
-	"\x13revocations_unknown\x18\x1f \x01(\bR\x12revocationsUnknownB\x14\n" +
-	"\x12_extended_checksum\"\xa0\x03\n" +
+	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01B\x14\n" +
+	"\x12_extended_checksumJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
 	"\x13version_differences\x18\x02 \x03(\x12R\x12versionDifferences\x12\x12\n" +
@@ -4056,7 +3877,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12)\n" +
 	"\x10format_validated\x18\n" +
 	" \x01(\bR\x0fformatValidated\x12\"\n" +
-	"\finconclusive\x18\x14 \x01(\bR\finconclusive\"\xdf\x05\n" +
+	"\finconclusive\x18\x14 \x01(\bR\finconclusive\"\xe7\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -4065,15 +3886,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x121\n" +
-	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x12>\n" +
-	"\x18restore_missing_replicas\x18\a \x01(\x03B\x04\x88\xb5\x18\x03R\x16restoreMissingReplicas\x12B\n" +
-	"\x1arestore_stall_milliseconds\x18\b \x01(\x03B\x04\x88\xb5\x18\x03R\x18restoreStallMilliseconds\x1aL\n" +
+	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
 	"\x1fGatewaySilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"?\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\t\"?\n" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
@@ -4131,7 +3950,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -4160,40 +3979,39 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*GatewayMessage)(nil),          // 24: chunksched.v1.GatewayMessage
 	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
 	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
-	(*RevokedNames)(nil),            // 27: chunksched.v1.RevokedNames
-	(*ServingWorkers)(nil),          // 28: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 29: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 30: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 31: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 32: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 33: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 34: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 35: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 36: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 37: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 38: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 39: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 40: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 41: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 42: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 43: chunksched.v1.InspectWorkerResponse
-	nil,                             // 44: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 45: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 46: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 47: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 48: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 49: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 50: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 51: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 52: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 53: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 54: google.protobuf.Duration
-	(*Dataset)(nil),                 // 55: chunksched.v1.Dataset
-	(Liveness)(0),                   // 56: chunksched.v1.Liveness
-	(ObjectState)(0),                // 57: chunksched.v1.ObjectState
+	(*ServingWorkers)(nil),          // 27: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 28: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 29: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 30: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 31: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 32: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 33: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 34: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 35: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 36: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 37: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 38: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 39: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 40: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 41: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 42: chunksched.v1.InspectWorkerResponse
+	nil,                             // 43: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 44: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 45: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 46: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 47: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 48: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 49: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 50: chunksched.v1.WorkerSpec
+	(ChunkFormat)(0),                // 51: chunksched.v1.ChunkFormat
+	(TransferSource)(0),             // 52: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
+	(*Dataset)(nil),                 // 54: chunksched.v1.Dataset
+	(Liveness)(0),                   // 55: chunksched.v1.Liveness
+	(ObjectState)(0),                // 56: chunksched.v1.ObjectState
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	46, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	45, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -4202,83 +4020,80 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	47, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	46, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	48, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	46, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	45, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	47, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	12, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	49, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	50, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	32, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	48, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	49, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	31, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	20, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	51, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	50, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	16, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	17, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	18, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	14, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
 	15, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	27, // 23: chunksched.v1.WorkerReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	52, // 24: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 25: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	48, // 26: chunksched.v1.UnknownCopy.former_state:type_name -> chunksched.v1.ReplicaState
-	1,  // 27: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	53, // 28: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	32, // 29: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	23, // 30: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	12, // 31: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 32: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	26, // 33: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 34: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	30, // 35: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 36: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 37: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	29, // 38: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	54, // 39: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	15, // 40: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	15, // 41: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	27, // 42: chunksched.v1.GatewayReport.former_revocations:type_name -> chunksched.v1.RevokedNames
-	15, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	28, // 44: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	15, // 45: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	46, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	55, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	32, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	33, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	31, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	52, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	56, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	52, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	37, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	13, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	26, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	35, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	57, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	52, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	44, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	45, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	49, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	49, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 64: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 65: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 67: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 68: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	34, // 69: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	39, // 70: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	41, // 71: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	42, // 72: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 73: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 74: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 75: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 76: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	38, // 77: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	40, // 78: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	35, // 79: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	43, // 80: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	73, // [73:81] is the sub-list for method output_type
-	65, // [65:73] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	51, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 24: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 25: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	52, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	31, // 27: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	23, // 28: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	12, // 29: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 30: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	26, // 31: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 32: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	29, // 33: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 34: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 35: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	28, // 36: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	53, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	15, // 38: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	15, // 39: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	15, // 40: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	27, // 41: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	15, // 42: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	45, // 43: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	54, // 44: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	31, // 45: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	32, // 46: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	30, // 47: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	51, // 48: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	55, // 49: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	51, // 50: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	36, // 51: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	13, // 52: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	26, // 53: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	34, // 54: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	56, // 55: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	51, // 56: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	43, // 57: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	44, // 58: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	48, // 59: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	48, // 60: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 61: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 62: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 63: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 64: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 65: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	33, // 66: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	38, // 67: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	40, // 68: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	41, // 69: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 70: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 71: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 72: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 73: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	37, // 74: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	39, // 75: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	34, // 76: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	42, // 77: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	70, // [70:78] is the sub-list for method output_type
+	62, // [62:70] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4308,16 +4123,15 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[28].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[37].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
