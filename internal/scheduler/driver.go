@@ -27,6 +27,8 @@ type driver struct {
 	core    *schedulercore.Core
 	// leadership is nil unless the core is the leader. Each period has its own pointer.
 	leadership *consensus.Leadership
+	// archiveSession is that of the last term in which this scheduler led, or nil.
+	archiveSession *archiveSession
 
 	startTime time.Time
 	timer     *time.Timer

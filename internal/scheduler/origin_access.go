@@ -13,7 +13,7 @@ import (
 )
 
 // This file moves leadership away from a scheduler that alone cannot use the origin.
-// Uploads and object checks run on the leader, so its firewall or its expired
+// Uploads, object checks and archive writes run on the leader, so its firewall or its expired
 // credentials would otherwise stop them all. An outage of the origin moves nothing.
 
 // observeOriginFailure follows a failure of the access that probe repeats. It does not block.
@@ -69,6 +69,9 @@ func (s *server) probeOrigin(ctx context.Context, probe *pb.ProbeOriginRequest) 
 	if probe.GetObject() == nil {
 		ctx, cancel := context.WithTimeout(ctx, s.getTimeout())
 		defer cancel()
+		if probe.ArchiveUrl != nil {
+			return s.probeArchive(ctx, probe.GetArchiveUrl())
+		}
 		return s.origins.ProbeUploads(ctx)
 	}
 	err := s.checkObjectSize(probe.GetObject())

@@ -27,6 +27,8 @@ func (s *simulation) injectEvent(event scenario.Event) {
 		s.injectSchedulerFault(event, until)
 	case scenario.PartitionSite:
 		s.isolateSite(s.scenario.FindSite(event.Site), until)
+	case scenario.ArchiveOutage:
+		s.archiveDownUntil = max(s.archiveDownUntil, until)
 	case scenario.OriginOutage:
 		s.originDownUntil = max(s.originDownUntil, until)
 	case scenario.CorrectChunks, scenario.RevertChange, scenario.RepartitionChunks, scenario.AppendChunks:

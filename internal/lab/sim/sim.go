@@ -51,8 +51,10 @@ type simulation struct {
 	workers       []*workerHost
 	workersByName map[string]*workerHost
 	gateways      []*gatewayHost
-	// originDownUntil is the end of the current outage.
-	originDownUntil time.Duration
+	// These are the ends of the current outages.
+	originDownUntil, archiveDownUntil time.Duration
+	// archivedSequence is the last catalog record in the archive.
+	archivedSequence uint64
 	// maxDiskAge is how far back any event of the scenario rolls a disk.
 	maxDiskAge time.Duration
 

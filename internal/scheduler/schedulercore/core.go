@@ -41,6 +41,8 @@ type Output interface {
 	// Probe checks that the named worker answers at address. The driver follows
 	// it with ProbeFinished, unless StepDown comes first.
 	Probe(name, address string, session uint64)
+	// The driver follows WriteArchive with FinishArchiveRequest.
+	WriteArchive(request *ArchiveRequest)
 	Inspector
 }
 

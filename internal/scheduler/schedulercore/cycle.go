@@ -45,7 +45,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 }
 
 func (l *leader) planStep(now time.Duration) *planner.Step {
-	step := &planner.Step{Now: now, ArchivedSequence: l.getArchivedSequence(), ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
+	step := &planner.Step{Now: now, ArchivedSequence: l.core.GetArchivedSequence(), ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
 	step.AreProbeRequestsConfirmed, step.PartitionedSites = l.workers.areProbeRequestsConfirmed, l.workers.partitionedSites
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
@@ -71,7 +71,7 @@ func (l *leader) isUrgentCommit(commit *Commit) bool {
 		return cycle != nil
 	}
 	for _, change := range commit.Changes {
-		if !change.IsBulk() && cycle == nil || change.IsPending() && change.IsDecisionArchived(l.getArchivedSequence()) {
+		if !change.IsBulk() && cycle == nil {
 			return true
 		}
 	}
@@ -131,5 +131,3 @@ func (l *leader) hasCompleteFloor(version *placement.Version) bool {
 		return slices.Contains(tracker.report.GetComplete(), version.ID) || slices.Contains(tracker.proposedReport.GetComplete(), version.ID)
 	}) >= version.Floor()
 }
-
-func (l *leader) getArchivedSequence() uint64 { return l.state.Catalog().Sequence() }

@@ -46,6 +46,12 @@ type harness struct {
 	closed         map[schedulercore.StreamID]error
 
 	wallClockOffset time.Duration
+
+	// archiveRequest is in flight. It ends with archiveErr, unless isArchiveStalled.
+	archiveRequest      *schedulercore.ArchiveRequest
+	archiveErr          error
+	isArchiveStalled    bool
+	archiveRequestCount int
 }
 
 // scriptedWorker has no files. It reports once a second unless it is silent.
@@ -93,6 +99,20 @@ func (h *harness) openWorkerStream(index int) {
 }
 
 func (h *harness) Propose(command *pb.Command) { h.proposals = append(h.proposals, command) }
+
+func (h *harness) WriteArchive(request *schedulercore.ArchiveRequest) {
+	h.archiveRequest = request
+	h.archiveRequestCount++
+}
+
+func (h *harness) finishArchiveRequest() {
+	request, result := h.archiveRequest, schedulercore.ArchiveResult{Err: h.archiveErr}
+	if request.URL == "" {
+		result.AdoptedURL, result.AdoptedSequence = "file:///archive", request.GetLastSequence()
+	}
+	h.archiveRequest = nil
+	h.core.FinishArchiveRequest(request, result, h.now)
+}
 
 func (h *harness) Forward(*pb.ReportBatch) {}
 
@@ -171,6 +191,9 @@ func (h *harness) runFor(duration time.Duration) {
 		}
 		if h.now >= h.core.NextDeadline() {
 			h.core.Tick(h.now)
+		}
+		if h.archiveRequest != nil && !h.isArchiveStalled {
+			h.finishArchiveRequest()
 		}
 		for ; len(h.proposals) > 0 && !h.isPartitioned; h.proposals = h.proposals[1:] {
 			h.apply(h.proposals[0])

@@ -26,6 +26,7 @@ type leader struct {
 	gateways  gatewayTable
 	objects   objectTable
 	faults    faultTable
+	archive   archiveProgress
 	// sources holds the schedulers that forward reports, this one included.
 	sources  []*batchSource
 	recovery recoveryProgress
@@ -74,6 +75,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.recovery = resumeRecovery(core.timers, now)
+	l.archive = archiveProgress{dueAt: now, retryAt: now, currentAt: now, unarchivedBytes: sumRecordBytes(current.UnarchivedRecords())}
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
 	l.extendGrace(now)
@@ -96,9 +98,9 @@ func (l *leader) getDeadline() time.Duration {
 	case l.state.ClusterID() == "":
 		return timeline.Never
 	case l.isCycleInFlight:
-		return min(l.nextBarrierAt, l.extraBarrierAt)
+		return min(l.archive.getDeadline(), l.nextBarrierAt, l.extraBarrierAt)
 	default:
-		return min(l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt, l.extraCycleAt)
+		return min(l.archive.getDeadline(), l.nextBarrierAt, l.extraBarrierAt, l.nextCycleAt, l.extraCycleAt)
 	}
 }
 
@@ -113,6 +115,7 @@ func (l *leader) tick(now time.Duration) {
 	l.lastTickAt = now
 	l.expireSources(now)
 	l.renewFormerIntervalNodes(now)
+	l.sendDueArchiveRequest(now)
 	l.runDueCycle(now)
 	isPeriodic := now >= l.nextBarrierAt
 	if isPeriodic || now >= l.extraBarrierAt {
@@ -146,7 +149,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	if l.gateways.isChanged {
 		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.listProcessNames()}, false
 	}
-	l.core.output.Propose(&pb.Command{ArchivedSequence: l.getArchivedSequence(), Command: &pb.Command_Barrier{Barrier: barrier}})
+	l.core.output.Propose(&pb.Command{ArchivedSequence: l.core.GetArchivedSequence(), Command: &pb.Command_Barrier{Barrier: barrier}})
 }
 
 func (l *leader) observeCommit(commit *Commit, now time.Duration) {
@@ -179,6 +182,7 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 			l.observeObject(version)
 		}
 	}
+	l.observeRecords(commit.Records, now)
 	if l.isUrgentCommit(commit) {
 		l.requestCycle(now)
 	}

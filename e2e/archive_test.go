@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/origin"
+)
+
+type archiveStatus struct {
+	URL, Problem      string
+	UnarchivedRecords int `json:"unarchived_records"`
+}
+
+func (w workspace) getArchiveStatus() archiveStatus {
+	return runJSONCommand[struct{ Archive archiveStatus }](w, "status").Archive
+}
+
+func TestQueriesRepairsAndDrainsContinueWithoutTheArchive(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(4, 2, "heartbeat_interval=1s")
+	gateway, store := dev.getNode("gateway-1"), dev.getNode("origin")
+	w.runCommand("dataset create unplaceable --replicas 9")
+	pending := runJSONCommand[changeStatus](w, "chunk put unplaceable rows.jsonl --range 0:100")
+	base, stopReaders := w.getBase(), startReaders(t, dev)
+	killNode(t, store)
+
+	assert.Contains(t, w.runFailingCommand("chunk delete events --range 0:100 --based-on %s --timeout 4s", base), "the archive is unavailable")
+	holders := w.listHolders()
+	const notDurable = "has taken effect, but is not yet durable"
+	assert.Contains(t, w.runFailingCommand("change cancel %d", pending.ID), notDurable)
+	assert.Contains(t, w.runFailingCommand("pause rebalance"), notDurable)
+	assert.Equal(t, []string{"rebalance"}, w.getStatus().Paused)
+	w.runCommand("leader transfer")
+	for index, command := range []string{"node drain %s", "node revoke %s"} {
+		assert.Contains(t, w.runFailingCommand(command, holders[index]), notDurable)
+		waitUntil(t, "a peer's copy replaces that of "+holders[index], func() bool {
+			current := w.listHolders()
+			return len(current) == 2 && !slices.Contains(current, holders[index])
+		})
+	}
+	w.waitUntilStatusNames("until the archive can be written")
+	assert.Positive(t, w.getArchiveStatus().UnarchivedRecords)
+	assert.Positive(t, sumMetric(t, dev.getNode(w.getStatus().Leader), "archive_lag_seconds"))
+	stopReaders()
+	requireRevision(t, gateway, 0)
+
+	w.startNode(&store)
+	waitUntil(t, "the deletion is visible", func() bool { return len(w.listChunks()) == 0 })
+	w.runCommand("chunk delete events --range 0:100 --based-on %s --wait", base)
+	w.runCommand("node revoke %s", holders[1])
+	assert.Empty(t, w.getArchiveStatus().Problem)
+}
+
+func TestTruncatedArchiveIsRefusedUntilItIsReplaced(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	listSegments := func() []string {
+		paths, err := filepath.Glob(filepath.Join(dev.getNode("origin").DataDirectory, "objects", origin.ArchiveDirectory, "*", "log", "0*"))
+		require.NoError(t, err)
+		return paths
+	}
+	waitUntil(t, "the archive has every record", func() bool { return w.getArchiveStatus().UnarchivedRecords == 0 })
+	for _, path := range listSegments()[2:] {
+		require.NoError(t, os.Remove(path))
+	}
+	w.waitUntilStatusNames("it is truncated")
+	assert.Contains(t, w.runFailingCommand("dataset create other --timeout 4s"), "it is truncated")
+
+	schedulers := dev.listNodes("scheduler")
+	for index := range schedulers {
+		killNode(t, schedulers[index])
+		w.startNode(&schedulers[index], "--archive", "file://"+w.getPath("replacement"))
+		w.waitUntilSchedulersRecover()
+	}
+	w.putRows(100, 1)
+	requireRevision(t, dev.getNode("gateway-1"), 1)
+	assert.Contains(t, w.getArchiveStatus().URL, "replacement")
+	assert.Len(t, listSegments(), 2)
+}

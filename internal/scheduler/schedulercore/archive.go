@@ -1,0 +1,210 @@
+package schedulercore
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file decides when the leader writes to the archive. One request is in flight at a
+// time, and the next has every record that was committed meanwhile.
+
+const (
+	// Above either limit, the API accepts no further effects.
+	maxUnarchivedRecords = 100_000
+	maxUnarchivedBytes   = 64 << 20
+	// The delay after a failure doubles, up to heartbeat_interval or maxArchiveRetryDelay.
+	firstArchiveRetryDelay = 25 * time.Millisecond
+	maxArchiveRetryDelay   = time.Second
+)
+
+// ArchiveRequest asks the driver to append Records, if any, and to confirm that the
+// archive's head belongs to this leader's history.
+type ArchiveRequest struct {
+	// IsFirst means that the driver must forget what it knows of the archive.
+	IsFirst   bool
+	ClusterID string
+	Epoch     uint64
+	// URL is the catalog's, and empty until an archive exists.
+	URL string
+	// Records follow ArchivedSequence.
+	ArchivedSequence uint64
+	Records          []*pb.CatalogRecord
+}
+
+// ArchiveResult is the outcome of an ArchiveRequest. The zero value is a success.
+type ArchiveResult struct {
+	Err error
+	// AdoptedURL, if not empty, is an archive that the driver has begun instead, with a checkpoint at AdoptedSequence.
+	AdoptedURL      string
+	AdoptedSequence uint64
+}
+
+type archiveProgress struct {
+	// sequence is the last that a write of this term has confirmed.
+	sequence uint64
+	// request is in flight since requestedAt, or nil.
+	request      *ArchiveRequest
+	requestedAt  time.Duration
+	hasRequested bool
+	// The next request is at dueAt, but not before retryAt.
+	dueAt, retryAt, retryDelay time.Duration
+	// proposedURL suspends requests until its effect is committed.
+	proposedURL string
+	// confirmedAt is the start of the last request that succeeded, if isConfirmed.
+	confirmedAt time.Duration
+	isConfirmed bool
+	// failure is the error of the last request.
+	failure error
+	// currentAt is the last time at which the archive lacked no record and had no failure.
+	currentAt       time.Duration
+	unarchivedBytes int
+}
+
+func sumRecordBytes(records []*pb.CatalogRecord) (size int) {
+	for _, record := range records {
+		size += proto.Size(record)
+	}
+	return size
+}
+
+// GetArchivedSequence returns the catalog sequence up to which the archive is known to be
+// complete. On the leader, that can exceed the committed one.
+func (c *Core) GetArchivedSequence() uint64 {
+	if c.leader == nil {
+		return c.state.ArchivedSequence()
+	}
+	return max(c.state.ArchivedSequence(), c.leader.archive.sequence)
+}
+
+func (l *leader) listUnarchivedRecords() []*pb.CatalogRecord {
+	return l.state.UnarchivedRecords()[l.core.GetArchivedSequence()-l.state.ArchivedSequence():]
+}
+
+// isAwaitedRecord is false for a record that may wait for the next request. A write of its own
+// would often be in flight when the decision of a change follows.
+func isAwaitedRecord(record *pb.CatalogRecord) bool {
+	switch record.GetEffect().GetEffect().(type) {
+	case *pb.CatalogEffect_SetRoot, *pb.CatalogEffect_SetObjectState, *pb.CatalogEffect_ExpireVersion, *pb.CatalogEffect_AddUpload:
+		return false
+	}
+	return true
+}
+
+func (l *leader) observeRecords(records []*pb.CatalogRecord, now time.Duration) {
+	progress := &l.archive
+	if len(l.listUnarchivedRecords()) == len(records) && progress.failure == nil {
+		progress.currentAt = now
+	}
+	progress.unarchivedBytes += sumRecordBytes(records)
+	if progress.proposedURL != "" && progress.proposedURL == l.state.Catalog().ArchiveURL() {
+		progress.proposedURL = ""
+	}
+	if slices.ContainsFunc(records, isAwaitedRecord) {
+		l.core.RequestArchiveWrite(l.state.Catalog().Sequence(), now)
+	}
+}
+
+// RequestArchiveWrite makes a leader write the records up to sequence as soon as it can.
+func (c *Core) RequestArchiveWrite(sequence uint64, now time.Duration) {
+	if c.leader == nil || sequence <= c.GetArchivedSequence() {
+		return
+	}
+	if progress := &c.leader.archive; progress.request == nil || sequence > progress.request.GetLastSequence() {
+		progress.dueAt = min(progress.dueAt, now)
+	}
+}
+
+// GetLastSequence returns the sequence that the archive has after a success.
+func (r *ArchiveRequest) GetLastSequence() uint64 { return r.ArchivedSequence + uint64(len(r.Records)) }
+
+func (p *archiveProgress) getDeadline() time.Duration {
+	if p.request != nil || p.proposedURL != "" {
+		return timeline.Never
+	}
+	return max(p.dueAt, p.retryAt)
+}
+
+func (l *leader) sendDueArchiveRequest(now time.Duration) {
+	progress := &l.archive
+	if now < progress.getDeadline() {
+		return
+	}
+	progress.request = &ArchiveRequest{
+		IsFirst: !progress.hasRequested, ClusterID: l.state.ClusterID(), Epoch: l.state.Catalog().Epoch(),
+		URL: l.state.Catalog().ArchiveURL(), ArchivedSequence: l.core.GetArchivedSequence(), Records: l.listUnarchivedRecords(),
+	}
+	progress.requestedAt, progress.hasRequested, progress.dueAt = now, true, now+l.settings.HeartbeatInterval
+	l.core.output.WriteArchive(progress.request)
+}
+
+// FinishArchiveRequest ignores a request of an earlier term.
+func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResult, now time.Duration) {
+	l := c.leader
+	if l == nil || l.archive.request != request {
+		return
+	}
+	progress := &l.archive
+	progress.request, progress.failure = nil, result.Err
+	if result.Err != nil {
+		progress.retryDelay = min(max(2*progress.retryDelay, firstArchiveRetryDelay), maxArchiveRetryDelay, l.settings.HeartbeatInterval)
+		progress.dueAt, progress.retryAt = now, now+progress.retryDelay
+		return
+	}
+	progress.retryDelay, progress.currentAt = 0, max(progress.currentAt, progress.requestedAt)
+	if result.AdoptedURL != "" {
+		command := placement.NewEffectCommand(catalog.NewArchiveEffect(result.AdoptedURL))
+		command.ArchivedSequence, progress.proposedURL = result.AdoptedSequence, result.AdoptedURL
+		c.output.Propose(command)
+		return
+	}
+	progress.sequence = request.GetLastSequence()
+	progress.unarchivedBytes = sumRecordBytes(l.listUnarchivedRecords())
+	progress.confirmedAt, progress.isConfirmed = progress.requestedAt, true
+	// Otherwise the next barrier commits the sequence.
+	if len(request.Records) > 0 && (c.state.HasDecidedChanges() || c.state.HasUnroutedDataset(progress.sequence)) {
+		l.requestCycle(now)
+	}
+}
+
+// GetArchiveReadTime returns the start of the term's last request that found no foreign head.
+func (c *Core) GetArchiveReadTime() (startedAt time.Duration, exists bool) {
+	if c.leader == nil {
+		return 0, false
+	}
+	return c.leader.archive.confirmedAt, c.leader.archive.isConfirmed
+}
+
+// GetArchiveFailure returns the error of a leader's last request to the archive, or nil.
+func (c *Core) GetArchiveFailure() error {
+	if c.leader == nil {
+		return nil
+	}
+	return c.leader.archive.failure
+}
+
+// CheckArchiveBacklog returns an error if the unarchived records have reached their limit.
+func (c *Core) CheckArchiveBacklog() error {
+	if l := c.leader; l != nil && (len(l.listUnarchivedRecords()) >= maxUnarchivedRecords || l.archive.unarchivedBytes >= maxUnarchivedBytes) {
+		return catalog.Errorf(catalog.Unavailable, "%d records of %d bytes are not yet archived, and the limits are %d and %d: see `chunksched status`",
+			len(l.listUnarchivedRecords()), l.archive.unarchivedBytes, maxUnarchivedRecords, maxUnarchivedBytes)
+	}
+	return nil
+}
+
+func (l *leader) describeArchive(now time.Duration) *pb.ArchiveStatus {
+	status := &pb.ArchiveStatus{Url: l.state.Catalog().ArchiveURL(), UnarchivedRecords: int64(len(l.listUnarchivedRecords()))}
+	if l.archive.failure != nil {
+		status.Problem = l.archive.failure.Error()
+	}
+	if status.UnarchivedRecords > 0 || status.Problem != "" {
+		status.LagSeconds = (now - l.archive.currentAt).Seconds()
+	}
+	return status
+}
