@@ -13,6 +13,6 @@ func TestDiskReadRateAppliesToRevertsAndNotToEdits(t *testing.T) {
 	result := runScenario(t, spec, Options{Scale: ScaleLarge})
 	assertPromisesKept(t, result)
 	assert.Greater(t, result.BurstSeconds.Max, 2.0, "the build takes 2 s")
-	assert.Less(t, result.RevertSeconds.Max, 2.0, "reading the retained copy takes 0.2 s")
+	assert.Less(t, result.RevertSeconds.Max, 2+publicationSeconds, "reading the retained copy takes 0.2 s")
 	assert.Greater(t, slices.Min(result.TimeOverBoundSamples), 1.0)
 }

@@ -122,7 +122,7 @@ events:
 	original := c.checker.newest.Lookup("history", 0)
 	require.NoError(t, c.runFor(39*time.Second))
 	assert.Equal(t, original.Version, c.checker.newest.Lookup("history", 0).Version)
-	assert.EqualValues(t, 4, c.getState().Totals().Count[placement.Confirmed], "each correction lacks only its third replica")
+	assert.EqualValues(t, 2, c.getState().Totals().Count[placement.Confirmed], "the first correction lacks only its third replica, and the second waits for it")
 	require.NoError(t, c.finish())
 	assert.Equal(t, original.Version+2, c.checker.newest.Lookup("history", 0).Version)
 	assert.Zero(t, c.getReport().Queries.Failed)

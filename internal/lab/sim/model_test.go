@@ -14,6 +14,9 @@ import (
 
 // Each test here compares the model with a figure that can be computed by hand.
 
+// publicationSeconds is the time from a decision to its publication in parseThreeSites: one write to the archive and one commit.
+const publicationSeconds = 0.1 + 0.2
+
 // parseThreeSites returns an idle fleet with default settings, in which a chunk takes 10 s.
 func parseThreeSites(t *testing.T, events string) *scenario.Scenario {
 	spec, err := scenario.Parse([]byte(`
@@ -40,8 +43,8 @@ func TestEditMovesItsPatchAndItsRevertMovesNothing(t *testing.T) {
 	assertPromisesKept(t, result)
 	assert.EqualValues(t, 3*100_000, result.BytesMoved)
 	assert.Equal(t, result.BytesMoved, result.OriginBytes)
-	assert.InDelta(t, 3, result.BurstSeconds.Max, 1, "the build takes 2 s")
-	assert.InDelta(t, 3, result.RevertSeconds.Max, 1, "reading the retained copy takes 2 s")
+	assert.InDelta(t, 3+publicationSeconds, result.BurstSeconds.Max, 1, "the build takes 2 s")
+	assert.InDelta(t, 3+publicationSeconds, result.RevertSeconds.Max, 1, "reading the retained copy takes 2 s")
 	assert.Greater(t, slices.Min(result.TimeOverBoundSamples), 1.0)
 }
 

@@ -158,7 +158,7 @@ func TestSettingsLimitTheMoves(t *testing.T) {
 	assert.Zero(t, paused.BytesToMove)
 	assert.Equal(t, []string{"rebalance"}, paused.Paused)
 
-	limited := runForecast(t, buildFleet(t, 6, 2, 30), forecast.Request{AddedWorkerCount: 4, Settings: map[string]string{"origin_budget": "100B/s"}})
+	limited := runForecast(t, buildFleet(t, 6, 2, 30), forecast.Request{AddedWorkerCount: 4, Settings: map[string]string{"origin_budget": "100B/s", "prefer_origin": "true"}})
 	require.Positive(t, limited.BytesToMove)
 	assert.GreaterOrEqual(t, limited.Seconds, float64(limited.BytesToMove)/100)
 }

@@ -15,6 +15,8 @@ import (
 func (s *State) ExplainUnverified(version *Version) string {
 	switch {
 	case version.Change != nil && version.Change.IsDecided():
+	case version.HasRoot() && version.NeedsRoot():
+		return "its format is not yet detected"
 	case version.NeedsRoot():
 		return "the root of its Merkle tree is not yet computed"
 	case version.AwaitsObjectCheck():

@@ -25,7 +25,7 @@ func TestWaitingChangeBlocksNothingWhileDeletionsAreBlocked(t *testing.T) {
 	for _, cause := range []string{"pause", "watermark"} {
 		t.Run(cause, func(t *testing.T) {
 			h := newHarness(t)
-			h.setFloor(1)
+			h.SetFloor(1)
 			h.fillWorker(h.AddWorkers(1, 8*chunkSize)[0], 0, 3)
 			runCycle := func() { h.TryCycle(h.planCycle().Operations...) }
 			if cause == "pause" {
@@ -57,7 +57,7 @@ func TestClaimToSpaceBlocksNoRevertWhileDownloadsArePaused(t *testing.T) {
 	for _, pausesDeletions := range []string{"false", "true"} {
 		t.Run("pause_deletions="+pausesDeletions, func(t *testing.T) {
 			h := newHarness(t)
-			h.setFloor(1)
+			h.SetFloor(1)
 			h.AddVisible(100, 101, chunkSize/10, h.AddWorkers(1, chunkSize/2)[0])
 			h.addCurrentWorkers(2, "", 19*chunkSize/10, 100)
 			correction := h.putChunks(100, 1, chunkSize/10)

@@ -22,7 +22,7 @@ func TestBalanceContinuesIfTheFullestWorkersCannotShed(t *testing.T) {
 	for _, smallCount := range []int{4, 50} {
 		t.Run(fmt.Sprint(smallCount), func(t *testing.T) {
 			h := newHarness(t)
-			h.setFloor(2)
+			h.SetFloor(2)
 			source := h.addWorkersOfOperator("a", 1, 140*chunkSize)[0]
 			small := h.addWorkersOfOperator("b", smallCount, int64(100/smallCount)*chunkSize)
 			for key := range int64(100) {
@@ -42,7 +42,7 @@ func TestBalanceContinuesIfTheEmptiestWorkersCannotReceive(t *testing.T) {
 	for _, operatorCount := range []int{1, 30} {
 		t.Run(fmt.Sprint(operatorCount), func(t *testing.T) {
 			h := newHarness(t)
-			h.setFloor(1)
+			h.SetFloor(1)
 			workers := h.addWorkersOfOperator("0", 2, 100*chunkSize)
 			h.fillWorker(workers[0], 0, 39)
 			h.fillWorker(workers[1], 39, 1)

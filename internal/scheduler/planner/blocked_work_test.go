@@ -41,7 +41,7 @@ func TestInheritedExtrasLeaveSpaceForTheFloor(t *testing.T) {
 			h := newHarness(t)
 			version := h.addChunks(1, h.AddWorkers(6, 100*chunkSize))[0]
 			h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: testCase.inheritedCount})
-			request := &pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 0, End: 10}}}
+			request := &pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 0, End: 10}}, BasedOn: new(h.Number())}
 			for start := range int64(8) {
 				request.Add = append(request.Add, h.NewChunk(start, start+1, 19500))
 			}

@@ -13,10 +13,6 @@ import (
 
 // These tests are about small or nearly full fleets, where one chunk matters.
 
-func (h *harness) setFloor(floor uint32) {
-	h.SetFloor(floor)
-}
-
 // fillWorker lists count chunks of floor 1 on the worker, from key start on.
 func (h *harness) fillWorker(worker *placement.Worker, start, count int64) {
 	for key := start; key < start+count; key++ {
@@ -35,7 +31,7 @@ func (h *harness) putChunks(start, count, size int64) *placement.Change {
 
 func TestBalanceMovesEnd(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	// The balancer then searches in every cycle, also in the one that ends a move.
 	h.SetSetting("heartbeat_interval", "1s")
 	h.fillWorker(h.AddWorkers(1, 12*chunkSize)[0], 0, 12)
@@ -49,7 +45,7 @@ func TestBalanceMovesEnd(t *testing.T) {
 // newFragmentedChange starts a change of which two of the three chunks fit.
 func newFragmentedChange(t *testing.T) (*harness, *placement.Change) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	h.AddWorkers(2, 19*chunkSize/10)
 	change := h.putChunks(0, 3, chunkSize)
 	h.runCycles(1)
@@ -57,13 +53,13 @@ func newFragmentedChange(t *testing.T) (*harness, *placement.Change) {
 	return h, change
 }
 
-func TestSuspensionReleasesTheSpaceOfDependents(t *testing.T) {
+func TestSuspensionReleasesTheSpaceOfAChange(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	workers := h.AddWorkers(3, 19*chunkSize/10)
-	change, dependent := h.putChunks(0, 3, chunkSize), h.putChunks(0, 1, chunkSize/2)
+	change := h.putChunks(0, 3, chunkSize)
 	h.runCycles(2)
-	require.True(t, change.Started && dependent.Started)
+	require.True(t, change.Started)
 	h.SetLiveness(workers[0], placement.Dead)
 	h.SetLiveness(workers[1], placement.Dead)
 	h.runUntil(100, func() bool { return h.Totals().UsedBytes == 0 })
@@ -78,7 +74,7 @@ func TestSuspendedChangeStartsOnceCapacityIsAdded(t *testing.T) {
 
 func TestChangeThatNoLongerFitsGivesItsSpaceToADrain(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	leaving := h.AddWorkers(1, 2*chunkSize)[0]
 	h.fillWorker(leaving, 10, 2)
 	h.AddWorkers(2, 19*chunkSize/10)
@@ -87,22 +83,6 @@ func TestChangeThatNoLongerFitsGivesItsSpaceToADrain(t *testing.T) {
 	require.True(t, change.Started)
 	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, leaving))
 	h.runUntil(300, func() bool { return len(leaving.Versions) == 0 })
-}
-
-func TestStarvedChangeBlocksNothingWhileItsDependencyIsSuspended(t *testing.T) {
-	h := newHarness(t)
-	h.setFloor(1)
-	workers := h.AddWorkers(2, 19*chunkSize/10)
-	h.SetSetting("pause_downloads", "true")
-	change := h.putChunks(0, 2, chunkSize)
-	h.runCycles(2)
-	// The dependent waits for space for more than a retention.
-	h.putChunks(0, 1, 18*chunkSize/10)
-	h.runCycles(50)
-	h.SetSetting("pause_downloads", "false")
-	h.SetLiveness(workers[0], placement.Dead)
-	h.runUntil(30, func() bool { return !change.Started })
-	h.runUntilVisible(30, h.putChunks(10, 1, chunkSize/10))
 }
 
 func TestChangeThatOneOperatorHasNoSpaceForDoesNotStart(t *testing.T) {
@@ -117,7 +97,7 @@ func TestChangeThatOneOperatorHasNoSpaceForDoesNotStart(t *testing.T) {
 
 func TestDemandsWithoutSpaceDoNotKeepAnotherFromAFullWorker(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	h.SetSetting("pause_rebalance", "true")
 	first, second := h.Connect(h.Register("first", "shared", 100*chunkSize)), h.Connect(h.Register("second", "shared", 100*chunkSize))
 	other := h.AddWorkers(1, 11*chunkSize)[0]
@@ -126,46 +106,30 @@ func TestDemandsWithoutSpaceDoNotKeepAnotherFromAFullWorker(t *testing.T) {
 	for key := range int64(3) {
 		h.AddVisible(2+key, 3+key, 4*chunkSize, first, second)
 	}
-	h.setFloor(2)
+	h.SetFloor(2)
 	h.SetSetting("pause_rebalance", "false")
 	h.runUntil(100, func() bool { return placementtest.GetReplicaState(small, other) == placement.Listed })
 }
 
-func TestCorrectionLeavesSpaceToTheBulkChangeThatItWaitsFor(t *testing.T) {
-	h := newHarness(t)
-	h.setFloor(2)
-	h.AddWorkers(1, 10*chunkSize)
-	h.AddWorkers(1, 15*chunkSize/10)
-	h.SetSetting("pause_downloads", "true")
-	status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize)}, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
-	require.NoError(t, err)
-	backfill := h.PendingChange(status.GetId())
-	h.runCycles(1)
-	correction := h.putChunks(0, 1, chunkSize)
-	h.runCycles(1)
-	require.True(t, backfill.Started)
-	assert.False(t, correction.Started)
-	h.SetSetting("pause_downloads", "false")
-	h.runUntilVisible(15, backfill)
-}
-
-func TestChangeThatCanNoLongerSupersedeIsTriedAgain(t *testing.T) {
-	h := newHarness(t)
-	h.setFloor(1)
-	h.AddWorkers(1, 2*chunkSize)
-	first := h.putChunks(0, 1, 3*chunkSize)
-	h.putChunks(0, 1, 100*chunkSize)
-	last := h.putChunks(0, 1, chunkSize)
-	h.runUntil(10, func() bool { return last.Started })
-	// The first change now fits, and is still downloading when the last is ready.
-	h.AddWorkers(1, 4*chunkSize)
-	h.runUntilVisible(40, first)
-	h.runUntilVisible(20, last)
+func TestSupersededChangeDoesNotBlockItsSuccessor(t *testing.T) {
+	for name, size := range map[string]int64{"it holds the only space": chunkSize, "it can never fit": 100 * chunkSize} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.SetFloor(1)
+			h.AddWorkers(1, 15*chunkSize/10)
+			first := h.putChunks(0, 1, size)
+			h.runCycles(2)
+			status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize)}, Supersede: first.ID})
+			require.NoError(t, err)
+			h.runUntilVisible(20, h.PendingChange(status.GetId()))
+			assert.Equal(t, pb.ChangeState_CHANGE_STATE_CANCELLED, first.State)
+		})
+	}
 }
 
 func TestFreedSpaceGoesToAnUnavailableChunkBeforeAChange(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	remaining, silent := h.AddWorkers(1, 2*chunkSize)[0], h.AddWorkers(1, 10*chunkSize)[0]
 	h.fillWorker(remaining, 0, 1)
 	h.fillWorker(remaining, 0, 1)

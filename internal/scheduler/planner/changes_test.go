@@ -88,7 +88,15 @@ func TestChangesThatFitOnlyOneAtATimeAllFinish(t *testing.T) {
 func TestLargeChangeIsNotStarvedByAStreamOfSmallOnes(t *testing.T) {
 	h := newHarness(t)
 	h.addChunks(5, h.AddWorkers(3, 10*chunkSize))
-	correctLast := func() { h.Put(h.NewChunk(40, 50, chunkSize)); h.runCycles(15) }
+	var correction *placement.Change
+	correctLast := func() {
+		for range 15 {
+			if correction == nil || !correction.IsPending() {
+				correction = h.Put(h.NewChunk(40, 50, chunkSize))
+			}
+			h.runCycles(1)
+		}
+	}
 	correctLast()
 	large := h.Put(h.NewChunk(0, 10, chunkSize), h.NewChunk(10, 20, chunkSize), h.NewChunk(20, 30, chunkSize), h.NewChunk(30, 40, chunkSize))
 	for i := 0; i < 20 && large.IsPending(); i++ {

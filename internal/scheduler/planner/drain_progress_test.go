@@ -12,7 +12,7 @@ import (
 
 func TestDrainEndsWhileAChangeIsPending(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(2)
+	h.SetFloor(2)
 	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
 	h.stalled[h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]] = true
 	change := h.putChunks(0, 1, chunkSize)
@@ -30,7 +30,7 @@ func TestDrainEndsWhileAChangeIsPending(t *testing.T) {
 
 func TestDrainWaitsForASecondOperator(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(2)
+	h.SetFloor(2)
 	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
 	holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
 	h.AddVisible(0, 10, chunkSize, workers[0], holder)
@@ -46,7 +46,7 @@ func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
 	for _, event := range []string{"join", "stop"} {
 		t.Run(event, func(t *testing.T) {
 			h := newHarness(t)
-			h.setFloor(2)
+			h.SetFloor(2)
 			workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
 			holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
 			version := h.AddVisible(0, 10, chunkSize, workers[0], holder)
@@ -68,7 +68,7 @@ func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
 // workers of distinct operators, and whose second chunk's downloads never end.
 func newStalledChange(t *testing.T, priority pb.ChangePriority) (*harness, *placement.Change, []*placement.Worker) {
 	h := newHarness(t)
-	h.setFloor(2)
+	h.SetFloor(2)
 	holders, stalled := h.AddWorkers(2, chunkSize), h.AddWorkers(2, 5*chunkSize)
 	status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize), h.NewChunk(1, 2, 5*chunkSize)}, Priority: priority})
 	require.NoError(t, err)
@@ -121,7 +121,7 @@ func (h *harness) runUntilVisibleWithoutSuspension(maxCycles int, change *placem
 
 func TestDrainLeavesTheSpaceThatAPendingChangeHasReserved(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(2)
+	h.SetFloor(2)
 	workers := h.AddWorkers(4, 100*chunkSize)
 	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 155), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 	require.NoError(t, err)
@@ -133,7 +133,7 @@ func TestDrainLeavesTheSpaceThatAPendingChangeHasReserved(t *testing.T) {
 
 func TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(2)
+	h.SetFloor(2)
 	large, draining := h.AddWorkers(1, 1000*chunkSize)[0], h.AddWorkers(1, 20*chunkSize)[0]
 	h.AddWorkers(1, 45*chunkSize)
 	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 50), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
@@ -149,7 +149,7 @@ func TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator(t *testing.T) {
 
 func TestDrainUsesAnOperatorThatThePendingChangeNoLongerNeeds(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(2)
+	h.SetFloor(2)
 	workers := h.addWorkersOfOperator("a", 2, 20*chunkSize)
 	h.stalled[h.addWorkersOfOperator("b", 1, 1000*chunkSize)[0]] = true
 	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 20), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
@@ -179,7 +179,7 @@ func TestChangeWithADrainingHolderIsNotSuspendedForAnExtraReplica(t *testing.T) 
 // newDrainDuringMigration drains the only holder of a chunk of an incomplete import.
 func newDrainDuringMigration(t *testing.T) (*harness, *placement.Worker) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	h.SetSetting("migrating", "true")
 	holder := h.AddWorkers(2, 10*chunkSize)[0]
 	version := h.putChunks(0, 2, chunkSize).Adds[0]
@@ -204,7 +204,7 @@ func TestDrainEndsOnceTheMigrationDoes(t *testing.T) {
 
 func TestDrainLeavesTheSpaceForLaterAdoptions(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	h.SetSetting("migrating", "true")
 	workers := h.AddWorkers(2, chunkSize)
 	change := h.putChunks(0, 2, chunkSize)
@@ -227,7 +227,7 @@ func TestDrainEndsAfterAMigration(t *testing.T) {
 
 func TestImportReadoptsADrainedCopyWhoseReplacementIsLost(t *testing.T) {
 	h := newHarness(t)
-	h.setFloor(1)
+	h.SetFloor(1)
 	h.SetSetting("migrating", "true")
 	workers := h.AddWorkers(2, 10*chunkSize)
 	change := h.putChunks(0, 2, chunkSize)

@@ -182,14 +182,20 @@ func (h *harness) newChunks(firstIndex, count int64) (chunks []*pb.ChunkSpec) {
 	return chunks
 }
 
+func (h *harness) newStep() *planner.Step {
+	return &planner.Step{
+		Now: h.now, ExpiredNumber: h.ExpiredNumber, ArchivedSequence: h.GetArchivedSequence(), MassFailure: h.massFailure,
+		HasGatewayPartition: h.hasGatewayPartition, AreProbeRequestsConfirmed: h.areProbeRequestsConfirmed, PartitionedSites: h.partitionedSites,
+	}
+}
+
 func (h *harness) planCycle() *planner.Step {
 	h.now += time.Second
 	h.numberAt = append(h.numberAt, h.Number())
 	if index := len(h.numberAt) - 1 - int(h.Retention().Seconds()); index >= 0 {
 		h.ExpiredNumber = h.numberAt[index]
 	}
-	step := &planner.Step{Now: h.now, ExpiredNumber: h.ExpiredNumber, MassFailure: h.massFailure, HasGatewayPartition: h.hasGatewayPartition}
-	step.AreProbeRequestsConfirmed, step.PartitionedSites = h.areProbeRequestsConfirmed, h.partitionedSites
+	step := h.newStep()
 	for worker := range h.Workers() {
 		if worker.Liveness == placement.Alive && !h.overdue[worker] {
 			h.runWorker(worker, step)
@@ -209,15 +215,24 @@ func (h *harness) planCycle() *planner.Step {
 
 func (h *harness) runCycles(count int) {
 	for range count {
-		step := h.planCycle()
-		for _, operation := range step.Operations {
-			if operation.GetKind() == placement.OpAssign && h.Version(operation.GetVersion()).FindReplica(h.Worker(operation.GetWorker())) == nil {
-				h.assignedCount[operation.GetReason()]++
-			}
+		h.applyStep(h.planCycle())
+		if h.HasDecidedChanges() {
+			// The leader runs an extra cycle once a decision is archived.
+			step := h.newStep()
+			h.planner.Plan(step)
+			h.applyStep(step)
 		}
-		h.TryCycle(step.Operations...)
 		h.AdvanceWatermark()
 	}
+}
+
+func (h *harness) applyStep(step *planner.Step) {
+	for _, operation := range step.Operations {
+		if operation.GetKind() == placement.OpAssign && h.Version(operation.GetVersion()).FindReplica(h.Worker(operation.GetWorker())) == nil {
+			h.assignedCount[operation.GetReason()]++
+		}
+	}
+	h.TryCycle(step.Operations...)
 }
 
 // runUntil returns the number of cycles that it took.

@@ -33,12 +33,12 @@ func TestEditIsBuiltOnEveryHolderOfAHotChunk(t *testing.T) {
 	assert.ElementsMatch(t, workers[:5], listWorkers(edited, placement.Listed))
 }
 
-func TestEditOfAPendingEditIsPatchedToo(t *testing.T) {
+func TestEditOfAnEditIsPatchedToo(t *testing.T) {
 	h := newHarness(t)
 	_, first := h.putEdit(h.addChunks(1, h.addCurrentWorkers(9, "", 10*chunkSize, 100))[0])
-	h.runCycles(1)
+	h.runUntilVisible(20, first.Change)
 	change, _ := h.putEdit(first)
-	assert.Equal(t, 3, h.runUntilVisible(20, change))
+	assert.Equal(t, 2, h.runUntilVisible(20, change))
 }
 
 func TestEditWaitsForTheCheckOfItsObject(t *testing.T) {

@@ -10,7 +10,7 @@ func TestWorkerShedsTheReplicasAboveALoweredCapacity(t *testing.T) {
 		for _, otherCount := range []int64{14, 18} {
 			t.Run(fmt.Sprint(capacity, otherCount), func(t *testing.T) {
 				h := newHarness(t)
-				h.setFloor(1)
+				h.SetFloor(1)
 				lowered := h.registerWorker("lowered", "", 20*chunkSize, chunkSize)
 				h.fillWorker(lowered, 0, 2)
 				h.fillWorker(h.registerWorker("other", "", 20*chunkSize, chunkSize), 2, otherCount)

@@ -80,7 +80,9 @@ func TestDrainEndsWhileItsChunkIsEdited(t *testing.T) {
 			version := h.addChunks(1, workers)[0]
 			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
 			for range 100 / interval {
-				_, version = h.putEdit(version)
+				if version.Change == nil {
+					_, version = h.putEdit(version)
+				}
 				h.runCycles(interval)
 			}
 			assert.Zero(t, workers[0].Usage.UsedBytes)
@@ -176,9 +178,9 @@ func TestSuspensionEndsWithItsCause(t *testing.T) {
 	h.AddWorkers(3, 100*chunkSize)
 	change := h.putChunks(0, 1, chunkSize)
 	h.runCycles(2)
-	h.setFloor(4)
+	h.SetFloor(4)
 	h.runUntil(40, func() bool { return !change.Started })
-	h.setFloor(3)
+	h.SetFloor(3)
 	h.runUntilVisible(20, change)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
@@ -180,7 +181,7 @@ func (h *harness) submitRequest(request *pb.ChangeRequest) {
 
 // commitNumber makes the state take a number.
 func (h *harness) commitNumber() uint64 {
-	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: fmt.Sprint("dataset-", h.machine.State().Number())}))
+	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect(fmt.Sprint("unused-", h.machine.State().Number()))))
 	return h.machine.State().Number()
 }
 

@@ -89,7 +89,7 @@ func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T)
 	h.refuseForeignWorkers(2)
 	require.ErrorContains(t, h.core.CheckNotAwaitingRestore(h.now), "publish a chunk")
 	h.runFor(time.Minute) // The operator stops the refused workers, as the error instructs.
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	h.refuseForeignWorkers(10)
 	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
@@ -98,7 +98,7 @@ func TestLeftoverWorkerBlocksARebuiltClusterOnlyUntilItsFirstChunk(t *testing.T)
 
 func TestPublicationDoesNotHideAGatewayOfTheLostCluster(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream, "former", newForeignHello(false), h.now))
 	assert.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
@@ -112,7 +112,7 @@ func TestPublicationDoesNotHideAGatewayOfTheLostCluster(t *testing.T) {
 
 func TestUnusedNodesOfAnEmptyClusterJoinTheReturnedOne(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	hello := newForeignHello(true)
 	require.NoError(t, h.core.OpenWorkerStream(0, "worker", "worker", hello, h.now))
@@ -133,7 +133,7 @@ func TestOneForeignGatewayStopsChangesButOneWorkerDoesNot(t *testing.T) {
 
 func TestLeftoverGatewayDoesNotExcludeTheClustersOwnGateway(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
 	hello := newHello(0)
@@ -145,7 +145,7 @@ func TestLeftoverGatewayDoesNotExcludeTheClustersOwnGateway(t *testing.T) {
 
 func TestLeftoverGatewayDoesNotStopAClusterWithASilentGateway(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	h.reportFromGateway(gatewayStream, "gateway", 0)
 	h.runFor(time.Minute)
@@ -164,7 +164,7 @@ func TestPendingChangeIsNotPublishedWhileNodesAwaitARestore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 3)
-			h.submitChunkWithRoot(3, nil, trueRoot)
+			h.submitChunk(3, nil)
 			refuseNodes(h)
 			h.completeChunk()
 			for range 30 {

@@ -37,7 +37,7 @@ func TestWrongHashFailsAPatchedChangeAtOnce(t *testing.T) {
 func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 	for _, isOffered := range []bool{true, false} {
 		h := newHarness(t, 4)
-		h.submitChunkWithRoot(3, nil, trueRoot)
+		h.submitChunk(3, nil)
 		fingerprint := nodeprotocol.ComputeFingerprint(h.getVersion().ToSpec().GetSha256())
 		for _, worker := range h.workers {
 			if isOffered {
@@ -100,7 +100,7 @@ func TestCheckOfAPatchedObjectSuppliesItsRoot(t *testing.T) {
 
 func TestObjectThatARepairHasAvoidedIsChecked(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	h.workers[0].findings.SuspectObjects = []uint64{1, 99}
 	h.runFor(3 * time.Second)
@@ -122,7 +122,7 @@ func TestUpgradeChecksAnAdoptedObjectWithoutAnAdoptingHolder(t *testing.T) {
 // release leaves, which equals that of a download.
 func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	if holder := h.workers[0]; holderAdopts {
 		holder.session, holder.incarnation, holder.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}

@@ -15,7 +15,7 @@ import (
 // newServingHarness has three workers that hold the visible version 1.
 func newServingHarness(t *testing.T) *harness {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitChunk(3, nil)
 	h.completeChunk()
 	for _, worker := range h.workers {
 		worker.findings.Reset()

@@ -18,7 +18,7 @@ import (
 func TestCopiesThatReturnAfterALossAreListedAgain(t *testing.T) {
 	for _, lostCount := range []int{1, 3} {
 		h := newHarness(t, 3)
-		h.submitChunkWithRoot(3, nil, trueRoot)
+		h.submitChunk(3, nil)
 		h.completeChunk()
 		for _, worker := range h.workers[:lostCount] {
 			worker.findings.Reset()

@@ -23,6 +23,9 @@ const wrongHashMessage = "another SHA-256"
 
 var trueRoot, falseRoot = bytes.Repeat([]byte{1}, 32), bytes.Repeat([]byte{2}, 32)
 
+// publicationTime follows a decision: one tick for the archive, and one for the next cycle.
+const publicationTime = 100 * time.Millisecond
+
 // submitChunk submits version 1, and runs until it is assigned.
 func (h *harness) submitChunk(floor uint32, patch *pb.Patch) {
 	h.submitSpec(floor, &pb.ChunkSpec{Patch: patch, Root: hex.EncodeToString(trueRoot), Format: jsonLines})
@@ -49,7 +52,7 @@ func (h *harness) completeChunk() {
 		worker.findings.Complete = []uint64{1}
 	}
 	h.sendReports()
-	h.runFor(100 * time.Millisecond)
+	h.runFor(100*time.Millisecond + publicationTime)
 }
 
 // answerCheck answers the only running check.
@@ -111,7 +114,7 @@ func (h *harness) getChange() *pb.Change {
 // migrateWithFalseRoot runs until the object's size is checked.
 func migrateWithFalseRoot(t *testing.T) *harness {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, falseRoot)
+	h.submitSpec(3, &pb.ChunkSpec{Root: hex.EncodeToString(falseRoot), Format: jsonLines})
 	h.apply(placement.NewEffectCommand(catalog.NewSettingsEffect(map[string]string{"migrating": "true"})))
 	h.completeChunk()
 	h.runFor(2 * time.Second)

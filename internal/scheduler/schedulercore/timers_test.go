@@ -48,7 +48,7 @@ func (h *harness) repeatUntil(limit time.Duration, step func(*harness), isDone f
 // deleteChunk returns a function that reports whether worker 1 has been ordered to drop its copy.
 func (h *harness) deleteChunk() func() bool {
 	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Replace: []*pb.KeyRange{{End: 1}}})
-	h.runFor(100 * time.Millisecond)
+	h.runFor(100*time.Millisecond + publicationTime)
 	require.Equal(h.t, catalog.Replaced, h.getVersion().Phase)
 	return func() bool { return h.getVersion().FindReplica(h.getRecord(1)).State == placement.Dropping }
 }

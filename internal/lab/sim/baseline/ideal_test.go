@@ -80,7 +80,19 @@ func TestJoinMovesAboutTheFairShare(t *testing.T) {
 
 func TestCorrectionKeepsTheIdeal(t *testing.T) {
 	fixture, versions := newCatalog(t)
-	fixture.Start(versions[0].Change)
+	change := versions[0].Change
+	fixture.Start(change)
+	workers := fixture.AddWorkers(3, chunkCount*chunkSize)
+	for _, kind := range []pb.OperationKind{placement.OpAssign, placement.OpRecordComplete} {
+		var operations []*pb.Operation
+		for _, version := range versions {
+			for _, worker := range workers {
+				operations = append(operations, fixture.NewOperation(kind, version, worker))
+			}
+		}
+		fixture.RunCycle(operations...)
+	}
+	require.True(t, fixture.TryPublish(change))
 	members := buildMembers(100, 40_000)
 	before := computeIdeal(fixture, 1, members)
 	correction := fixture.Put(fixture.NewChunk(7, 8, chunkSize)).Adds[0]
