@@ -59,26 +59,37 @@ func (c *Client) downloadState(ctx context.Context, request *pb.BackupRequest, d
 	})
 }
 
-// Restore replaces the cluster's state by a backup, and returns the first number
-// of the new epoch. Changes made after the backup are lost.
-//
-// A restore is not idempotent, so it is sent once, to a scheduler that has just
-// answered. After a transport error, GetStatus shows whether it took effect.
-//
-// It refuses to replace another cluster that has datasets, and a backup whose objects it cannot find.
+// Restore is SubmitRestore, and waits for its changes. It returns a snapshot that includes them.
 func (c *Client) Restore(ctx context.Context, backup io.Reader) (uint64, error) {
 	return c.restoreBackup(ctx, backup, false)
 }
 
-// ForceRestore is Restore without those two refusals.
+// ForceRestore is Restore with isForced.
 func (c *Client) ForceRestore(ctx context.Context, backup io.Reader) (uint64, error) {
 	return c.restoreBackup(ctx, backup, true)
 }
 
 func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced bool) (uint64, error) {
+	response, err := c.SubmitRestore(ctx, backup, isForced)
+	snapshot := response.GetSnapshot()
+	for _, change := range response.GetChanges() {
+		if change, err = c.Wait(ctx, change.GetId(), nil); err != nil {
+			return 0, err
+		}
+		snapshot = max(snapshot, change.GetSnapshot())
+	}
+	return snapshot, err
+}
+
+// SubmitRestore returns each dataset to the chunks that it has in a backup of this cluster, by an
+// ordinary change. A backup of another cluster replaces this cluster instead.
+//
+// Unless isForced, it refuses to replace a cluster that has datasets, and a backup whose objects it cannot find.
+// It reads backup once, so it does not retry. It can be repeated after an error.
+func (c *Client) SubmitRestore(ctx context.Context, backup io.Reader, isForced bool) (*pb.RestoreResponse, error) {
 	status, err := c.GetStatus(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	message := &pb.RestoreRequest{ObservedClusterId: status.GetClusterId(), ObservedSnapshot: status.GetSnapshot()}
 	c.identifyRequest(message)
@@ -87,12 +98,12 @@ func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced b
 	addresses := c.schedulers.GetAll()
 	stream, err := c.newSchedulerService(addresses[int(c.schedulerIndex.Load())%len(addresses)]).Restore(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for buffer := make([]byte, restoreMessageBytes); ; {
 		length, err := backup.Read(buffer)
 		if err != nil && !errors.Is(err, io.EOF) {
-			return 0, fmt.Errorf("read the backup: %w", err)
+			return nil, fmt.Errorf("read the backup: %w", err)
 		}
 		// CloseAndReceive returns the reason for a failed Send.
 		if message.Data = buffer[:length]; length > 0 && stream.Send(message) != nil {
@@ -106,5 +117,8 @@ func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced b
 		}
 	}
 	response, err := stream.CloseAndReceive()
-	return response.GetSnapshot(), classifyError(err)
+	if response.GetReplacedCluster() && c.config.ClusterID == "" {
+		c.clusterID.Store(nil)
+	}
+	return response, classifyError(err)
 }

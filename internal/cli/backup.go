@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
-	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -94,7 +94,7 @@ func checkReplacement(path, replacementPath string) error {
 		return fmt.Errorf("%s is a backup of cluster %q, and this is cluster %q: restore it if the schedulers have lost their disks, or use another file or --force",
 			path, former.GetClusterId(), replacement.GetClusterId())
 	case !containsCommit(replacement, former.GetLastNumber()):
-		return fmt.Errorf("%s is a backup of snapshot %d, which the cluster, at snapshot %d, has lost or discarded in a restore: use another file or --force",
+		return fmt.Errorf("%s is a backup of snapshot %d, which the cluster, at snapshot %d, has lost: use another file or --force",
 			path, former.GetLastNumber(), replacement.GetLastNumber())
 	}
 	return nil
@@ -122,42 +122,58 @@ func readBackupHeader(path string) (*pb.CatalogHeader, error) {
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
-		Short: "Replace the cluster's state by a backup",
-		Long: `Replace the cluster's state by a backup. Changes made after the backup are lost, so
-deletions and publishers stay paused until 'chunksched resume deletions'.`,
+		Short: "Return the datasets to a backup, or fill a new cluster",
+		Long: `Return each dataset to the chunks that it has in a backup of this cluster, by an ordinary change that can be
+reverted. A dataset that the backup lacks is emptied. Settings and revocations stay as they are.
+
+A backup of another cluster replaces this cluster, with its settings and identities.`,
 		Example: "  chunksched restore cluster.backup",
 		Args:    requireArguments("FILE"),
 	}
-	isForced := command.Flags().Bool("force", false, "replace another cluster's datasets, and accept chunks that cannot be downloaded")
+	isForced := command.Flags().Bool("force", false, "replace another cluster's datasets, and continue although objects are missing")
+	flags := waitFlags{wait: true}
+	flags.bind(command)
 	return bindClientCommand(command, func(call invocation) error {
-		restoreBackup := call.client.Restore
-		if *isForced {
-			restoreBackup = call.client.ForceRestore
-		}
 		file, err := os.Open(call.arguments[0])
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		snapshot, err := restoreBackup(call.Context(), file)
+		var response *pb.RestoreResponse
+		changes, err := flags.produceChanges(call, func(ctx context.Context, _ *progressLine) (_ []*pb.Change, err error) {
+			response, err = call.client.SubmitRestore(ctx, file, *isForced)
+			return response.GetChanges(), err
+		})
 		if err != nil {
 			return err
 		}
-		warnOfWrongObjects(call)
-		return call.print(map[string]uint64{"snapshot": snapshot}, func(output table) {
-			output.addLine("restored as snapshot %d; deletions are paused until 'chunksched resume deletions'", snapshot)
-			output.addLine("publishers wait for that command too: run it after the restore has ended and you have repeated the later changes")
-		})
+		response.Changes = changes
+		for _, change := range changes {
+			response.Snapshot = max(response.Snapshot, change.Snapshot)
+		}
+		return printRestore(call, response)
 	})
 }
 
-// warnOfWrongObjects names the restored versions whose objects are missing. It
-// does not fail the command, because a restore must not be repeated.
-func warnOfWrongObjects(call invocation) {
-	status, err := call.client.GetStatus(call.Context())
-	if err != nil {
-		call.PrintErrf("warning: cannot check for missing objects: %v\n", err)
-	} else if len(status.WrongObjects) > 0 {
-		call.PrintErrf("warning: %s\n", describe.FormatWrongObjects(status.WrongObjects))
+func printRestore(call invocation, response *pb.RestoreResponse) error {
+	if response.MissingCount > 0 {
+		consequence := "whose keys were not restored"
+		if response.ReplacedCluster {
+			consequence = "whose reads fail unless a worker has a copy; 'chunksched status' lists them"
+		}
+		call.PrintErrf("warning: the origin lacks the object of %s, %s\n", formatCount(int(response.MissingCount), "chunk"), consequence)
 	}
+	return call.print(convertMessage(response), func(output table) {
+		isPending := false
+		for _, change := range response.Changes {
+			output.addLine("change %d of %s %s: %s", change.Id, change.Dataset, describeEffect(change), describeChangeState(change))
+			isPending = isPending || change.State == pb.ChangeState_CHANGE_STATE_PENDING
+		}
+		if !isPending {
+			output.addLine("restored as snapshot %d", response.Snapshot)
+		}
+		if response.ReplacedCluster {
+			output.addLine("the changes, settings and revocations that followed the backup are lost: repeat them")
+		}
+	})
 }

@@ -22,7 +22,7 @@ type waitFlags struct {
 }
 
 func (f *waitFlags) bind(command *cobra.Command) {
-	command.Flags().BoolVar(&f.wait, "wait", false, "return once the gateways serve the change, and print its snapshot number")
+	command.Flags().BoolVar(&f.wait, "wait", f.wait, "return once the gateways serve the change, and print its snapshot number")
 	command.Flags().DurationVar(&f.timeout, "timeout", 0, "fail after this `DURATION`, such as 10m; a submitted change continues (default: no limit)")
 }
 

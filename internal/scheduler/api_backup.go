@@ -4,14 +4,16 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
-	"net"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
+	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -46,15 +48,60 @@ func (s apiService) Backup(ctx context.Context, request *pb.BackupRequest, strea
 	return writer.Flush()
 }
 
-func (s apiService) Restore(context.Context, chunkschedv1connect.SchedulerServiceRestoreServerStream) (*pb.RestoreResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "restore is not yet implemented for command version 4")
+func (s apiService) Restore(ctx context.Context, stream chunkschedv1connect.SchedulerServiceRestoreServerStream) (*pb.RestoreResponse, error) {
+	if !s.restoreSlots.TryAcquire(1) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "another restore is in progress")
+	}
+	defer s.restoreSlots.Release(1)
+	// Until its second message is read, the call can be repeated on another leader.
+	if err := s.node.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	upload := &backupReader{stream: stream}
+	first := upload.receiveMessage()
+	if upload.err != nil {
+		return nil, upload.err
+	}
+	base, err := s.claimRestore(ctx, first)
+	if err != nil {
+		return nil, err
+	}
+	// The decoder reads the stream, so that the size of a valid backup needs no limit.
+	backup, err := migrate.DecodeBackup(upload)
+	if err != nil {
+		return nil, cmp.Or(upload.err, err)
+	}
+	call := &restoreCall{s.server, catalog.Rollback{Backup: backup, Base: base, Author: getCaller(ctx).Name}, upload.last.GetForce()}
+	restoreBackup := call.rollBackDatasets
+	if backup.ClusterID() != s.getClusterID() {
+		restoreBackup = call.replaceCluster
+	}
+	response, err := restoreBackup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.logger.Warn("restored a backup", "caller", getCaller(ctx).Name, "forced", call.isForced, "replaced_cluster", response.GetReplacedCluster())
+	return response, nil
 }
 
-// backupReader reads the messages of a restore, and keeps their data.
+// claimRestore admits only the first attempt of a restore, and returns the base of its changes.
+func (s *server) claimRestore(ctx context.Context, first *pb.RestoreRequest) (base uint64, err error) {
+	claim := rand.Text()
+	if firstClaim, err := s.claimCall(ctx, &pb.RestoreRequest{CallId: first.GetCallId()}, claim); err != nil {
+		return 0, err
+	} else if firstClaim != claim {
+		return 0, catalog.Errorf(catalog.AlreadyExists, "a restore with this call_id was attempted already: `change list` shows whether it took effect")
+	}
+	return readAsLeader(s, func(time.Duration) (uint64, error) {
+		return cmp.Or(first.GetObservedSnapshot(), s.machine.State().Number()), s.getCatalog().CheckClusterID(first.GetObservedClusterId())
+	})
+}
+
+// backupReader reads the messages of a restore.
 type backupReader struct {
-	stream chunkschedv1connect.SchedulerServiceRestoreServerStream
-	parts  net.Buffers
-	unread []byte
+	stream       chunkschedv1connect.SchedulerServiceRestoreServerStream
+	messageCount int
+	unread       []byte
 	// last is the empty message that ends the backup.
 	last *pb.RestoreRequest
 	err  error
@@ -77,13 +124,13 @@ func (r *backupReader) receiveMessage() *pb.RestoreRequest {
 	switch {
 	case errors.Is(err, io.EOF):
 		// A relay or client that fails can still close its stream cleanly.
-		r.err = connect.Errorf(connect.CodeInvalidArgument, "the backup was interrupted after %d messages: expected an empty message at its end", len(r.parts))
+		r.err = connect.Errorf(connect.CodeInvalidArgument, "the backup was interrupted after %d messages: expected an empty message at its end", r.messageCount)
 	case err != nil:
 		r.err = err
 	case len(message.GetData()) == 0:
 		r.last = message
 	default:
-		r.unread, r.parts = message.GetData(), append(r.parts, message.GetData())
+		r.unread, r.messageCount = message.GetData(), r.messageCount+1
 	}
 	return message
 }

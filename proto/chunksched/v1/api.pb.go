@@ -4293,12 +4293,12 @@ type RestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty in the last message, and in no other.
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// In the last message: replaces another cluster's catalog, and accepts chunks whose objects cannot be found.
+	// In the last message: replaces another cluster that has datasets, and continues although objects cannot be found.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// Required in the first message; see SchedulerService. A second attempt is refused.
 	CallId string `protobuf:"bytes,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	// In the first message: the cluster_id and snapshot of GetStatus. If set, the call is
-	// refused once another restore has followed that snapshot.
+	// In the first message: the cluster_id and snapshot of GetStatus. If they are set, another
+	// cluster refuses the call, and the snapshot is the base of its changes.
 	ObservedClusterId string `protobuf:"bytes,9,opt,name=observed_cluster_id,json=observedClusterId,proto3" json:"observed_cluster_id,omitempty"`
 	ObservedSnapshot  uint64 `protobuf:"varint,10,opt,name=observed_snapshot,json=observedSnapshot,proto3" json:"observed_snapshot,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -4371,8 +4371,15 @@ func (x *RestoreRequest) GetObservedSnapshot() uint64 {
 }
 
 type RestoreResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The current snapshot, in which the changes are still pending.
+	Snapshot uint64 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// For a backup of this cluster: one for each dataset whose chunks differ from the backup's.
+	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The backup was of another cluster, and has replaced this one.
+	ReplacedCluster bool `protobuf:"varint,3,opt,name=replaced_cluster,json=replacedCluster,proto3" json:"replaced_cluster,omitempty"`
+	// The chunks whose objects were not found. The changes leave their keys as they are.
+	MissingCount  uint32 `protobuf:"varint,4,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4410,6 +4417,27 @@ func (*RestoreResponse) Descriptor() ([]byte, []int) {
 func (x *RestoreResponse) GetSnapshot() uint64 {
 	if x != nil {
 		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *RestoreResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *RestoreResponse) GetReplacedCluster() bool {
+	if x != nil {
+		return x.ReplacedCluster
+	}
+	return false
+}
+
+func (x *RestoreResponse) GetMissingCount() uint32 {
+	if x != nil {
+		return x.MissingCount
 	}
 	return 0
 }
@@ -4755,9 +4783,12 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\acall_id\x18\b \x01(\tR\x06callId\x12.\n" +
 	"\x13observed_cluster_id\x18\t \x01(\tR\x11observedClusterId\x12+\n" +
 	"\x11observed_snapshot\x18\n" +
-	" \x01(\x04R\x10observedSnapshot\"-\n" +
+	" \x01(\x04R\x10observedSnapshot\"\xae\x01\n" +
 	"\x0fRestoreResponse\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot2\xc6\x12\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
+	"\achanges\x18\x02 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12)\n" +
+	"\x10replaced_cluster\x18\x03 \x01(\bR\x0freplacedCluster\x12#\n" +
+	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount2\xc6\x12\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
@@ -4927,65 +4958,66 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	79, // 39: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
 	79, // 40: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
 	79, // 41: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	0,  // 42: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 43: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 44: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 45: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	14, // 46: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	17, // 47: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	9,  // 48: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	11, // 49: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	19, // 50: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	21, // 51: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	23, // 52: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	26, // 53: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	28, // 54: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	30, // 55: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	32, // 56: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	36, // 57: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	38, // 58: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	45, // 59: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	47, // 60: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	51, // 61: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	53, // 62: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	55, // 63: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	57, // 64: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	59, // 65: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	61, // 66: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	63, // 67: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	65, // 68: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 69: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 70: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 71: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 72: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	15, // 73: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	18, // 74: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	10, // 75: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	12, // 76: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	20, // 77: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	22, // 78: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	24, // 79: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	27, // 80: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	29, // 81: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	31, // 82: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	33, // 83: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	37, // 84: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	39, // 85: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	46, // 86: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	48, // 87: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	52, // 88: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	54, // 89: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	56, // 90: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	58, // 91: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	60, // 92: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	62, // 93: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	64, // 94: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	66, // 95: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	69, // [69:96] is the sub-list for method output_type
-	42, // [42:69] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	69, // 42: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	0,  // 43: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 44: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 45: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 46: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	14, // 47: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	17, // 48: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	9,  // 49: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	11, // 50: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	19, // 51: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	21, // 52: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	23, // 53: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	26, // 54: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	28, // 55: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	30, // 56: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	32, // 57: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	36, // 58: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	38, // 59: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	45, // 60: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	47, // 61: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	51, // 62: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	53, // 63: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	55, // 64: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	57, // 65: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	59, // 66: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	61, // 67: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	63, // 68: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	65, // 69: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	1,  // 70: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 71: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 72: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 73: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	15, // 74: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	18, // 75: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	10, // 76: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	12, // 77: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	20, // 78: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	22, // 79: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	24, // 80: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	27, // 81: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	29, // 82: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	31, // 83: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	33, // 84: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	37, // 85: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	39, // 86: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	46, // 87: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	48, // 88: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	52, // 89: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	54, // 90: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	56, // 91: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	58, // 92: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	60, // 93: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	62, // 94: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	64, // 95: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	66, // 96: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	70, // [70:97] is the sub-list for method output_type
+	43, // [43:70] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }

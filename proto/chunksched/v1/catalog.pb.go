@@ -595,8 +595,8 @@ func (*CatalogEffect_BeginEpoch) isCatalogEffect_Effect() {}
 // Call identifies an API call across its attempts.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the caller's name and the call_id. Empty without one. The requests of
-	// submit_changes have their own keys.
+	// A hash of the caller's name and the call_id. Empty without one. Each request of a
+	// submission has its own key.
 	ReceiptKey  []byte `protobuf:"bytes,1,opt,name=receipt_key,json=receiptKey,proto3" json:"receipt_key,omitempty"`
 	RequestHash uint64 `protobuf:"fixed64,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// The name whose limit the call's receipts count toward. Administrative calls share the empty one.
@@ -604,11 +604,7 @@ type Call struct {
 	// If not empty, another cluster refuses the command.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// If not zero, the command is refused unless this is GetSettingsResponse.last_call.
-	PreviousCall uint64 `protobuf:"fixed64,5,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
-	// If the cluster has had no change yet, its change IDs start above this one.
-	ChangeIdOffset uint64 `protobuf:"varint,6,opt,name=change_id_offset,json=changeIdOffset,proto3" json:"change_id_offset,omitempty"`
-	// Set for a submission with elapsed_microseconds.
-	Beginning     *HistoryPosition `protobuf:"bytes,7,opt,name=beginning,proto3" json:"beginning,omitempty"`
+	PreviousCall  uint64 `protobuf:"fixed64,5,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,20 +672,6 @@ func (x *Call) GetPreviousCall() uint64 {
 		return x.PreviousCall
 	}
 	return 0
-}
-
-func (x *Call) GetChangeIdOffset() uint64 {
-	if x != nil {
-		return x.ChangeIdOffset
-	}
-	return 0
-}
-
-func (x *Call) GetBeginning() *HistoryPosition {
-	if x != nil {
-		return x.Beginning
-	}
-	return nil
 }
 
 // CallOutcome is the result of a call, or of one of its change requests.
@@ -865,8 +847,6 @@ type DeleteDataset struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Author string                 `protobuf:"bytes,2,opt,name=author,proto3" json:"author,omitempty"`
-	// If set, as in DeleteDatasetRequest.
-	PreviousDeletion *uint64 `protobuf:"varint,3,opt,name=previous_deletion,json=previousDeletion,proto3,oneof" json:"previous_deletion,omitempty"`
 	// As in DeleteDatasetRequest.
 	PreviousChange *uint64 `protobuf:"varint,10,opt,name=previous_change,json=previousChange,proto3,oneof" json:"previous_change,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -915,13 +895,6 @@ func (x *DeleteDataset) GetAuthor() string {
 		return x.Author
 	}
 	return ""
-}
-
-func (x *DeleteDataset) GetPreviousDeletion() uint64 {
-	if x != nil && x.PreviousDeletion != nil {
-		return *x.PreviousDeletion
-	}
-	return 0
 }
 
 func (x *DeleteDataset) GetPreviousChange() uint64 {
@@ -3056,7 +3029,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vbegin_epoch\x18\x16 \x01(\v2\x19.chunksched.v1.BeginEpochH\x00R\n" +
 	"beginEpoch\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
-	"\x06effect\"\x8c\x02\n" +
+	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
 	"\vreceipt_key\x18\x01 \x01(\fR\n" +
 	"receiptKey\x12!\n" +
@@ -3064,9 +3037,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12#\n" +
-	"\rprevious_call\x18\x05 \x01(\x06R\fpreviousCall\x12(\n" +
-	"\x10change_id_offset\x18\x06 \x01(\x04R\x0echangeIdOffset\x12<\n" +
-	"\tbeginning\x18\a \x01(\v2\x1e.chunksched.v1.HistoryPositionR\tbeginning\"\x93\x01\n" +
+	"\rprevious_call\x18\x05 \x01(\x06R\fpreviousCallJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x93\x01\n" +
 	"\vCallOutcome\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12\x18\n" +
@@ -3079,15 +3050,13 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x123\n" +
 	"\bsettings\x18\x02 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\" \n" +
 	"\bNameList\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xd1\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x83\x01\n" +
 	"\rDeleteDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06author\x18\x02 \x01(\tR\x06author\x126\n" +
-	"\x11previous_deletion\x18\x03 \x01(\x04B\x04\x88\xb5\x18\x03H\x00R\x10previousDeletion\x88\x01\x01\x122\n" +
+	"\x06author\x18\x02 \x01(\tR\x06author\x12,\n" +
 	"\x0fprevious_change\x18\n" +
-	" \x01(\x04B\x04\x88\xb5\x18\x03H\x01R\x0epreviousChange\x88\x01\x01B\x14\n" +
-	"\x12_previous_deletionB\x12\n" +
-	"\x10_previous_change\"Z\n" +
+	" \x01(\x04H\x00R\x0epreviousChange\x88\x01\x01B\x12\n" +
+	"\x10_previous_changeJ\x04\b\x03\x10\x04\"Z\n" +
 	"\x0eCollectUploads\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x124\n" +
 	"\x16older_than_nanoseconds\x18\x02 \x01(\x03R\x14olderThanNanoseconds\"6\n" +
@@ -3326,14 +3295,13 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*UpdateRoster)(nil),            // 32: chunksched.v1.UpdateRoster
 	(*Dataset)(nil),                 // 33: chunksched.v1.Dataset
 	(*Settings)(nil),                // 34: chunksched.v1.Settings
-	(*HistoryPosition)(nil),         // 35: chunksched.v1.HistoryPosition
-	(*Conflict)(nil),                // 36: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 37: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 38: chunksched.v1.ObjectState
-	(*Patch)(nil),                   // 39: chunksched.v1.Patch
-	(ChangePriority)(0),             // 40: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 41: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 42: chunksched.v1.Change
+	(*Conflict)(nil),                // 35: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 36: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 37: chunksched.v1.ObjectState
+	(*Patch)(nil),                   // 38: chunksched.v1.Patch
+	(ChangePriority)(0),             // 39: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 40: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 41: chunksched.v1.Change
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
@@ -3357,45 +3325,44 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	32, // 18: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 19: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
 	3,  // 20: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	35, // 21: chunksched.v1.Call.beginning:type_name -> chunksched.v1.HistoryPosition
-	36, // 22: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	34, // 23: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	25, // 24: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	23, // 25: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	37, // 26: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	28, // 27: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	37, // 28: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	38, // 29: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
-	20, // 30: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	22, // 31: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	23, // 32: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	24, // 33: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	25, // 34: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	28, // 35: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	29, // 36: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	30, // 37: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	34, // 38: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	31, // 39: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
-	17, // 40: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	21, // 41: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	33, // 42: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	37, // 43: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 44: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	39, // 45: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	38, // 46: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	40, // 47: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	41, // 48: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	41, // 49: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	42, // 50: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	41, // 51: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	23, // 52: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 53: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 54: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	35, // 21: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	34, // 22: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	25, // 23: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	23, // 24: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	36, // 25: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	28, // 26: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	36, // 27: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	37, // 28: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	20, // 29: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
+	22, // 30: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	23, // 31: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	24, // 32: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	25, // 33: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	28, // 34: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	29, // 35: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	30, // 36: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	34, // 37: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	31, // 38: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 39: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	21, // 40: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	33, // 41: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	36, // 42: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 43: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	38, // 44: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	37, // 45: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	39, // 46: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	40, // 47: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	40, // 48: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	41, // 49: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	40, // 50: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	23, // 51: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 52: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 53: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }

@@ -1259,9 +1259,6 @@ type ChangeRequest struct {
 	Supersede uint64 `protobuf:"varint,101,opt,name=supersede,proto3" json:"supersede,omitempty"`
 	// Leaves out each addition that has a conflict, and applies the others. Not valid with replace.
 	SkipConflicts bool `protobuf:"varint,102,opt,name=skip_conflicts,json=skipConflicts,proto3" json:"skip_conflicts,omitempty"`
-	// Ignored. Clients of earlier releases send them.
-	ImportKey  string `protobuf:"bytes,20,opt,name=import_key,json=importKey,proto3" json:"import_key,omitempty"`
-	ImportHash uint64 `protobuf:"fixed64,21,opt,name=import_hash,json=importHash,proto3" json:"import_hash,omitempty"`
 	// The formats of the additions were detected, and not stated by the publisher. The
 	// request is refused if one differs from the format of the dataset.
 	DetectedFormats bool `protobuf:"varint,22,opt,name=detected_formats,json=detectedFormats,proto3" json:"detected_formats,omitempty"`
@@ -1363,20 +1360,6 @@ func (x *ChangeRequest) GetSkipConflicts() bool {
 		return x.SkipConflicts
 	}
 	return false
-}
-
-func (x *ChangeRequest) GetImportKey() string {
-	if x != nil {
-		return x.ImportKey
-	}
-	return ""
-}
-
-func (x *ChangeRequest) GetImportHash() uint64 {
-	if x != nil {
-		return x.ImportHash
-	}
-	return 0
 }
 
 func (x *ChangeRequest) GetDetectedFormats() bool {
@@ -1810,77 +1793,6 @@ func (x *Conflict) GetRequiredBase() uint64 {
 	return 0
 }
 
-// HistoryPosition orders the beginning of an upload among changes and other uploads.
-type HistoryPosition struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last IDs that had been issued.
-	Change   uint64 `protobuf:"varint,1,opt,name=change,proto3" json:"change,omitempty"`
-	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// By a leader's wall clock. It orders two positions of which one has no sequence.
-	UnixMicroseconds int64 `protobuf:"varint,4,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *HistoryPosition) Reset() {
-	*x = HistoryPosition{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistoryPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistoryPosition) ProtoMessage() {}
-
-func (x *HistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistoryPosition.ProtoReflect.Descriptor instead.
-func (*HistoryPosition) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *HistoryPosition) GetChange() uint64 {
-	if x != nil {
-		return x.Change
-	}
-	return 0
-}
-
-func (x *HistoryPosition) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *HistoryPosition) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *HistoryPosition) GetUnixMicroseconds() int64 {
-	if x != nil {
-		return x.UnixMicroseconds
-	}
-	return 0
-}
-
 var file_chunksched_v1_types_proto_extTypes = []protoimpl.ExtensionInfo{
 	{
 		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
@@ -1983,7 +1895,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xdf\x05\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\x9f\x05\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -1991,11 +1903,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
 	"\bbased_on\x18d \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1c\n" +
 	"\tsupersede\x18e \x01(\x04R\tsupersede\x12%\n" +
-	"\x0eskip_conflicts\x18f \x01(\bR\rskipConflicts\x12#\n" +
-	"\n" +
-	"import_key\x18\x14 \x01(\tB\x04\x88\xb5\x18\x03R\timportKey\x12%\n" +
-	"\vimport_hash\x18\x15 \x01(\x06B\x04\x88\xb5\x18\x03R\n" +
-	"importHash\x12/\n" +
+	"\x0eskip_conflicts\x18f \x01(\bR\rskipConflicts\x12/\n" +
 	"\x10detected_formats\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0fdetectedFormats\x12+\n" +
 	"\x11expected_versions\x18\x05 \x03(\x04R\x10expectedVersions\x129\n" +
 	"\bpriority\x18\x06 \x01(\x0e2\x1d.chunksched.v1.ChangePriorityR\bpriority\x12\x14\n" +
@@ -2008,7 +1916,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"allowEmpty\x12)\n" +
 	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\x12'\n" +
 	"\fallow_shrink\x18\x17 \x01(\bB\x04\x88\xb5\x18\x03R\vallowShrinkB\v\n" +
-	"\t_based_on\"\xd1\a\n" +
+	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xd1\a\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x120\n" +
@@ -2050,12 +1958,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\x16\n" +
 	"\x06change\x18\x05 \x01(\x04R\x06change\x12\x16\n" +
 	"\x06author\x18\x06 \x01(\tR\x06author\x12#\n" +
-	"\rrequired_base\x18\a \x01(\x04R\frequiredBase\"\x8c\x01\n" +
-	"\x0fHistoryPosition\x12\x16\n" +
-	"\x06change\x18\x01 \x01(\x04R\x06change\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12+\n" +
-	"\x11unix_microseconds\x18\x04 \x01(\x03R\x10unixMicroseconds*{\n" +
+	"\rrequired_base\x18\a \x01(\x04R\frequiredBase*{\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
@@ -2131,7 +2034,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),                      // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),                      // 1: chunksched.v1.ObjectState
@@ -2153,13 +2056,12 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*ChangeRequest)(nil),                 // 17: chunksched.v1.ChangeRequest
 	(*Change)(nil),                        // 18: chunksched.v1.Change
 	(*Conflict)(nil),                      // 19: chunksched.v1.Conflict
-	(*HistoryPosition)(nil),               // 20: chunksched.v1.HistoryPosition
-	nil,                                   // 21: chunksched.v1.Settings.ValuesEntry
-	(*descriptorpb.FieldOptions)(nil),     // 22: google.protobuf.FieldOptions
-	(*descriptorpb.EnumValueOptions)(nil), // 23: google.protobuf.EnumValueOptions
+	nil,                                   // 20: chunksched.v1.Settings.ValuesEntry
+	(*descriptorpb.FieldOptions)(nil),     // 21: google.protobuf.FieldOptions
+	(*descriptorpb.EnumValueOptions)(nil), // 22: google.protobuf.EnumValueOptions
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	21, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	20, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	14, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
@@ -2174,8 +2076,8 @@ var file_chunksched_v1_types_proto_depIdxs = []int32{
 	10, // 12: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
 	8,  // 13: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
 	10, // 14: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	22, // 15: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
-	23, // 16: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
+	21, // 15: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
+	22, // 16: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -2196,7 +2098,7 @@ func file_chunksched_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 2,
 			NumServices:   0,
 		},
