@@ -69,7 +69,7 @@ func auditRandomFaults(t *testing.T, seed uint64) {
 	h := recordRun(t, seed, *roundCount)
 	encoded, result := saveHistory(t, h), checkHistory(h)
 	reportViolations(t, result)
-	expectedCases := []string{"refused reruns", "read rows complete", "read listing complete", "read bytes complete", "stale header", "P1 refusal", "P1 files", "P3 files"}
+	expectedCases := []string{"refused reruns", "read rows complete", "read listing complete", "read bytes complete", "stale header", "P1 refusal", "P13 lease", "P1 files", "P3 files"}
 	for _, style := range rawStyles {
 		expectedCases = append(expectedCases, "style "+style)
 	}

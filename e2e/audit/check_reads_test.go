@@ -80,7 +80,7 @@ func (c *checker) getLowerBounds(at time.Duration) (graceWindow, maxQuery time.D
 	return loweredGraceWindow, loweredMaxQuery
 }
 
-// checkStaleHeader requires the header once a higher snapshot has existed for the grace window.
+// checkStaleHeader requires the header, and the refusal of a query without allow_stale, once a higher snapshot has existed for the grace window.
 func (c *checker) checkStaleHeader(r *read) {
 	if r.IsStale {
 		c.counts["stale answers"]++
@@ -95,6 +95,9 @@ func (c *checker) checkStaleHeader(r *read) {
 	}
 	if supersededAt := c.Samples[index].End; r.Start > supersededAt+graceWindow {
 		c.checkRule("stale header", r.IsStale, "a higher snapshot existed at %s: %+v", supersededAt, r)
+		if r.RequiresLease {
+			c.checkRule("P13 lease", r.Status >= http.StatusBadRequest, "a query without allow_stale=true was answered, and a higher snapshot existed at %s: %+v", supersededAt, r)
+		}
 	}
 }
 
@@ -106,7 +109,7 @@ func (c *checker) checkProblem(r *read, chunks []chunk) {
 	case "range_gap":
 		c.checkRule("P6 gaps", !r.AllowGaps && hasGap(chunks, r), "no gap exists: %+v", r)
 	case "stale_snapshot":
-		c.checkRule("P1 refusal", r.IsStale && !c.isCovered(r), "a covered snapshot was refused: %+v", r)
+		c.checkRule("P1 refusal", r.RequiresLease && r.IsStale, "a query with allow_stale=true was refused: %+v", r)
 	case "chunk_unavailable":
 		c.checkAvailability(r, chunks)
 	case "version_expired", "unknown_version":

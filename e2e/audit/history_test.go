@@ -131,6 +131,8 @@ type read struct {
 	HeaderAt               time.Duration
 	Snapshot               uint64
 	IsStale, HasRetryAfter bool
+	// RequiresLease omits allow_stale=true from the request.
+	RequiresLease bool
 	// Status is zero without a response. Code and Detail are those of a problem document.
 	Status       int
 	Code, Detail string

@@ -48,6 +48,7 @@ var mutations = map[string]func(h *history){
 	"framing":       func(h *history) { findRead(h, readRows).FramingError = "unexpected bytes" },
 	"min_snapshot":  func(h *history) { findRead(h, readRows).MinSnapshot = 1 << 60 },
 	"restore epoch": func(h *history) { h.RestoredSnapshots[1] = h.RestoredSnapshots[0] },
+	"P13 lease":     func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale, r.RequiresLease = 1, true, true },
 	"stale header":  func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale = 1, false },
 	"wait": func(h *history) {
 		// The gateway has just reported the snapshot of the last sample, and the next one is said to be served.

@@ -37,6 +37,9 @@ func (c *cluster) newRequest(ctx context.Context, r *read, path string) *http.Re
 		method, body = http.MethodPost, formatParameters(r)
 	}
 	request, _ := http.NewRequestWithContext(ctx, method, findNode(c.gateways, r.Gateway).URL+path, strings.NewReader(body))
+	if !r.RequiresLease {
+		request.URL.RawQuery = strings.TrimPrefix(request.URL.RawQuery+"&allow_stale=true", "&")
+	}
 	if r.Kind == readBytes {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", r.From, r.To-1))
 	}
@@ -152,6 +155,7 @@ func (c *cluster) runReader(ctx context.Context, random *rand.Rand, kind string)
 			c.readRows(r, time.Duration(1+random.Int64N(int64(initialMaxQuery))))
 		case kind == readRows:
 			c.readRows(r, 0)
+			c.readRows(&read{Gateway: r.Gateway, From: r.From, To: r.From + 1, AllowGaps: true, RequiresLease: true}, 0)
 		case len(known) == 0 || random.IntN(5) == 0:
 			r.To = datasetKeys
 			c.readListing(r, random)

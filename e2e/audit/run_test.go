@@ -160,7 +160,7 @@ func (c *cluster) drainWorker(worker *node) {
 }
 
 // loseChangeBehindIsolatedGateway makes a change that the backup lacks, and waits until the
-// workers refuse the isolated gateway the old chunks. Deletions are paused, so they still hold them.
+// lease of the isolated gateway has expired. Deletions are paused, so the workers still hold the old chunks.
 func (c *cluster) loseChangeBehindIsolatedGateway(random *rand.Rand) {
 	gateway := c.gateways[0]
 	c.runCommand("pause deletions")
@@ -173,7 +173,7 @@ func (c *cluster) loseChangeBehindIsolatedGateway(random *rand.Rand) {
 		return p.Final.Snapshot
 	}
 	readGroup := func(minSnapshot uint64) *read {
-		r := &read{Gateway: gateway.Name, To: 1, MinSnapshot: minSnapshot}
+		r := &read{Gateway: gateway.Name, To: 1, MinSnapshot: minSnapshot, RequiresLease: true}
 		c.readRows(r, 0)
 		return r
 	}
@@ -182,7 +182,8 @@ func (c *cluster) loseChangeBehindIsolatedGateway(random *rand.Rand) {
 	c.recordFault(faultIsolate, []*node{gateway}, func() {
 		c.proxy.setBlocked(true)
 		publishGroup()
-		c.waitUntil("the isolated gateway is refused a replaced version", func() bool { return readGroup(0).Code == "stale_snapshot" })
+		sleepFor(c.ctx, initialGraceWindow+heartbeatInterval)
+		c.waitUntil("the isolated gateway refuses a query", func() bool { return readGroup(0).Code == "stale_snapshot" })
 		c.proxy.setBlocked(false)
 	})
 	for _, p := range changes {

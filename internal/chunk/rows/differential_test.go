@@ -82,7 +82,6 @@ func FuzzAnswersEqualTheModel(f *testing.F) {
 			answer, err := io.ReadAll(file.newVerifier(honest, from, to, 0))
 			require.NoError(t, err)
 			require.True(t, expected == string(answer), "proven rows [%d, %d) differ", from, to)
-			require.True(t, expected == file.readUnprovenRows(t, from, to), "unproven rows [%d, %d) differ", from, to)
 			for name, forged := range forgeAnswers(t, random, file, honest, from, to) {
 				answer, err := io.ReadAll(file.newVerifier(forged, from, to, 0))
 				require.True(t, strings.HasPrefix(expected, string(answer)), "%s: rows [%d, %d) are wrong", name, from, to)

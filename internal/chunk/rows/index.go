@@ -11,7 +11,6 @@ import (
 const (
 	// searchBufferSize covers the index interval of most chunks in one read.
 	searchBufferSize = 8 << 10
-	copyBufferSize   = 64 << 10
 )
 
 var searchBuffers = sync.Pool{New: func() any { return new([searchBufferSize]byte) }}
@@ -38,8 +37,7 @@ type Index struct {
 	End      Position
 	RowCount int64
 	LastKey  int64
-	// Normalized means that the file is exactly the concatenation of its rows,
-	// so a Span can be copied without WriteRows.
+	// Normalized means that the file is exactly the concatenation of its rows.
 	Normalized bool
 }
 
@@ -48,19 +46,6 @@ type Span struct{ Start, End Position }
 
 // Size returns the number of bytes in the rows of the span.
 func (s Span) Size() int64 { return s.End.RowOffset - s.Start.RowOffset }
-
-// Locate returns the rows of file with keys in [from, to).
-func (x *Index) Locate(file io.ReaderAt, from, to int64) (Span, error) {
-	if from >= to {
-		return Span{}, nil
-	}
-	start, err := x.findFirstRow(file, from)
-	if err != nil {
-		return Span{}, err
-	}
-	end, err := x.findFirstRow(file, to)
-	return Span{start, end}, err
-}
 
 // findFirstRow returns the position of the first row whose key is at least key.
 func (x *Index) findFirstRow(file io.ReaderAt, key int64) (Position, error) {
@@ -133,25 +118,6 @@ func (x *Index) bisectSpan(file io.ReaderAt, span Span, key int64, buffer []byte
 		}
 	}
 	return span, nil
-}
-
-// WriteRows writes the rows of span to output, without their first skip bytes.
-func WriteRows(output io.Writer, file io.ReaderAt, span Span, skip int64) error {
-	writer := bufio.NewWriterSize(output, int(min(copyBufferSize, span.Size())))
-	buffer := make([]byte, min(copyBufferSize, span.End.FileOffset-span.Start.FileOffset+1))
-	err := scanRows(file, span, buffer, func(_ Position, row []byte) (bool, error) {
-		if skip > int64(len(row)) {
-			skip -= int64(len(row)) + 1
-			return true, nil
-		}
-		_, _ = writer.Write(row[skip:]) // WriteByte returns the same error.
-		skip = 0
-		return true, writer.WriteByte('\n')
-	})
-	if err != nil {
-		return err
-	}
-	return writer.Flush()
 }
 
 // scanRows calls visit with each trimmed row of span, until it returns false or an error.

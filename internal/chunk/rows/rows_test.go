@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -82,23 +83,17 @@ func TestLongestLineIsReadable(t *testing.T) {
 	require.Len(t, row, rows.MaxLineSize)
 	index, err := rows.Validate(strings.NewReader(row), &pb.ChunkSpec{End: 2}, "")
 	require.NoError(t, err)
-	assert.Len(t, readRows(t, index, []byte(row), 0, 2, 0), rows.MaxLineSize+1)
+	assert.Len(t, readRows(t, index, []byte(row), 0, 2), rows.MaxLineSize+1)
 }
 
-func readRows(t require.TestingT, index *rows.Index, file []byte, from, to, skip int64) string {
-	span, err := index.Locate(bytes.NewReader(file), from, to)
+func readRows(t require.TestingT, index *rows.Index, data []byte, from, to int64) string {
+	var builder proof.Builder
+	_, _ = builder.Write(data)
+	root, tree := builder.Finish()
+	file := provenFile{data, tree, root, index}
+	answer, err := io.ReadAll(file.newVerifier(file.encodeAnswer(t, from, to, 0), from, to, 0))
 	require.NoError(t, err)
-	var output strings.Builder
-	require.NoError(t, rows.WriteRows(&output, bytes.NewReader(file), span, skip))
-	require.EqualValues(t, span.Size()-skip, output.Len())
-	if index.Normalized {
-		require.Equal(t, output.String(), string(file[span.Start.FileOffset+skip:span.End.FileOffset]))
-		window := index.FindWindow(from, to)
-		trimmed, err := index.TrimWindow(file[window.Start.FileOffset:window.End.FileOffset], from, to)
-		require.NoError(t, err)
-		require.Equal(t, string(file[span.Start.FileOffset:span.End.FileOffset]), string(trimmed))
-	}
-	return output.String()
+	return string(answer)
 }
 
 func TestRowsMatchLinearFilter(t *testing.T) {
@@ -106,6 +101,7 @@ func TestRowsMatchLinearFilter(t *testing.T) {
 		keys := rapid.SliceOfN(rapid.Int64Range(-20, 20), 0, 200).Draw(t, "keys")
 		slices.Sort(keys)
 		from, to := rapid.Int64Range(-22, 22).Draw(t, "from"), rapid.Int64Range(-22, 22).Draw(t, "to")
+		from, to = min(from, to), max(from, to)
 		lineEnds := []string{"\n"}
 		var file []byte
 		if !rapid.Bool().Draw(t, "isClean") {
@@ -133,8 +129,7 @@ func TestRowsMatchLinearFilter(t *testing.T) {
 		index, err := validator.Finish()
 		require.NoError(t, err)
 		require.Equal(t, all == string(file), index.Normalized)
-		skip := rapid.IntRange(0, len(expected)).Draw(t, "skip")
-		require.Equal(t, expected[skip:], readRows(t, index, file, from, to, int64(skip)))
+		require.Equal(t, expected, readRows(t, index, file, from, to))
 	})
 }
 
@@ -153,9 +148,8 @@ func TestReadErrorYieldsNoPartialRow(t *testing.T) {
 	require.NoError(t, err)
 	for cause, expected := range map[error]error{errors.ErrUnsupported: errors.ErrUnsupported, io.EOF: io.ErrUnexpectedEOF} {
 		truncated := failingReader{file[:19], cause}
-		_, err = index.Locate(truncated, 2, 100)
+		_, _, err = index.FindProofSpan(truncated, 2, 100, 0)
 		assert.ErrorIs(t, err, expected)
-		assert.ErrorIs(t, rows.WriteRows(io.Discard, truncated, rows.Span{End: index.End}, 0), expected)
 	}
 }
 
@@ -182,6 +176,6 @@ func FuzzValidator(f *testing.F) {
 				expected += line + "\n"
 			}
 		}
-		require.Equal(t, expected, readRows(t, index, file, from, math.MaxInt64, 0))
+		require.Equal(t, expected, readRows(t, index, file, from, math.MaxInt64))
 	})
 }

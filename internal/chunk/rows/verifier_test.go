@@ -2,6 +2,7 @@ package rows_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -53,11 +54,19 @@ func (f provenFile) newVerifier(encoding []byte, from, to, resumeOffset int64) *
 	return rows.NewVerifier(bytes.NewReader(encoding), rows.Query{Root: f.root, Size: int64(len(f.data)), From: from, To: to, ResumeOffset: resumeOffset})
 }
 
-func (f provenFile) readUnprovenRows(t require.TestingT, from, to int64) string {
+// filterRows is the reference, which uses no index.
+func (f provenFile) filterRows(t require.TestingT, from, to int64) string {
 	var output strings.Builder
-	span, err := f.index.Locate(bytes.NewReader(f.data), from, to)
-	require.NoError(t, err)
-	require.NoError(t, rows.WriteRows(&output, bytes.NewReader(f.data), span, 0))
+	for line := range bytes.Lines(bytes.TrimPrefix(f.data, []byte("\ufeff"))) {
+		if line = bytes.TrimSpace(line); len(line) == 0 {
+			continue
+		}
+		var row struct{ Key int64 }
+		require.NoError(t, json.Unmarshal(line, &row))
+		if row.Key >= from && row.Key < to {
+			output.WriteString(string(line) + "\n")
+		}
+	}
 	return output.String()
 }
 
@@ -73,7 +82,7 @@ func checkEverySpan(t *testing.T, file provenFile) {
 	secondRowEnd := int64(strings.Index(irregularFile, "\r\n") + 2)
 	for _, query := range []rows.Query{{To: 9}, {To: 1}, {From: 2, To: 4}, {From: 3, To: 6}, {From: 4, To: 4}, {From: 5, To: 8}, {From: 8, To: 9}, {From: 3, To: 6, ResumeOffset: secondRowEnd}} {
 		query.Root, query.Size = file.root, size
-		expected := file.readUnprovenRows(t, query.From, query.To)
+		expected := file.filterRows(t, query.From, query.To)
 		if query.ResumeOffset > 0 {
 			_, expected, _ = strings.Cut(expected, "\n")
 		}
@@ -129,7 +138,7 @@ func TestProvenRowsEqualUnprovenRowsAcrossResumes(t *testing.T) {
 				answer, resumeOffset = append(answer, part...), verifier.GetResumeOffset()
 			}
 		}
-		require.Equal(t, file.readUnprovenRows(t, from, to), string(answer))
+		require.Equal(t, file.filterRows(t, from, to), string(answer))
 	})
 }
 
@@ -140,7 +149,7 @@ func FuzzVerifier(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoding []byte, firstKey, keyCount uint8) {
 		from, to := int64(firstKey), int64(firstKey)+int64(keyCount)
-		expected := file.readUnprovenRows(t, from, to)
+		expected := file.filterRows(t, from, to)
 		answer, err := io.ReadAll(file.newVerifier(encoding, from, to, 0))
 		if err == nil {
 			require.Equal(t, expected, string(answer))

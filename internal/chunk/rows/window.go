@@ -23,16 +23,6 @@ func (x *Index) findEntry(key int64) int {
 	return sort.Search(len(x.Entries), func(i int) bool { return x.Entries[i].Key >= key })
 }
 
-// TrimWindow returns the rows with keys in [from, to), from whole rows of a normalized file.
-func (x *Index) TrimWindow(window []byte, from, to int64) ([]byte, error) {
-	start, err := bisectRows(window, x.KeyField, from)
-	if err != nil {
-		return nil, err
-	}
-	size, err := bisectRows(window[start:], x.KeyField, to)
-	return window[start : start+size], err
-}
-
 // bisectRows returns the offset of the first row whose key is at least key.
 func bisectRows(window []byte, keyField string, key int64) (int, error) {
 	low, high := 0, len(window)

@@ -85,7 +85,7 @@ func (c *Core) requestTest(id uint32, version uint64, now time.Duration) {
 	case entry == nil && len(c.testedWorkers) < maxSuspectedWorkers:
 		c.testedWorkers = append(c.testedWorkers, &testedWorker{id: id, version: version, startedAt: now, scoredAt: now})
 	case entry != nil && !entry.isRunning && c.findTestableChunk(id, entry.version) == nil:
-		entry.version, entry.isFailing = version, false
+		entry.version = version
 	}
 }
 

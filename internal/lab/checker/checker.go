@@ -1,4 +1,4 @@
-// Package checker checks a recorded history against the promises P1 to P11.
+// Package checker checks a recorded history against the promises P1 to P11, and P13.
 //
 // It imports no other package of this module, so a bug in the checked code
 // cannot hide itself. Every rule uses only bounds that the history proves, such
@@ -143,6 +143,7 @@ func (c *Checker) countViolations() {
 		"P9":  c.firstStateLoss != never,
 		"P10": observations["forgery_faults"] > 0 && c.result.Queries.Total > 0,
 		"P11": c.isProgressCheckable(),
+		"P13": hasSnapshots && observations["lease_queries"] > 0,
 	}
 	counts := map[string]int64{}
 	for _, at := range c.violationTimes {

@@ -29,6 +29,9 @@ var violatingHistories = []historyCase{
 	{"old snapshot not marked", ruleStaleNotMarked, func(h testHistory) {
 		h["old"] = &Event{Time: 32 * second, Served: &Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1}}
 	}},
+	{"answer without a lease", ruleExpiredLease, func(h testHistory) {
+		h["old"] = &Event{Time: 32 * second, Served: &Served{Gateway: "g2", Sent: 31 * second, Snapshot: 1, Stale: true, IsLeaseRequired: true}}
+	}},
 	{"two versions", ruleOverlap, func(h testHistory) { h["snap2"].Snapshot.Chunks[0].ReplacedAt = 0 }},
 	{"no version", ruleGap, func(h testHistory) { h["snap2"].Snapshot.Chunks = h["snap2"].Snapshot.Chunks[:1] }},
 	{"full snapshot omits a chunk", ruleGap, func(h testHistory) { h["snap2"].Snapshot.Full = true }},

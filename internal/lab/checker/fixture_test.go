@@ -59,7 +59,7 @@ func newValidHistory() testHistory {
 		"snap2":     {Time: 20 * second, Snapshot: &Snapshot{Number: 2, After: 19 * second, Chunks: []Chunk{newChunk(1, 0, 1, 2, "w1", "w2"), newChunk(3, 0, 2, 0, "w1", "w2")}}},
 		"scan3":     newScan(21*second, "w1", []uint64{3}, nil),
 		"query2":    newQuery(22*second, 2, 5, 15, 103, 102),
-		"listing":   {Time: 23 * second, Listing: &Listing{Served{"g", 23 * second, 2, false}, "d", 0, 10, []Chunk{newChunk(3, 0, 0, 0, "w2", "w1")}}},
+		"listing":   {Time: 23 * second, Listing: &Listing{Served{"g", 23 * second, 2, false, true}, "d", 0, 10, []Chunk{newChunk(3, 0, 0, 0, "w2", "w1")}}},
 		"answers":   {Time: 25 * second, Answers: &Answers{Gateway: "g", Dataset: "d", Values: []int64{int64(second), 10, 2, 0, 5, 103}}},
 		"probe":     {Time: 28 * second, Probe: &Probe{Worker: "w1", Version: 1, Snapshot: 1, Sent: 28 * second, Result: ProbeFound}},
 		"deletion":  newScan(50*second, "w1", nil, []uint64{1}),

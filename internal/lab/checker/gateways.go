@@ -12,6 +12,8 @@ type servedInterval struct {
 	firstReceived, lastSent Time
 	// lastSentFresh is lastSent of the responses without the stale mark.
 	lastSentFresh Time
+	// lastSentLeased is lastSent of those with IsLeaseRequired.
+	lastSentLeased Time
 }
 
 type gatewayState struct {
@@ -32,7 +34,10 @@ func (c *Checker) addServed(served Served, now Time) {
 	}
 	interval.firstReceived = min(interval.firstReceived, now)
 	interval.lastSent = max(interval.lastSent, served.Sent)
-	if !served.Stale {
+	if served.IsLeaseRequired {
+		c.result.Observations["lease_queries"]++
+		interval.lastSentLeased = max(interval.lastSentLeased, served.Sent)
+	} else if !served.Stale {
 		interval.lastSentFresh = max(interval.lastSentFresh, served.Sent)
 	}
 }
@@ -52,6 +57,9 @@ func (c *Checker) checkGateways() {
 			}
 			if number > c.getNewestNumber() {
 				c.report(ruleUnpublishedSnapshot, interval.firstReceived, "%s served snapshot %d, and the schedulers ended at %d", name, number, c.getNewestNumber())
+			}
+			if !c.isInGraceWindow(number, interval.lastSentLeased) {
+				c.report(ruleExpiredLease, interval.lastSentLeased, "%s answered a query without allow_stale from snapshot %d after its grace window", name, number)
 			}
 			if !c.isInGraceWindow(number, interval.lastSentFresh) {
 				c.report(ruleStaleNotMarked, interval.lastSentFresh, "%s served snapshot %d without the stale mark after its grace window", name, number)

@@ -157,6 +157,8 @@ type Served struct {
 	Sent     Time   `json:"sent"`
 	Snapshot uint64 `json:"snapshot"`
 	Stale    bool   `json:"stale,omitempty"`
+	// IsLeaseRequired means that a request without allow_stale=true succeeded.
+	IsLeaseRequired bool `json:"lease_required,omitempty"`
 }
 
 // Listing is a gateway's list of the chunks that overlap [From, To).

@@ -43,6 +43,7 @@ var (
 	ruleReorderedChange      = Rule{"P8", "reordered_change"}
 	ruleForgedAnswer         = Rule{"P10", "forged_answer"}
 	ruleFailureByForger      = Rule{"P10", "failure_by_forger"}
+	ruleExpiredLease         = Rule{"P13", "expired_lease"}
 	ruleStalledChange        = Rule{"P11", "stalled_change"}
 	ruleStalledRepair        = Rule{"P11", "stalled_repair"}
 	ruleStalledDrain         = Rule{"P11", "stalled_drain"}
@@ -52,7 +53,7 @@ var (
 )
 
 // Promises names the promises in order.
-var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11"}
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P13"}
 
 // Example is one violation or avoidable failure.
 type Example struct {

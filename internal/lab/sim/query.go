@@ -102,8 +102,9 @@ func (m *loadModel) startQuery(isLong bool) {
 func (q *query) pinSnapshot() {
 	s, view := q.s, q.gateway.gateway.View()
 	q.snapshot, q.isStale, q.isCovered = view.Snapshot, view.IsStale(q.gateway.readClock()), s.checker.isCovered(view.Snapshot.Number())
+	// Every sampled query has allow_stale=true. One without it would start unless isStale is set.
 	if !q.isStale && !q.isCovered {
-		s.checker.addViolation("P6", "%s does not mark snapshot %d stale, which was not the newest within the grace window", q.gateway.host.name, q.snapshot.Number())
+		s.checker.addViolation("P13", "%s holds a lease on snapshot %d, which was not the newest within the grace window", q.gateway.host.name, q.snapshot.Number())
 	}
 	from := q.from
 	q.chunks = nil

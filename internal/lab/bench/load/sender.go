@@ -70,7 +70,7 @@ func (s *sender) send(ctx context.Context, next request) {
 
 func (s *sender) buildTarget(resource string) string {
 	return s.url.EscapedPath() + "/v1/datasets/" + url.PathEscape(s.query.Dataset) + "/" + resource +
-		"?from=" + strconv.FormatInt(s.query.From, 10) + "&to=" + strconv.FormatInt(s.query.To, 10)
+		"?allow_stale=true&from=" + strconv.FormatInt(s.query.From, 10) + "&to=" + strconv.FormatInt(s.query.To, 10)
 }
 
 // readAnswer returns an explicit failure, and stores wrong bytes in the query.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 )
 
@@ -18,11 +19,12 @@ const watchRetryDelay = 20 * time.Millisecond
 func (g *Generator) WatchSnapshots(ctx context.Context) {
 	var group sync.WaitGroup
 	for index, client := range g.clients {
+		group.Go(func() { client.pollLease(ctx) })
 		group.Go(func() {
 			watcher := &connection{gatewayClient: client}
 			defer watcher.close()
 			for minimum := uint64(0); ctx.Err() == nil; {
-				if served, err := watcher.fetchSnapshot(ctx, minimum); err == nil {
+				if served, err := watcher.fetchSnapshot(ctx, fmt.Sprint("?allow_stale=true&min_snapshot=", minimum)); err == nil {
 					g.config.Log.Record(checker.Event{Served: &served})
 					g.config.OnSnapshot(index, served.Snapshot)
 					minimum = served.Snapshot + 1
@@ -39,11 +41,23 @@ func (g *Generator) WatchSnapshots(ctx context.Context) {
 	group.Wait()
 }
 
-func (c *connection) fetchSnapshot(ctx context.Context, minimum uint64) (served checker.Served, err error) {
-	target := fmt.Sprintf("%s/v1/datasets?min_snapshot=%d", c.url.EscapedPath(), minimum)
+func (c *connection) fetchSnapshot(ctx context.Context, parameters string) (served checker.Served, err error) {
+	target := c.url.EscapedPath() + "/v1/datasets" + parameters
 	body, err := c.get(ctx, target, "", time.Now().Add(c.config.Scenario.Queries.Timeout), &served)
 	if err == nil {
 		_, err = io.Copy(io.Discard, body)
 	}
 	return served, err
+}
+
+// pollLease sends the only queries without allow_stale=true, whose answers P13 covers, until ctx ends.
+func (c *gatewayClient) pollLease(ctx context.Context) {
+	poller := &connection{gatewayClient: c}
+	defer poller.close()
+	for range ctxtime.Tick(ctx, c.config.Scenario.Settings.HeartbeatInterval/2) {
+		if served, err := poller.fetchSnapshot(ctx, ""); err == nil {
+			served.IsLeaseRequired = true
+			c.config.Log.Record(checker.Event{Served: &served})
+		}
+	}
 }
