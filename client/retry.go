@@ -51,7 +51,8 @@ var ErrResponseTooLarge = errors.New("the call may have taken effect, but its re
 // pending change, or that its ExpectedVersions are wrong. The same request should not be retried.
 var ErrConflict = errors.New("conflict with another change")
 
-// RefusalError is a scheduler's final answer to a request. Nothing was changed.
+// RefusalError is a scheduler's final answer to a request. Nothing was changed, unless the
+// message says that the call has taken effect and is not yet durable.
 type RefusalError struct {
 	Code    connect.Code
 	Message string

@@ -110,7 +110,8 @@ func TestOpaqueChunkWaitsForTheFormatOfTheFirstChunk(t *testing.T) {
 	w.writeFile("first.csv", manifestHeader+w.storeObject(dev, "first", 1000, 100_000, rows))
 	w.runCommand("chunk import events first.csv")
 	w.writeFile("page", "<html>404</html>")
-	assert.Contains(t, w.runFailingCommand("chunk put events page --range 100:200 --wait --timeout 30s"), `has the format opaque, and dataset "events" has jsonl`)
+	// The detection of the first format can precede the client's check, the submission, or the detection of the second.
+	assert.Regexp(t, w.runFailingCommand("chunk put events page --range 100:200 --wait --timeout 30s"), `has the format jsonl|line 1: invalid JSON|has the format opaque, and dataset "events" has jsonl`)
 	w.putChunk(200, 300, 0)
 }
 
@@ -138,7 +139,8 @@ func TestReleasedClientShrinksAChunkOnlyWithForce(t *testing.T) {
 		w.runCommand("dataset create events-%s --replicas 1", commit)
 		release.runCommand("chunk put events-%s whole.jsonl --range 0:100 --wait", commit)
 		release.runCommand("chunk put events-%s corrected.jsonl --range 0:100 --force --wait", commit)
-		assert.Contains(t, release.runFailingCommand("chunk put events-%s truncated.jsonl --range 0:100", commit), "--force in an earlier release")
+		current := runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events-%s", commit).Chunks[0]
+		assert.Contains(t, release.runFailingCommand("chunk put events-%s truncated.jsonl --range 0:100 --expect %d", commit, current.Version), "--force in an earlier release")
 		release.runCommand("chunk put events-%s truncated.jsonl --range 0:100 --force --wait", commit)
 	}
 }

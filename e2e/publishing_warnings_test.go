@@ -20,7 +20,7 @@ func TestPutWarnsOfLikelyMistakes(t *testing.T) {
 	}
 	for _, step := range []struct{ arguments, content, expectedWarning string }{
 		{"events --range 0:100", buildRows(0, 100, 0), "^$"},
-		{"events --range 0:10 --replace 0:100", buildRows(0, 10, 0), "^$"},
+		{"events --range 0:10 --replace 0:100 --force", buildRows(0, 10, 0), "^$"},
 		{"trades --range 0:100", formattest.BuildParquet(t, 0, 100), "^$"},
 		{"pages --range 0:100", "<html>", "gets the format opaque"},
 		{"images --range 0:100", "GIF89a", "^$"},

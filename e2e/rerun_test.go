@@ -187,6 +187,19 @@ func TestPendingChangeIsSharedOrSupersededAndStaysCancelled(t *testing.T) {
 	w.requireRecords(record{0, 2})
 }
 
+func TestRegroupedImportWaitsForThePendingChangesThatItShares(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "cycle=100ms")
+	w.runCommand("pause downloads")
+	w.writeFile("job.csv", w.buildManifest(dev, record{100, 0}, record{200, 0}))
+	w.runCommand("chunk import events job.csv --atomic")
+	assert.Contains(t, w.runCommand("chunk import events job.csv"), "shares 2 with pending changes")
+	assert.Contains(t, w.runFailingCommand("chunk import events job.csv --wait --timeout 2s"), "timed out")
+	w.runCommand("resume downloads")
+	w.runCommand("chunk import events job.csv --wait")
+	w.requireRecords(record{0, 0}, record{100, 0}, record{200, 0})
+}
+
 func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1")

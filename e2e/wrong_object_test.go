@@ -26,7 +26,7 @@ func TestWrongObjectIsBypassedReportedAndRepaired(t *testing.T) {
 			w.runCommand("dataset create events --replicas 2")
 			putContent(formattest.BuildRandomRows(0, 1000, 0), "")
 			basePath, edited := getObjectPath(), formattest.BuildRandomRows(0, 10, 1)+formattest.BuildRandomRows(10, 1000, 0)
-			putContent(edited, "--idempotency-key edit")
+			putContent(edited, "--idempotency-key edit --based-on "+w.getBase())
 			require.NoError(t, os.Remove(w.getPath(getObjectPath())))
 			w.writeFile(getObjectPath(), strings.Repeat("x", len(edited)))
 

@@ -123,10 +123,6 @@ func (c *checker) checkChanges() {
 // hasConflict reports whether another change of the keys was decided after the base of refused, or may have been pending.
 func (c *checker) hasConflict(refused *submission) bool {
 	return slices.ContainsFunc(c.Submissions, func(other *submission) bool {
-		if other.Final.ID != 0 && other.Final.ID == refused.Supersedes {
-			// Only a pending change that is not yet decided can be superseded.
-			return true
-		}
 		overlaps := other != refused && other.From < refused.To && refused.From < other.To && other.Wait.Start <= refused.AnsweredAt
 		mayHaveBeenPending := other.Final.State == stateFailed && (other.FailedAt == 0 || other.FailedAt >= refused.Wait.Start)
 		return overlaps && (other.Final.Snapshot > refused.Base || mayHaveBeenPending)

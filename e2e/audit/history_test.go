@@ -74,8 +74,8 @@ type submission struct {
 	// From and To bound the keys that it replaces.
 	From, To int64
 	Adds     []chunk
-	// Base is the snapshot that the publisher read first, and Supersedes the change that it cancels.
-	Base, Supersedes        uint64
+	// Base is the snapshot that the publisher read first.
+	Base                    uint64
 	IsReplace, HasWrongHash bool
 	// IsAmbiguous means that an attempt had no definite answer.
 	IsAmbiguous, IsRefused, IsCancelled bool

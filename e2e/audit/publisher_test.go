@@ -143,7 +143,7 @@ func (c *cluster) runPublisher(ctx context.Context, random *rand.Rand) {
 			continue
 		case 1:
 			successor := c.prepareGroup(random, from/groupKeys*groupKeys, false)
-			successor.Supersedes, successor.request["supersede"] = id, id
+			successor.request["supersede"] = id
 			c.submitChange(successor, time.Second)
 		case 2:
 			wait = c.waitWithCLI

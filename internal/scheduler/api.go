@@ -190,7 +190,15 @@ func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest)
 func (s apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
 	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: getCaller(ctx).Name, PreviousChange: request.PreviousChange}
 	outcome, err := s.commitCall(ctx, request, &pb.CatalogEffect{Effect: &pb.CatalogEffect_DeleteDataset{DeleteDataset: deletion}})
-	return &pb.DeleteDatasetResponse{Change: outcome.Change}, err
+	if err != nil {
+		return nil, err
+	}
+	isPending := func(change *pb.Change) bool { return change.GetState() == pb.ChangeState_CHANGE_STATE_PENDING }
+	change, err := s.watchChange(ctx, &pb.GetChangeRequest{Id: outcome.Change.GetId()}, maxChangeWait, isPending)
+	if err == nil && isPending(change) {
+		err = catalog.Errorf(catalog.Unavailable, "the deletion is committed as change %d, which is not visible yet", change.GetId())
+	}
+	return &pb.DeleteDatasetResponse{Change: change}, err
 }
 
 func (s apiService) ListChunks(ctx context.Context, request *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {

@@ -164,7 +164,13 @@ func (s apiService) getChange(ctx context.Context, clusterID string, id uint64, 
 }
 
 func (s apiService) GetChange(ctx context.Context, request *pb.GetChangeRequest) (*pb.GetChangeResponse, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, min(time.Duration(request.GetWaitMilliseconds())*time.Millisecond, maxChangeWait))
+	change, err := s.watchChange(ctx, request, min(time.Duration(request.GetWaitMilliseconds())*time.Millisecond, maxChangeWait), isUnserved)
+	return &pb.GetChangeResponse{Change: change}, err
+}
+
+// watchChange returns the status of a change once isAwaited is false for it, or after timeout.
+func (s apiService) watchChange(ctx context.Context, request *pb.GetChangeRequest, timeout time.Duration, isAwaited func(*pb.Change) bool) (*pb.Change, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var progress <-chan struct{}
 	read := func(now time.Duration) (*pb.Change, error) {
@@ -181,10 +187,10 @@ func (s apiService) GetChange(ctx context.Context, request *pb.GetChangeRequest)
 		}
 		change, err = readAsLeader(s.server, read)
 	}
-	return &pb.GetChangeResponse{Change: change}, err
+	return change, err
 }
 
-func isAwaited(change *pb.Change) bool {
+func isUnserved(change *pb.Change) bool {
 	return change.GetState() == pb.ChangeState_CHANGE_STATE_PENDING || change.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.GetServed()
 }
 
@@ -206,7 +212,7 @@ func (s apiService) ListChanges(ctx context.Context, request *pb.ListChangesRequ
 func (s *server) listOldestChanges(request *pb.ListChangesRequest, isAllowed func(dataset string) bool, now time.Duration) (*pb.ListChangesResponse, error) {
 	const maxLimit = 100
 	if dataset := request.GetDataset(); dataset != "" {
-		if _, err := s.machine.State().Catalog().RequireDataset(dataset); err != nil {
+		if _, err := s.getCatalog().RequireDataset(dataset); err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -48,7 +49,7 @@ func TestLateCollectionDeletesNoLaterUpload(t *testing.T) {
 		upload, err := f.follower.admin.CreateUpload(ctx, &pb.CreateUploadRequest{Dataset: "blocks", Size: size, Sha256: digest})
 		require.NoError(t, err)
 		require.Equal(t, http.StatusCreated, sendRequest(http.MethodPut, upload.Parts[0].PutUrl, contents))
-		change := f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Add: []*pb.ChunkSpec{{End: 1, Url: upload.Url, Size: size, Sha256: digest}}})
+		change := f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Force: true, Add: []*pb.ChunkSpec{{End: 1, Url: upload.Url, Size: size, Sha256: digest}}})
 		f.requireSuccess("CancelChange", fmt.Sprintf(`{"id": %d}`, change.Id))
 		return upload.Url
 	}
@@ -85,10 +86,6 @@ func TestRerunOfAPutThatTheOriginFailedKeepsALaterCorrection(t *testing.T) {
 		rerun := f.buildChange("blocks", start, 1)
 		rerun.Add[0].Size, rerun.Add[0].Sha256 = object.Size, fmt.Sprintf("%x", sha256.Sum256([]byte(row)))
 		_, err = f.follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: rerun})
-		if isDryRun {
-			assert.NoError(t, err)
-		} else {
-			assert.ErrorContains(t, err, "outdated")
-		}
+		assertCode(t, connect.CodeFailedPrecondition, err, "pending change")
 	}
 }

@@ -56,7 +56,7 @@ func TestSubmitThroughFollower(t *testing.T) {
 	require.Len(t, batch.Results, 4)
 	assert.Contains(t, batch.Results[0].Error, "origin.invalid")
 	assert.EqualValues(t, 6000, batch.Results[1].Change.GetAddedCount())
-	assert.Contains(t, batch.Results[2].Error, "chunk 1:5 overlaps")
+	assert.Equal(t, first.Id, batch.Results[2].Conflict.GetChange())
 	assert.EqualValues(t, 1, batch.Results[3].Change.GetAddedCount())
 
 	waited, err := follower.admin.GetChange(ctx, &pb.GetChangeRequest{Id: first.Id, WaitMilliseconds: 100})

@@ -74,7 +74,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
 			"ListDatasets", "CreateUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",
-			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL",
+			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL", "GetSnapshot",
 		},
 	}
 	for _, method := range listMethods(pb.File_chunksched_v1_api_proto) {
@@ -207,7 +207,7 @@ func TestRecoveringSchedulerServesNothing(t *testing.T) {
 	c.launchMember(m)
 	anonymous := c.newAnonymousClient(m)
 	_, err := m.admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
-	assertCode(t, connect.CodeUnavailable, err, "recovering")
+	assertCode(t, connect.CodeUnavailable, err, "is not ready")
 	_, err = api.NewIdentityServiceClient(httpserver.NewConnectClient(anonymous, m.address)).Join(t.Context(), &pb.JoinRequest{Token: c.pki.CreateToken(pki.RoleWorker, "worker")})
 	assertCode(t, connect.CodeUnavailable, err, "recovering")
 	assertCode(t, connect.CodeUnavailable, drainStream(c.openGatewayStream(m, "gateway", nil).Receive), "recovering")

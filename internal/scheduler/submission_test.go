@@ -1,9 +1,12 @@
 package scheduler_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -97,7 +100,7 @@ func TestBatchOfWideRangesIsAnsweredInOrder(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, response.Results, len(batch))
 		for results := range slices.Chunk(response.Results, 3) {
-			assert.Contains(t, results[0].Error, "expected to replace")
+			assert.Contains(t, results[0].Error, "pending change 1")
 			assert.Contains(t, results[1].Error, "outside the configured origins")
 			assert.Positive(t, results[2].Change.GetAddedCount())
 		}
@@ -105,41 +108,94 @@ func TestBatchOfWideRangesIsAnsweredInOrder(t *testing.T) {
 	assert.EqualValues(t, 4, f.getStatus().PendingChanges)
 }
 
-func TestSchedulerRefusesAReplacementUnderHalfTheSize(t *testing.T) {
-	f := newCallFixture(t)
-	change := f.buildChange("blocks", 0, 1)
-	change.Add[0].Size = 1000
-	f.submitChange(f.follower, change)
-	change.Add[0].Size, change.Add[0].Sha256, change.Add[0].Url = 100, strings.Repeat("a", 64), f.originURL+"/truncated"
-	_, err := f.follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: change})
-	require.Error(t, err, "a tenth replaced the chunk")
-}
-
-func TestEachCallerCanStateThatAShrinkIsIntended(t *testing.T) {
+func TestReplacementUnderHalfTheSizeMustBeStated(t *testing.T) {
 	f, ctx := newCallFixture(t), t.Context()
-	publisher, size := f.openClient(), int64(1e9)
+	f.startWorker(f.follower.address, "worker")
+	publisher, size := f.openClient(), 1_000_000
 	buildSmallerChunks := func() []*pb.ChunkSpec {
 		size /= 10
-		chunks := f.buildChange("blocks", 0, 2).Add
+		chunks, object := f.buildChange("blocks", 0, 2).Add, strings.Repeat("x", size)
+		f.writeObject(fmt.Sprint(size), object)
 		for _, chunk := range chunks {
-			chunk.Size, chunk.Sha256 = size, fmt.Sprintf("%064d", size)
+			chunk.Url, chunk.Size, chunk.Sha256 = fmt.Sprint(f.originURL, "/", size), int64(size), fmt.Sprintf("%x", sha256.Sum256([]byte(object)))
 		}
 		return chunks
 	}
-	f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Add: buildSmallerChunks()})
+	requireServed := func(change *pb.Change, err error) {
+		require.NoError(t, err)
+		_, err = publisher.Wait(f.newStreamContext(), change.Id, nil)
+		require.NoError(t, err)
+	}
+	requireServed(publisher.Submit(ctx, "blocks", buildSmallerChunks(), client.ChangeOptions{}))
 
 	chunks := buildSmallerChunks()
-	for _, options := range []client.ChangeOptions{{}, {DryRun: true}, {Force: true}, {AllowEmpty: true}} {
+	for _, options := range []client.ChangeOptions{{ExpectedVersions: []uint64{1, 2}}, {Force: true, DryRun: true}, {Force: true}, {Force: true, AllowEmpty: true}} {
 		_, err := publisher.Submit(ctx, "blocks", chunks, options)
 		require.ErrorIs(t, err, client.ErrShrink, "%+v", options)
 	}
-	_, err := publisher.Submit(ctx, "blocks", chunks, client.ChangeOptions{AllowShrink: true})
+	intended := client.ChangeOptions{Force: true, AllowShrink: true}
+	requireServed(publisher.Submit(ctx, "blocks", chunks, intended))
+	changes, err := publisher.Import(ctx, "blocks", buildSmallerChunks(), client.ImportOptions{ChangeOptions: intended})
 	require.NoError(t, err)
-	_, err = publisher.Import(ctx, "blocks", buildSmallerChunks(), client.ImportOptions{ChangeOptions: client.ChangeOptions{AllowShrink: true}})
-	require.NoError(t, err)
-	for _, change := range []*pb.ChangeRequest{{AllowShrink: true}, {Force: true}} {
-		change.Dataset, change.Add = "blocks", buildSmallerChunks()
-		_, err = f.follower.admin.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: change})
-		require.NoError(t, err)
+	for _, change := range changes {
+		requireServed(change, nil)
 	}
+	// A client that sends no call ID has no other way to state it.
+	requireServed(f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Add: buildSmallerChunks(), Force: true}), nil)
+}
+
+func TestRequestsThatInvalidateEachOtherAreResolvedAgain(t *testing.T) {
+	f := newCallFixture(t)
+	// The follower resolves the larger batch itself.
+	for start, chunkCount := range map[int64]int64{0: 1, 10: 100} {
+		var batch []*pb.ChangeRequest
+		for index := range int64(40) {
+			batch = append(batch, f.buildChange("blocks", start, chunkCount+index%2))
+		}
+		response, err := f.follower.admin.SubmitChanges(t.Context(), &pb.SubmitChangesRequest{CallId: fmt.Sprint(start), Changes: batch})
+		require.NoError(t, err)
+		firstID := response.Results[0].Change.GetId()
+		require.NotZero(t, firstID)
+		for pair := range slices.Chunk(response.Results, 2) {
+			assert.Equal(t, firstID, pair[0].Change.GetId())
+			assert.Equal(t, firstID, pair[1].Conflict.GetChange())
+		}
+	}
+}
+
+func TestOneOfConcurrentWritersOfARangeSucceeds(t *testing.T) {
+	f := newCallFixture(t)
+	publisher := f.openClient()
+	var successCount atomic.Int32
+	var writers sync.WaitGroup
+	for chunkCount := range int64(16) {
+		writers.Go(func() {
+			if _, err := publisher.Submit(t.Context(), "blocks", f.buildChange("blocks", 0, 1+chunkCount).Add, client.ChangeOptions{}); err == nil {
+				successCount.Add(1)
+			} else {
+				assert.ErrorIs(t, err, client.ErrConflict)
+			}
+		})
+	}
+	writers.Wait()
+	assert.EqualValues(t, 1, successCount.Load())
+}
+
+// The correction follows the last call before the submission, and a restart of all schedulers follows the correction.
+func TestSubmissionInTransitKeepsACorrection(t *testing.T) {
+	f := newCallFixture(t)
+	f.startWorker(f.follower.address, "worker")
+	base, err := f.openClient().GetSnapshot(t.Context())
+	require.NoError(t, err)
+	correction := f.waitForEnd(f.follower, f.writeRowObject(0))
+	requireConflicts := func(callID string) {
+		for _, delayed := range []*pb.ChangeRequest{f.buildChange("blocks", 0, 1), {Dataset: "blocks", Replace: []*pb.KeyRange{{End: 1}}}} {
+			delayed.BasedOn, delayed.Force = &base, true
+			_, err := f.follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{CallId: callID, Change: delayed})
+			assertCode(t, connect.CodeFailedPrecondition, err, fmt.Sprint("--based-on ", correction.Snapshot))
+		}
+	}
+	requireConflicts("before")
+	f.restartWithOrigin(f.originURL)
+	requireConflicts("after")
 }

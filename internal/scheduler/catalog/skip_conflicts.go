@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 )
@@ -49,7 +50,8 @@ func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
 		} else if err == nil {
 			err = r.checkStamps(compared)
 		}
-		if err != nil {
+		// A mistake other than a conflict stays, and refuses the request.
+		if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && (refusal.Code == KeyConflict || r.request.GetRevertChange() != 0) {
 			omitted.skippedCount, omitted.firstConflict = omitted.skippedCount+max(len(group.adds), 1), cmp.Or(omitted.firstConflict, err)
 			continue
 		}

@@ -16,8 +16,11 @@ import (
 func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
 	response := &pb.ListDatasetsResponse{}
 	for dataset := range c.state.Datasets() {
+		definition := dataset.ToProto()
+		// A client then checks its file against the first chunk, even while that is pending.
+		definition.Format = dataset.GetExpectedFormat()
 		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
-			Dataset: dataset.ToProto(), VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes,
+			Dataset: definition, VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes,
 		})
 	}
 	return response
