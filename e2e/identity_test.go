@@ -133,7 +133,7 @@ func TestWorkerReportsOnlyForItselfAndAtALimitedRate(t *testing.T) {
 	connection := httpserver.NewConnectClient(&http.Client{Transport: transport}, getAddress(dev.getNode(w.getStatus().Leader)))
 	stream, err := chunkschedv1connect.NewNodeServiceClient(connection).StreamWorker(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion}}}))
+	require.NoError(t, stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Hello{Hello: &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel}}}))
 	report := &pb.WorkerReport{
 		Name: "worker-1", Operator: "worker-1", Session: 1,
 		Spec: &pb.WorkerSpec{Address: getAddress(dev.getNode("worker-1")), Capacity: 1 << 30, DownloadBudget: 1e6},

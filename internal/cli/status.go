@@ -84,7 +84,7 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	if status.ChunksBelowFloor > 0 {
 		output.addField("repair", "%s; see 'chunk below-floor'", describe.FormatRepair(status.RepairRemainingBytes, status.NextRepairSeconds))
 	}
-	output.addField("proofs", "%s", describeProofs(status))
+	output.addField("proofs", "required; %s without a root", formatCount(int(status.VersionsWithoutRoot), "version"))
 	if status.PendingChanges > 0 {
 		output.addField("changes", "%d pending, the oldest for %s", status.PendingChanges, describe.FormatSeconds(status.OldestChangeSeconds))
 	} else {
@@ -108,14 +108,6 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	output.addLine("")
 	writeSchedulers(output, status.Schedulers)
 	writeSites(output, status.Sites)
-}
-
-func describeProofs(status *pb.GetStatusResponse) string {
-	mode := "required"
-	if !status.ProofsRequired {
-		mode = "optional until the schedulers and workers are upgraded"
-	}
-	return mode + "; " + formatCount(int(status.VersionsWithoutRoot), "version") + " without a root"
 }
 
 func writeSites(output table, sites []*pb.SiteInfo) {

@@ -89,6 +89,9 @@ func (s *server) runConversion(ctx context.Context) error {
 			delay = conversionRetryDelay
 		}
 	}
+	s.conversion.mutex.Lock()
+	defer s.conversion.mutex.Unlock()
+	s.conversion.machine.DiscardStoredCommands()
 	return nil
 }
 

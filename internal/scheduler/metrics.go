@@ -119,7 +119,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"mass_failure", "1 if over a third of the fleet is silent, and only last copies are repaired.", convertBool(status.MassFailure)},
 		{"restoring", "1 while inventories rebuild the replica records after a recovery.", convertBool(status.Restoring)},
 		{"command_version", "Committed version of the state machine's rules.", float64(status.CommandVersion)},
-		{"proofs_required", "1 once every worker must prove its reads.", convertBool(status.ProofsRequired)},
 		{"versions_without_root", "Visible versions whose reads cannot be verified yet.", float64(status.VersionsWithoutRoot)},
 		{"faulty_workers", "Workers that are quarantined, that gateways cannot reach, whose downloads keep failing, or whose engine was outvoted.", float64(len(status.FaultyWorkers))},
 		{"quarantined_workers", "Workers whose copies count toward no floor because of a fault.", float64(quarantinedCount)},

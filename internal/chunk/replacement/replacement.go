@@ -15,7 +15,7 @@ import (
 )
 
 // minSizeRatio is the size of a replacement, over that of the keys that it replaces,
-// below which it may be incomplete. It is a rule of command version 3.
+// below which it may be incomplete.
 const minSizeRatio = 0.5
 
 // ErrShrink ends the message of each refusal of a Shrinkage.

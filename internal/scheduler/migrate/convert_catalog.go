@@ -130,7 +130,8 @@ func (c *converter) convertVersion(stored *frozenpb.VersionRecord) *pb.CatalogVe
 		version.Patch = copyMessage(c, stored.GetPatch(), &pb.Patch{})
 	}
 	if stored.GetObjectState() == frozen.ObjectUnvalidated {
-		version.ObjectState = catalog.ObjectUnchecked
+		// The leader validates the format of each object whose root it computes.
+		version.ObjectState, version.Root = catalog.ObjectUnchecked, nil
 	}
 	switch {
 	case c.isExpired(stored):

@@ -49,6 +49,9 @@ func (m *Machine) IsActive() bool { return m.state != nil }
 // results of command versions 1 and 2 can be told only from later entries.
 func (m *Machine) AddStoredCommand(term uint64, data []byte) { m.storedLog.AddCommand(term, data) }
 
+// DiscardStoredCommands frees their memory, once the log is known to be this release's.
+func (m *Machine) DiscardStoredCommands() { m.storedLog.DiscardCommands() }
+
 // BeginsEarlierLog reports whether data is the first command of an earlier release's cluster.
 func BeginsEarlierLog(data []byte) bool {
 	command, err := frozen.DecodeCommand(data)

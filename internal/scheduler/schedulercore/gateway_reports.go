@@ -32,7 +32,6 @@ type gatewayTable struct {
 // gatewayTracker describes one process.
 type gatewayTracker struct {
 	name, site        string
-	featureLevel      uint32
 	sequence, applied uint64
 	// startNumber was a silence timeout old when the process first reported, without a snapshot.
 	// It starts on a number that is committed after that report, and so serves nothing older.
@@ -114,7 +113,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		// A later batch has overtaken this one.
 		return
 	}
-	tracker.site, tracker.featureLevel = truncateMessage(report.GetSite()), report.GetFeatureLevel()
+	tracker.site = truncateMessage(report.GetSite())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported = true
 	if len(report.GetServingWorkers().GetWorkers()) > 0 {

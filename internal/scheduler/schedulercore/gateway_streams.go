@@ -23,7 +23,6 @@ const (
 
 type gatewayStream struct {
 	streamHeader
-	featureLevel uint32
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
 	// unacknowledged holds the reports that no barrier has followed, oldest first.
@@ -53,7 +52,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil
 	}
-	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, featureLevel: hello.GetFeatureLevel()}
+	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}}
 	c.gateways.add(stream)
 	c.synchronizeGateway(stream)
 	return nil
@@ -73,7 +72,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		c.closeStream(id, catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return
 	}
-	report.Name, report.FeatureLevel = stream.name, stream.featureLevel
+	report.Name = stream.name
 	if len(stream.unacknowledged) == maxUnacknowledged {
 		stream.unacknowledged = stream.unacknowledged[1:]
 	}
@@ -88,9 +87,6 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 // it or has no snapshot to publish.
 func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	if c.state.IsRestoring() || c.state.Number() < stream.applied {
-		return
-	}
-	if c.closeOutdatedGateway(stream) {
 		return
 	}
 	stream.isSynchronized = true
@@ -120,13 +116,11 @@ func (c *Core) expireSharedSnapshot() {
 
 func (c *Core) pushDelta(commit *Commit) {
 	c.expireSharedSnapshot()
-	mayOutdateGateways := len(commit.Datasets) > 0
 	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
 	for _, stream := range slices.Clone(c.gateways.all) {
 		switch {
 		case !stream.isSynchronized:
 			c.synchronizeGateway(stream)
-		case mayOutdateGateways && c.closeOutdatedGateway(stream):
 		case commit.isOversized:
 			c.output.SendSnapshot(stream.id, commit.Snapshot)
 		default:

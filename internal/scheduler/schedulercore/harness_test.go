@@ -63,7 +63,6 @@ type scriptedWorker struct {
 	isUnregistered                          bool
 	unknown                                 []*pb.UnknownCopy
 	lastAssignment                          *pb.Assignment
-	isOutdated                              bool
 	// findings are added to each report.
 	findings pb.WorkerReport
 }
@@ -77,21 +76,21 @@ func newHarness(t *testing.T, workerCount int) *harness {
 	}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)
-	h.addWorkers(workerCount, false)
+	h.addWorkers(workerCount)
 	return h
 }
 
-func (h *harness) addWorkers(count int, isOutdated bool) {
+func (h *harness) addWorkers(count int) {
 	for range count {
 		index := len(h.workers)
-		h.workers = append(h.workers, &scriptedWorker{name: fmt.Sprintf("worker-%d", index), session: 1, isOutdated: isOutdated})
+		h.workers = append(h.workers, &scriptedWorker{name: fmt.Sprintf("worker-%d", index), session: 1})
 		h.openWorkerStream(index)
 	}
 	h.runFor(15 * time.Second)
 }
 
 func newHello(applied uint64) *pb.Hello {
-	return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, Applied: applied}
+	return &pb.Hello{ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel, Applied: applied}
 }
 
 func (h *harness) openWorkerStream(index int) {
@@ -217,9 +216,7 @@ func (h *harness) sendReports() {
 				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
 				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
 			}
-			if !worker.isOutdated {
-				report.Spec.FeatureLevel = nodeprotocol.FeatureLevel
-			}
+			report.Spec.FeatureLevel = nodeprotocol.FeatureLevel
 			proto.Merge(report, &worker.findings)
 			h.core.ReceiveWorkerReport(schedulercore.StreamID(i), report, h.now)
 		}

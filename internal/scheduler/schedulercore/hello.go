@@ -37,6 +37,8 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	case hello.GetProtocolVersion() < nodeprotocol.MinProtocolVersion:
 		return nil, catalog.Errorf(catalog.Conflict, "node %q is too old: it speaks protocol version %d, and the scheduler needs at least %d",
 			name, hello.GetProtocolVersion(), nodeprotocol.MinProtocolVersion)
+	case hello.GetFeatureLevel() < nodeprotocol.MinFeatureLevel:
+		return nil, catalog.Errorf(catalog.Conflict, "the release of node %q is older than 43b8777: upgrade it, and keep its data directory", name)
 	}
 	if err := c.checkRevocation(name); err != nil {
 		return nil, err

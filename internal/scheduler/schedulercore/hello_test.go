@@ -195,15 +195,15 @@ func TestEmptyClusterStopsAGatewayThatConnectedFirst(t *testing.T) {
 }
 
 func TestNewGatewayNeverServesTheEmptyCluster(t *testing.T) {
-	for featureLevel := range uint32(nodeprotocol.FeatureLevel + 1) {
+	for _, featureLevel := range []uint32{nodeprotocol.MinFeatureLevel, nodeprotocol.FeatureLevel} {
 		h := newHarness(t, 0)
 		hello := newHello(0)
 		hello.FeatureLevel = featureLevel
 		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
 		h.runFor(time.Second)
 		require.Error(t, h.core.OpenWorkerStream(0, "worker", "worker", newForeignHello(false), h.now))
-		// From level 2 on, a gateway answers no query from it: TestGatewayAnswersNoQueryUntilTheClusterHasADataset.
-		assert.Equal(t, featureLevel >= 2, len(h.fullSnapshots) > 0, "whether level %d got the empty snapshot", featureLevel)
+		// A gateway answers no query from it: TestGatewayAnswersNoQueryUntilTheClusterHasADataset.
+		assert.NotEmpty(t, h.fullSnapshots)
 		require.ErrorContains(t, h.closed[gatewayStream], "restore that cluster's backup")
 
 		hello.ClusterId, h.gatewayUpdates, h.fullSnapshots = "cluster", nil, nil
@@ -220,4 +220,13 @@ func (h *harness) reportFromGateway(stream schedulercore.StreamID, name string, 
 	hello.FeatureLevel = nodeprotocol.FeatureLevel
 	require.NoError(h.t, h.core.OpenGatewayStream(stream, name, hello, h.now))
 	h.core.ReceiveGatewayReport(stream, &pb.GatewayReport{Sequence: 1, Applied: applied}, h.now)
+}
+
+func TestNodesBelowTheMinimumFeatureLevelAreRefused(t *testing.T) {
+	h, hello := newHarness(t, 0), newHello(0)
+	for hello.FeatureLevel = range uint32(nodeprotocol.MinFeatureLevel) {
+		assert.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now), "upgrade it")
+		assert.ErrorContains(t, h.core.OpenWorkerStream(0, "worker", "worker", hello, h.now), "upgrade it")
+	}
+	assert.Empty(t, h.gatewayUpdates)
 }

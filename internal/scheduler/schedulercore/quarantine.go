@@ -260,3 +260,10 @@ func (c *Core) AuditFinished(audit Audit, result AuditResult, now time.Duration)
 		record.verdict = new("")
 	}
 }
+
+// observeQuarantine follows every change of a worker's status.
+func (l *leader) observeQuarantine(worker *placement.Worker) {
+	if worker.IsQuarantined() {
+		l.faults.getRecord(worker)
+	}
+}

@@ -112,7 +112,7 @@ func TestFailedAuditQuarantinesUntilOnePasses(t *testing.T) {
 
 func TestRepeatedQuarantineLastsLongerAcrossRestarts(t *testing.T) {
 	h := newServingHarness(t)
-	h.addWorkers(5, false)
+	h.addWorkers(5)
 	h.requireQuarantineDurations(t, 30*time.Second, 2*time.Minute, 8*time.Minute)
 }
 

@@ -234,7 +234,7 @@ func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newServingHarness(t)
-			h.addWorkers(2, false)
+			h.addWorkers(2)
 			h.reportProbeRequests(test.reporterCount, "", test.isServed)
 			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas)
 			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
@@ -244,7 +244,7 @@ func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t
 
 func TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica(t *testing.T) {
 	h := newServingHarness(t)
-	h.addWorkers(2, false)
+	h.addWorkers(2)
 	h.reportProbeRequests(1, "remote", true)
 	assert.EqualValues(t, 1, h.machine.State().Version(1).ExtraReplicas, "the site's gateways reach no replica")
 }
@@ -261,7 +261,7 @@ func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newServingHarness(t)
-			h.addWorkers(2, false)
+			h.addWorkers(2)
 			for range 20 {
 				batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
 				for index, site := range []string{"remote", "remote", "local", "local", "local"} {
@@ -286,7 +286,7 @@ func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T
 
 func TestOnlyGatewayOfASiteMarksNoWorkerAsFaulty(t *testing.T) {
 	h := newServingHarness(t)
-	h.addWorkers(2, false)
+	h.addWorkers(2)
 	h.reportProbeRequests(1, "remote", false)
 	assert.Empty(t, h.getStatus().GetFaultyWorkers(), "each entry fires ChunkschedWorkerFaulty")
 }

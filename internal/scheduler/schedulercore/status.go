@@ -27,7 +27,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
 		UsedBytes: totals.UsedBytes, ListedBytes: totals.Bytes[placement.Listed], Downloads: totals.Count[placement.Assigned],
 		RetiredBytes: totals.Bytes[placement.Retired] + totals.Bytes[placement.Dropping], Gateways: uint32(l.gateways.byName.Len()),
-		CommandVersion: placement.CommandVersion, ProofsRequired: true, VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
+		CommandVersion: placement.CommandVersion, VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
@@ -149,4 +149,11 @@ func (c *Core) isSelected(change *pb.Change, request *pb.ListChangesRequest) boo
 		return true
 	}
 	return c.config.ReadWallClock().UnixMilli()-change.GetEndedAtUnixMilliseconds() <= request.GetSinceMilliseconds()
+}
+
+func countVersionsWithoutRoot(current *placement.State) (count int64) {
+	for dataset := range current.Datasets() {
+		count += dataset.ChunksWithoutRoot
+	}
+	return count
 }

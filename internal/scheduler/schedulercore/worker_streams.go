@@ -27,7 +27,6 @@ type workerStream struct {
 	isSynchronized bool
 	// isUnregistered means that the session has been told so.
 	isUnregistered bool
-	featureLevel   uint32
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *catalog.Error.
@@ -40,7 +39,7 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 		if earlier := c.findWorkerStream(name); earlier != nil {
 			c.closeStream(earlier.id, catalog.Errorf(catalog.Unavailable, "node %q has opened another stream", name))
 		}
-		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, featureLevel: hello.GetFeatureLevel()})
+		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator})
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil

@@ -2436,7 +2436,6 @@ type GetStatusResponse struct {
 	// Set during a migration.
 	Migration      *MigrationStatus `protobuf:"bytes,27,opt,name=migration,proto3" json:"migration,omitempty"`
 	CommandVersion uint32           `protobuf:"varint,28,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
-	ProofsRequired bool             `protobuf:"varint,29,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
 	// Visible versions whose reads cannot be verified yet.
 	VersionsWithoutRoot int64 `protobuf:"varint,30,opt,name=versions_without_root,json=versionsWithoutRoot,proto3" json:"versions_without_root,omitempty"`
 	// Workers that are quarantined, or whose downloads keep failing.
@@ -2689,13 +2688,6 @@ func (x *GetStatusResponse) GetCommandVersion() uint32 {
 		return x.CommandVersion
 	}
 	return 0
-}
-
-func (x *GetStatusResponse) GetProofsRequired() bool {
-	if x != nil {
-		return x.ProofsRequired
-	}
-	return false
 }
 
 func (x *GetStatusResponse) GetVersionsWithoutRoot() int64 {
@@ -4033,7 +4025,7 @@ func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 type GetSettingsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
-	// Identifies the last administrative call; zero below command version 3. A request with it as
+	// Identifies the last administrative call. A request with it as
 	// previous_call gets already_exists if another administrative call has been answered since.
 	LastCall uint64 `protobuf:"fixed64,2,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	// The highest change ID so far.
@@ -4621,7 +4613,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xdc\r\n" +
+	"\x10GetStatusRequest\"\xb9\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4655,8 +4647,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fmass_failure\x18\x19 \x01(\bR\vmassFailure\x12\x1c\n" +
 	"\trestoring\x18\x1a \x01(\bR\trestoring\x12<\n" +
 	"\tmigration\x18\x1b \x01(\v2\x1e.chunksched.v1.MigrationStatusR\tmigration\x12'\n" +
-	"\x0fcommand_version\x18\x1c \x01(\rR\x0ecommandVersion\x12'\n" +
-	"\x0fproofs_required\x18\x1d \x01(\bR\x0eproofsRequired\x122\n" +
+	"\x0fcommand_version\x18\x1c \x01(\rR\x0ecommandVersion\x122\n" +
 	"\x15versions_without_root\x18\x1e \x01(\x03R\x13versionsWithoutRoot\x12C\n" +
 	"\x0efaulty_workers\x18\x1f \x03(\v2\x1c.chunksched.v1.WorkerProblemR\rfaultyWorkers\x12'\n" +
 	"\x0fsilent_gateways\x18  \x03(\tR\x0esilentGateways\x12-\n" +
@@ -4668,7 +4659,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\x12%\n" +
 	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x120\n" +
 	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\x127\n" +
-	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchiveJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x8b\x01\n" +
+	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchiveJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x8b\x01\n" +
 	"\rArchiveStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12-\n" +
 	"\x12unarchived_records\x18\x02 \x01(\x03R\x11unarchivedRecords\x12\x1f\n" +

@@ -2164,8 +2164,6 @@ type GatewayReport struct {
 	Site               string   `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	// Workers that the gateway has ejected as faulty, repeated while they are.
 	WorkerFaults []*WorkerFault `protobuf:"bytes,9,rep,name=worker_faults,json=workerFaults,proto3" json:"worker_faults,omitempty"`
-	// Set by the receiving scheduler from the Hello.
-	FeatureLevel uint32 `protobuf:"varint,10,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// Reads that have had no response for a heartbeat interval. The cause can be load or the
 	// network, so these only start audits.
 	UnansweredReads []*WorkerFault `protobuf:"bytes,11,rep,name=unanswered_reads,json=unansweredReads,proto3" json:"unanswered_reads,omitempty"`
@@ -2276,13 +2274,6 @@ func (x *GatewayReport) GetWorkerFaults() []*WorkerFault {
 		return x.WorkerFaults
 	}
 	return nil
-}
-
-func (x *GatewayReport) GetFeatureLevel() uint32 {
-	if x != nil {
-		return x.FeatureLevel
-	}
-	return 0
 }
 
 func (x *GatewayReport) GetUnansweredReads() []*WorkerFault {
@@ -2454,7 +2445,7 @@ type SnapshotDelta struct {
 	LastVersion uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// Further chunks of a page of a full snapshot.
 	ChunkColumns []*ChunkColumns `protobuf:"bytes,15,rep,name=chunk_columns,json=chunkColumns,proto3" json:"chunk_columns,omitempty"`
-	// Set in every delta from OPERATION_KIND_REQUIRE_PROOFS on.
+	// Always set, because gateways of 43b8777 accept unproven reads without it.
 	ProofsRequired bool `protobuf:"varint,16,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
 	// Like checksum, for the fields of feature level 1. A scheduler of level 0 sends
 	// neither, so a snapshot that came from one fails this check and is replaced.
@@ -3174,8 +3165,6 @@ type LeaderTimers struct {
 	GatewaySilenceMilliseconds map[string]int64 `protobuf:"bytes,2,rep,name=gateway_silence_milliseconds,json=gatewaySilenceMilliseconds,proto3" json:"gateway_silence_milliseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The length so far of the current grace period, with its renewals.
 	GraceMilliseconds int64 `protobuf:"varint,3,opt,name=grace_milliseconds,json=graceMilliseconds,proto3" json:"grace_milliseconds,omitempty"`
-	// The time in the current stage of the fleet's upgrade to mandatory proofs.
-	UpgradeMilliseconds int64 `protobuf:"varint,4,opt,name=upgrade_milliseconds,json=upgradeMilliseconds,proto3" json:"upgrade_milliseconds,omitempty"`
 	// A scheduler has recently refused a worker.
 	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The time since the last recovery got its majority of workers, or zero.
@@ -3231,13 +3220,6 @@ func (x *LeaderTimers) GetGatewaySilenceMilliseconds() map[string]int64 {
 func (x *LeaderTimers) GetGraceMilliseconds() int64 {
 	if x != nil {
 		return x.GraceMilliseconds
-	}
-	return 0
-}
-
-func (x *LeaderTimers) GetUpgradeMilliseconds() int64 {
-	if x != nil {
-		return x.UpgradeMilliseconds
 	}
 	return 0
 }
@@ -3776,7 +3758,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xbc\x06\n" +
+	"\x06update\"\x9d\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -3787,15 +3769,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"hot_window\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\thotWindow\x12/\n" +
 	"\x13unreachable_workers\x18\a \x03(\rR\x12unreachableWorkers\x12\x12\n" +
 	"\x04site\x18\b \x01(\tR\x04site\x12?\n" +
-	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12#\n" +
-	"\rfeature_level\x18\n" +
-	" \x01(\rR\ffeatureLevel\x12E\n" +
+	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12E\n" +
 	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12E\n" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
 	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12F\n" +
 	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12%\n" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
-	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReadsJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"*\n" +
+	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReadsJ\x04\b\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"*\n" +
 	"\x0eServingWorkers\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
 	"\fVersionReads\x12\x18\n" +
@@ -3877,12 +3858,11 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12)\n" +
 	"\x10format_validated\x18\n" +
 	" \x01(\bR\x0fformatValidated\x12\"\n" +
-	"\finconclusive\x18\x14 \x01(\bR\finconclusive\"\xe7\x04\n" +
+	"\finconclusive\x18\x14 \x01(\bR\finconclusive\"\xba\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
-	"\x12grace_milliseconds\x18\x03 \x01(\x03R\x11graceMilliseconds\x121\n" +
-	"\x14upgrade_milliseconds\x18\x04 \x01(\x03R\x13upgradeMilliseconds\x12\x1e\n" +
+	"\x12grace_milliseconds\x18\x03 \x01(\x03R\x11graceMilliseconds\x12\x1e\n" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x121\n" +
@@ -3892,7 +3872,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
 	"\x1fGatewaySilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\t\"?\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"?\n" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +

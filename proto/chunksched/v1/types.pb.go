@@ -9,7 +9,6 @@ package chunkschedv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	descriptorpb "google.golang.org/protobuf/types/descriptorpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -93,7 +92,7 @@ const (
 	// It is missing, or has another size or hash.
 	ObjectState_OBJECT_STATE_WRONG ObjectState = 3
 	// A worker may have adopted its copy, so the version cannot become visible before
-	// the object is PRESENT. From command version 3 on.
+	// the object is PRESENT.
 	ObjectState_OBJECT_STATE_ADOPTED ObjectState = 4
 	// As UNCHECKED, and the check must cover the format too, because the first holder's
 	// release lacks a check of this one.
@@ -1793,46 +1792,11 @@ func (x *Conflict) GetRequiredBase() uint64 {
 	return 0
 }
 
-var file_chunksched_v1_types_proto_extTypes = []protoimpl.ExtensionInfo{
-	{
-		ExtendedType:  (*descriptorpb.FieldOptions)(nil),
-		ExtensionType: (*uint32)(nil),
-		Field:         50001,
-		Name:          "chunksched.v1.since_command_version",
-		Tag:           "varint,50001,opt,name=since_command_version",
-		Filename:      "chunksched/v1/types.proto",
-	},
-	{
-		ExtendedType:  (*descriptorpb.EnumValueOptions)(nil),
-		ExtensionType: (*uint32)(nil),
-		Field:         50001,
-		Name:          "chunksched.v1.kind_since_command_version",
-		Tag:           "varint,50001,opt,name=kind_since_command_version",
-		Filename:      "chunksched/v1/types.proto",
-	},
-}
-
-// Extension fields to descriptorpb.FieldOptions.
-var (
-	// The first command version at which the field has an effect in the log.
-	//
-	// optional uint32 since_command_version = 50001;
-	E_SinceCommandVersion = &file_chunksched_v1_types_proto_extTypes[0]
-)
-
-// Extension fields to descriptorpb.EnumValueOptions.
-var (
-	// The first command version at which an operation of this kind has an effect.
-	//
-	// optional uint32 kind_since_command_version = 50001;
-	E_KindSinceCommandVersion = &file_chunksched_v1_types_proto_extTypes[1]
-)
-
 var File_chunksched_v1_types_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x19chunksched/v1/types.proto\x12\rchunksched.v1\x1a google/protobuf/descriptor.proto\"\x82\x01\n" +
+	"\x19chunksched/v1/types.proto\x12\rchunksched.v1\"\x82\x01\n" +
 	"\bSettings\x12;\n" +
 	"\x06values\x18\x01 \x03(\v2#.chunksched.v1.Settings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1840,24 +1804,24 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xd5\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xc9\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
-	"\tkey_field\x18\x03 \x01(\tR\bkeyField\x128\n" +
-	"\x06format\x18\x04 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatB\x04\x88\xb5\x18\x02R\x06format\x12\x1e\n" +
-	"\adeleted\x18\x05 \x01(\bB\x04\x88\xb5\x18\x02R\adeleted\x12\x19\n" +
+	"\tkey_field\x18\x03 \x01(\tR\bkeyField\x122\n" +
+	"\x06format\x18\x04 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x18\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x19\n" +
 	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01B\b\n" +
-	"\x06_parts\"\xc4\x02\n" +
+	"\x06_parts\"\xb8\x02\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x05 \x01(\tR\x06sha256\x122\n" +
-	"\x06format\x18\x06 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x18\n" +
-	"\x04root\x18\a \x01(\tB\x04\x88\xb5\x18\x02R\x04root\x120\n" +
-	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchB\x04\x88\xb5\x18\x02R\x05patch\x12.\n" +
+	"\x06format\x18\x06 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x12\n" +
+	"\x04root\x18\a \x01(\tR\x04root\x12*\n" +
+	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12.\n" +
 	"\x05parts\x18d \x03(\v2\x18.chunksched.v1.ChunkPartR\x05parts\x12!\n" +
 	"\fparts_digest\x18e \x01(\tR\vpartsDigest\"x\n" +
 	"\tChunkPart\x12\x12\n" +
@@ -1869,7 +1833,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xa0\x03\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x88\x03\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -1877,12 +1841,12 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x0fdownload_budget\x18\x03 \x01(\x01R\x0edownloadBudget\x12%\n" +
 	"\x0equery_capacity\x18\x04 \x01(\x01R\rqueryCapacity\x12)\n" +
 	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\x12\x16\n" +
-	"\x06adopts\x18\x06 \x01(\bR\x06adopts\x12\x18\n" +
-	"\x04site\x18\a \x01(\tB\x04\x88\xb5\x18\x02R\x04site\x12'\n" +
-	"\fupload_limit\x18\b \x01(\x01B\x04\x88\xb5\x18\x02R\vuploadLimit\x12)\n" +
-	"\rfeature_level\x18\t \x01(\rB\x04\x88\xb5\x18\x02R\ffeatureLevel\x12<\n" +
+	"\x06adopts\x18\x06 \x01(\bR\x06adopts\x12\x12\n" +
+	"\x04site\x18\a \x01(\tR\x04site\x12!\n" +
+	"\fupload_limit\x18\b \x01(\x01R\vuploadLimit\x12#\n" +
+	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x126\n" +
 	"\x17admits_starved_gateways\x18\n" +
-	" \x01(\bB\x04\x88\xb5\x18\x03R\x15admitsStarvedGateways\x12\x1d\n" +
+	" \x01(\bR\x15admitsStarvedGateways\x12\x1d\n" +
 	"\n" +
 	"block_size\x18\v \x01(\rR\tblockSize\"\x99\x02\n" +
 	"\fWorkerStatus\x123\n" +
@@ -1895,7 +1859,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\x9f\x05\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\x87\x05\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -1903,19 +1867,19 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
 	"\bbased_on\x18d \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1c\n" +
 	"\tsupersede\x18e \x01(\x04R\tsupersede\x12%\n" +
-	"\x0eskip_conflicts\x18f \x01(\bR\rskipConflicts\x12/\n" +
-	"\x10detected_formats\x18\x16 \x01(\bB\x04\x88\xb5\x18\x03R\x0fdetectedFormats\x12+\n" +
+	"\x0eskip_conflicts\x18f \x01(\bR\rskipConflicts\x12)\n" +
+	"\x10detected_formats\x18\x16 \x01(\bR\x0fdetectedFormats\x12+\n" +
 	"\x11expected_versions\x18\x05 \x03(\x04R\x10expectedVersions\x129\n" +
 	"\bpriority\x18\x06 \x01(\x0e2\x1d.chunksched.v1.ChangePriorityR\bpriority\x12\x14\n" +
 	"\x05force\x18\a \x01(\bR\x05force\x12#\n" +
 	"\rskip_outdated\x18\b \x01(\bR\fskipOutdated\x12\x1f\n" +
 	"\vnew_objects\x18\t \x01(\bR\n" +
-	"newObjects\x12%\n" +
+	"newObjects\x12\x1f\n" +
 	"\vallow_empty\x18\n" +
-	" \x01(\bB\x04\x88\xb5\x18\x02R\n" +
-	"allowEmpty\x12)\n" +
-	"\rrevert_change\x18\v \x01(\x04B\x04\x88\xb5\x18\x02R\frevertChange\x12'\n" +
-	"\fallow_shrink\x18\x17 \x01(\bB\x04\x88\xb5\x18\x03R\vallowShrinkB\v\n" +
+	" \x01(\bR\n" +
+	"allowEmpty\x12#\n" +
+	"\rrevert_change\x18\v \x01(\x04R\frevertChange\x12!\n" +
+	"\fallow_shrink\x18\x17 \x01(\bR\vallowShrinkB\v\n" +
 	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xd1\a\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1963,14 +1927,14 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
 	"\x13CHUNK_FORMAT_OPAQUE\x10\x02\x12\x18\n" +
-	"\x14CHUNK_FORMAT_PARQUET\x10\x03*\xb7\x01\n" +
+	"\x14CHUNK_FORMAT_PARQUET\x10\x03*\xb1\x01\n" +
 	"\vObjectState\x12\x1c\n" +
 	"\x18OBJECT_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OBJECT_STATE_UNCHECKED\x10\x01\x12\x18\n" +
 	"\x14OBJECT_STATE_PRESENT\x10\x02\x12\x16\n" +
 	"\x12OBJECT_STATE_WRONG\x10\x03\x12\x18\n" +
-	"\x14OBJECT_STATE_ADOPTED\x10\x04\x12\"\n" +
-	"\x18OBJECT_STATE_UNVALIDATED\x10\x05\x1a\x04\x88\xb5\x18\x03*\x9d\x01\n" +
+	"\x14OBJECT_STATE_ADOPTED\x10\x04\x12\x1c\n" +
+	"\x18OBJECT_STATE_UNVALIDATED\x10\x05*\x9d\x01\n" +
 	"\x0eTransferSource\x12\x1f\n" +
 	"\x1bTRANSFER_SOURCE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TRANSFER_SOURCE_ORIGIN\x10\x01\x12\x18\n" +
@@ -2017,9 +1981,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x15CONFLICT_KIND_DECIDED\x10\x01\x12\x19\n" +
 	"\x15CONFLICT_KIND_PENDING\x10\x02\x12%\n" +
 	"!CONFLICT_KIND_UNEXPECTED_VERSIONS\x10\x03\x12\x1e\n" +
-	"\x1aCONFLICT_KIND_INVALID_BASE\x10\x04:S\n" +
-	"\x15since_command_version\x12\x1d.google.protobuf.FieldOptions\x18ц\x03 \x01(\rR\x13sinceCommandVersion:`\n" +
-	"\x1akind_since_command_version\x12!.google.protobuf.EnumValueOptions\x18ц\x03 \x01(\rR\x17kindSinceCommandVersionBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x1aCONFLICT_KIND_INVALID_BASE\x10\x04BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_types_proto_rawDescOnce sync.Once
@@ -2036,29 +1998,27 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
 var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_chunksched_v1_types_proto_goTypes = []any{
-	(ChunkFormat)(0),                      // 0: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                      // 1: chunksched.v1.ObjectState
-	(TransferSource)(0),                   // 2: chunksched.v1.TransferSource
-	(ReplicaState)(0),                     // 3: chunksched.v1.ReplicaState
-	(Reason)(0),                           // 4: chunksched.v1.Reason
-	(Liveness)(0),                         // 5: chunksched.v1.Liveness
-	(ChangePriority)(0),                   // 6: chunksched.v1.ChangePriority
-	(ChangeState)(0),                      // 7: chunksched.v1.ChangeState
-	(ConflictKind)(0),                     // 8: chunksched.v1.ConflictKind
-	(*Settings)(nil),                      // 9: chunksched.v1.Settings
-	(*KeyRange)(nil),                      // 10: chunksched.v1.KeyRange
-	(*Dataset)(nil),                       // 11: chunksched.v1.Dataset
-	(*ChunkSpec)(nil),                     // 12: chunksched.v1.ChunkSpec
-	(*ChunkPart)(nil),                     // 13: chunksched.v1.ChunkPart
-	(*Patch)(nil),                         // 14: chunksched.v1.Patch
-	(*WorkerSpec)(nil),                    // 15: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),                  // 16: chunksched.v1.WorkerStatus
-	(*ChangeRequest)(nil),                 // 17: chunksched.v1.ChangeRequest
-	(*Change)(nil),                        // 18: chunksched.v1.Change
-	(*Conflict)(nil),                      // 19: chunksched.v1.Conflict
-	nil,                                   // 20: chunksched.v1.Settings.ValuesEntry
-	(*descriptorpb.FieldOptions)(nil),     // 21: google.protobuf.FieldOptions
-	(*descriptorpb.EnumValueOptions)(nil), // 22: google.protobuf.EnumValueOptions
+	(ChunkFormat)(0),      // 0: chunksched.v1.ChunkFormat
+	(ObjectState)(0),      // 1: chunksched.v1.ObjectState
+	(TransferSource)(0),   // 2: chunksched.v1.TransferSource
+	(ReplicaState)(0),     // 3: chunksched.v1.ReplicaState
+	(Reason)(0),           // 4: chunksched.v1.Reason
+	(Liveness)(0),         // 5: chunksched.v1.Liveness
+	(ChangePriority)(0),   // 6: chunksched.v1.ChangePriority
+	(ChangeState)(0),      // 7: chunksched.v1.ChangeState
+	(ConflictKind)(0),     // 8: chunksched.v1.ConflictKind
+	(*Settings)(nil),      // 9: chunksched.v1.Settings
+	(*KeyRange)(nil),      // 10: chunksched.v1.KeyRange
+	(*Dataset)(nil),       // 11: chunksched.v1.Dataset
+	(*ChunkSpec)(nil),     // 12: chunksched.v1.ChunkSpec
+	(*ChunkPart)(nil),     // 13: chunksched.v1.ChunkPart
+	(*Patch)(nil),         // 14: chunksched.v1.Patch
+	(*WorkerSpec)(nil),    // 15: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),  // 16: chunksched.v1.WorkerStatus
+	(*ChangeRequest)(nil), // 17: chunksched.v1.ChangeRequest
+	(*Change)(nil),        // 18: chunksched.v1.Change
+	(*Conflict)(nil),      // 19: chunksched.v1.Conflict
+	nil,                   // 20: chunksched.v1.Settings.ValuesEntry
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
 	20, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
@@ -2076,12 +2036,10 @@ var file_chunksched_v1_types_proto_depIdxs = []int32{
 	10, // 12: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
 	8,  // 13: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
 	10, // 14: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	21, // 15: chunksched.v1.since_command_version:extendee -> google.protobuf.FieldOptions
-	22, // 16: chunksched.v1.kind_since_command_version:extendee -> google.protobuf.EnumValueOptions
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	15, // [15:17] is the sub-list for extension extendee
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
 }
 
@@ -2099,14 +2057,13 @@ func file_chunksched_v1_types_proto_init() {
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
 			NumMessages:   12,
-			NumExtensions: 2,
+			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_chunksched_v1_types_proto_goTypes,
 		DependencyIndexes: file_chunksched_v1_types_proto_depIdxs,
 		EnumInfos:         file_chunksched_v1_types_proto_enumTypes,
 		MessageInfos:      file_chunksched_v1_types_proto_msgTypes,
-		ExtensionInfos:    file_chunksched_v1_types_proto_extTypes,
 	}.Build()
 	File_chunksched_v1_types_proto = out.File
 	file_chunksched_v1_types_proto_goTypes = nil
