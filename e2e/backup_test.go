@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path"
@@ -10,19 +11,29 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/origin"
 )
 
-// loseSchedulerDisks restarts all schedulers as a new, empty cluster.
-func (w workspace) loseSchedulerDisks(dev *devCluster) {
+// loseSchedulerDisks restarts all schedulers without their data directories and otherDirectories.
+func (w workspace) loseSchedulerDisks(dev *devCluster, otherDirectories ...string) {
 	schedulers := dev.listNodes("scheduler")
 	for _, scheduler := range schedulers {
 		killNode(w.t, scheduler)
-		require.NoError(w.t, os.RemoveAll(scheduler.DataDirectory))
+		otherDirectories = append(otherDirectories, scheduler.DataDirectory)
+	}
+	for _, directory := range otherDirectories {
+		require.NoError(w.t, os.RemoveAll(directory))
 	}
 	for index := range schedulers {
 		w.startNode(&schedulers[index])
 	}
 	w.waitUntilSchedulersRecover()
+}
+
+// loseSchedulerDisksAndArchive restarts all schedulers as a new, empty cluster.
+func (w workspace) loseSchedulerDisksAndArchive(dev *devCluster) {
+	w.loseSchedulerDisks(dev, w.getPath("cluster/data/origin/objects", origin.ArchiveDirectory))
 }
 
 func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
@@ -37,7 +48,7 @@ func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
 	killNode(t, worker)
 	killNode(t, gateway)
 	require.NoError(t, os.RemoveAll(worker.DataDirectory))
-	w.loseSchedulerDisks(dev)
+	w.loseSchedulerDisksAndArchive(dev)
 	w.runCommand("dataset create events")
 	w.startNode(&worker)
 	waitUntilNodeIsReady(t, worker)
@@ -67,6 +78,7 @@ func TestBackupWritesThroughSymbolicLinks(t *testing.T) {
 		w.runCommand("dataset create %s --replicas 1", dataset)
 		w.runCommand("backup link")
 	}
+	w.runCommand("dataset delete second --wait")
 	w.runCommand("restore volume/cluster.backup")
 	assert.Contains(t, w.runCommand("dataset list"), "second")
 	assert.Contains(t, w.runFailingCommand("backup volume"), "not a regular file")
@@ -74,11 +86,11 @@ func TestBackupWritesThroughSymbolicLinks(t *testing.T) {
 
 func TestOriginGCKeepsUploadsFromBeforeARestore(t *testing.T) {
 	w := newWorkspace(t)
-	w.startWithRows(1, 1, shortRetention)
+	dev := w.startWithRows(1, 1, shortRetention)
 	w.runCommand("backup cluster.backup")
+	w.loseSchedulerDisksAndArchive(dev)
 	w.runCommand("restore cluster.backup")
 	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
-	w.runCommand("resume deletions")
 	w.runCommand("dataset delete events --wait")
 	waitUntil(t, "the object is unreferenced", func() bool {
 		output := w.runCommand("origin gc --older-than 0s")
@@ -97,32 +109,26 @@ func TestRevocationAfterTheBackupSurvivesTheLossOfAllSchedulerDisks(t *testing.T
 	w.putRows(100, 1)
 	w.loseSchedulerDisks(dev)
 	w.runCommand("restore cluster.backup")
-	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
-	assert.Regexp(t, `worker-2 .* dead`, w.runCommand("node list"))
+	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"))
+	assert.NotRegexp(t, `worker-2 .* alive`, w.runCommand("node list"))
 	waitUntilNotReady(t, dev.getNode("worker-2"), "revoked")
 }
 
-func TestRestoreIsRefusedWhileASchedulerIsOutdated(t *testing.T) {
+func TestHistoryAfterTheBackupOfALostClusterIsNotMistakenForItsOwn(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
-	w.runCommand("backup cluster.backup")
-	dev.getNode("scheduler-3").Command[0] = w.withRelease("673dc45").binary
-	w.loseSchedulerDisks(dev)
-	w.runCommand("leader transfer scheduler-1")
-	assert.Contains(t, w.runFailingCommand("restore cluster.backup"), "upgrade all three schedulers")
-}
-
-func TestBackupKeepsAFileWithChangesThatARestoreDiscarded(t *testing.T) {
-	w := newWorkspace(t)
-	w.startWithRows(1, 1, "heartbeat_interval=1s")
 	w.runCommand("backup earlier.backup")
-	w.putRows(100, 1)
+	lostSnapshot := w.putRows(100, 1)
 	w.runCommand("backup periodic.backup")
+	w.loseSchedulerDisksAndArchive(dev)
 	for range 2 {
 		w.runCommand("restore earlier.backup")
-		require.Contains(t, w.runFailingCommand("backup periodic.backup"), "discarded in a restore")
+		require.Contains(t, w.runFailingCommand("backup periodic.backup"), "has lost")
 		w.runCommand("backup earlier.backup")
 	}
+	assert.Contains(t, w.runConflictingCommand("chunk delete events --range 0:100 --based-on %d", lostSnapshot), "has lost")
+	w.runCommand("restore periodic.backup")
+	assert.Equal(t, buildRows(0, 100, 1), w.runCommand("query events"))
 	w.runCommand("backup periodic.backup --force")
 	w.runCommand("backup periodic.backup")
 }
@@ -140,44 +146,37 @@ func TestRestoreAcceptsAnObjectThatWasRepairedAfterTheBackup(t *testing.T) {
 	w.startNode(&worker)
 	waitUntil(t, "status warns", func() bool { return strings.Contains(w.runCommand("status"), "missing or wrong for 1 version") })
 	w.runCommand("backup cluster.backup")
+	w.runCommand("chunk delete events --range 0:100 --force --wait")
 	assert.Contains(t, w.runFailingCommand("restore cluster.backup"), "the object has other contents")
 	require.NoError(t, os.WriteFile(objectPath, content, 0o600))
 	w.runCommand("restore cluster.backup")
-	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
-	waitUntil(t, "the chunk is served", func() bool {
-		rows, _, _ := w.tryCommand("query events")
-		return rows == string(content)
-	})
+	assert.Equal(t, string(content), w.runCommand("query events"))
 }
 
-func TestPublisherWaitsUntilTheDiscardedChangesAreRepeated(t *testing.T) {
-	w := newWorkspace(t)
-	w.startWithRows(1, 1, "heartbeat_interval=1s")
-	config := strings.TrimSpace(w.runCommand("token create --dir cluster/pki --role publisher --name pipeline --dataset events"))
-	w.runCommand("backup cluster.backup")
-	w.runCommand("restore cluster.backup")
-	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
-	w.runCommand("chunk list events --config %s", config)
-	require.Contains(t, w.runFailingCommand("chunk delete events --range 0:100 --timeout 3s --config %s", config), "resume deletions")
-	assert.Contains(t, w.runCommand("status"), "publishers are paused")
-	w.runCommand("resume deletions")
-	w.runCommand("chunk delete events --range 0:100 --wait --force --config %s", config)
-	assert.NotContains(t, w.runCommand("status"), "publishers are paused")
-}
-
-func TestRestartedWorkersStillWitnessThatNobodyWasRevoked(t *testing.T) {
+func TestRestoreIsAnOrdinaryChangeOfEachDataset(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
 	w.runCommand("backup cluster.backup")
-	worker := dev.getNode("worker-1")
-	waitUntil(t, "the worker has stored its list", func() bool {
-		stored, _ := os.ReadFile(worker.DataDirectory + "/worker.json")
-		return strings.Contains(string(stored), "has_complete_revocations")
-	})
-	killNode(t, worker)
-	killNode(t, dev.getNode("gateway-1"))
-	w.runCommand("restore cluster.backup")
-	w.startNode(&worker)
-	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
-	assert.NotContains(t, w.runCommand("status"), "revocations")
+	w.writeFile("corrected.jsonl", buildRows(0, 100, 1))
+	correction := fmt.Sprintf("chunk put events corrected.jsonl --range 0:100 --wait --based-on %d", w.getStatus().Snapshot)
+	w.runCommand("%s", correction)
+	w.runCommand("dataset create later --replicas 1")
+	w.writeFile("later.jsonl", buildRows(0, 100, 2))
+	w.runCommand("chunk put later later.jsonl --range 0:100 --wait")
+	downloadedBytes := sumMetric(t, dev.getNode("worker-1"), "worker_downloaded_bytes_total")
+
+	restored := runJSONCommand[struct{ Changes []changeStatus }](w, "restore cluster.backup")
+	require.Len(t, restored.Changes, 2)
+	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"))
+	assert.Regexp(t, `later +1 +key +0 `, w.runCommand("dataset list"))
+	w.runConflictingCommand("%s", correction)
+	w.runConflictingCommand("chunk put later later.jsonl --range 0:100")
+	assert.NotContains(t, w.runCommand("restore cluster.backup"), "change")
+
+	for _, change := range restored.Changes {
+		w.runCommand("change revert %d --wait", change.ID)
+	}
+	assert.Equal(t, buildRows(0, 100, 1), w.runCommand("query events"))
+	assert.Equal(t, buildRows(0, 100, 2), w.runCommand("query later"))
+	assert.Equal(t, downloadedBytes, sumMetric(t, dev.getNode("worker-1"), "worker_downloaded_bytes_total"))
 }

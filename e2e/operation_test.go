@@ -38,10 +38,7 @@ func TestRestoreReturnsToTheBackup(t *testing.T) {
 
 	snapshot := runJSONCommand[clusterStatus](w, "restore state.backup").Snapshot
 	require.Greater(t, snapshot, lastSnapshot)
-	waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring })
 	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events --from 0 --to 100 --min-snapshot %d", snapshot))
-	assert.ElementsMatch(t, []string{"rebalance", "deletions"}, w.getStatus().Paused)
-	w.runCommand("resume deletions")
 	assert.Equal(t, []string{"rebalance"}, w.getStatus().Paused)
 	w.putRows(100, 2)
 	assert.Equal(t, buildRows(0, 100, 2), w.runCommand("query events --from 0 --to 100"))

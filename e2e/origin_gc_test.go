@@ -117,7 +117,7 @@ func TestOriginGCOnS3(t *testing.T) {
 
 func TestMissingObjectOfAVisibleChunkIsReported(t *testing.T) {
 	for name, loseChunk := range map[string]func(workspace, *devCluster){
-		"restore after origin gc": func(w workspace, _ *devCluster) {
+		"restore after origin gc": func(w workspace, dev *devCluster) {
 			w.runCommand("backup cluster.backup")
 			w.putRows(100, 1)
 			waitUntil(w.t, "the first object is deleted", func() bool {
@@ -128,7 +128,14 @@ func TestMissingObjectOfAVisibleChunkIsReported(t *testing.T) {
 			assert.Equal(w.t, 2, w.listChunks()[0].Version)
 			_, stderr, err := w.tryCommand("restore cluster.backup --force")
 			require.NoError(w.t, err)
-			assert.Contains(w.t, stderr, "missing or wrong for 1 version, starting with [1]")
+			assert.Contains(w.t, stderr, "1 chunk, whose keys were not restored")
+			requireRevision(w.t, dev.listNodes("gateway")[0], 1)
+
+			w.loseSchedulerDisksAndArchive(dev)
+			assert.Contains(w.t, w.runFailingCommand("restore cluster.backup"), "the origin lacks the object of 1 chunk")
+			_, stderr, err = w.tryCommand("restore cluster.backup --force")
+			require.NoError(w.t, err)
+			assert.Contains(w.t, stderr, "1 chunk, whose reads fail")
 		},
 		"deletion outside the cluster": func(w workspace, dev *devCluster) {
 			require.NoError(w.t, os.Remove(w.getPath("cluster/data/origin/objects/events", path.Base(w.listChunks()[0].URL))))

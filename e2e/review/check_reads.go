@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"sort"
 	"time"
 )
@@ -71,23 +70,15 @@ func (c *checker) checkRead(e event) {
 		c.require("P6 true absence", read.To > current.getEndKey(), e)
 	case read.Error != "" || read.Status >= http.StatusBadRequest:
 		c.counters["failed reads "+read.Code]++
-		// A restore discards versions, and their URLs with them.
-		isDiscarded := read.Kind == "bytes" && read.Status < http.StatusInternalServerError && c.isRestoredSince(read.Dataset, read.Chunks[0].ListedIn, e.At)
 		needsScheduler := read.Code == "not_ready" || read.Code == "stale_snapshot"
 		isOutage := needsScheduler && c.hasFault("quorum", read.StartedAt, e.At)
-		c.require("P1 P10 read succeeds", hasGatewayFault || isDiscarded || isOutage, e)
+		c.require("P1 P10 read succeeds", hasGatewayFault || isOutage, e)
 	case read.Kind == "chunks":
 		c.checkListing(e, current)
 	}
 	if read.Kind != "chunks" && read.Status/100 == 2 {
 		c.checkBody(e, current)
 	}
-}
-
-func (c *checker) isRestoredSince(dataset string, snapshot uint64, now time.Duration) bool {
-	return slices.ContainsFunc(c.changes[dataset], func(e event) bool {
-		return e.Change.Kind == "restore" && e.Change.Snapshot > snapshot && e.Change.StartedAt <= now
-	})
 }
 
 // checkBody requires the whole answer, or a prefix of it if the client saw an abort.
@@ -139,10 +130,7 @@ func (c *checker) checkListing(e event, current contents) {
 		c.require("P3 floor before visibility", c.countOperators(chunk.Version, wasStored) >= replicaFloor, chunk, e.At)
 		if !read.IsStale {
 			c.checkRetention(e, chunk)
-		}
-		neededUntil := read.StartedAt + maxQueryDuration
-		if !read.IsStale && !c.isRestoredSince(read.Dataset, read.Snapshot, neededUntil) {
-			c.checkObject(digest, chunk, neededUntil)
+			c.checkObject(digest, chunk, read.StartedAt+maxQueryDuration)
 		}
 	}
 }

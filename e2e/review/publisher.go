@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 const (
 	// collectionAge is the --older-than of `origin gc`.
 	collectionAge = 2 * time.Second
-	// epochShift is the position of the restore epoch in a snapshot number or a change ID.
+	// epochShift is the position of the epoch in a snapshot number or a change ID.
 	epochShift = 40
 )
 
@@ -226,7 +227,7 @@ func (p *publisher) putChunk(ctx context.Context, next contents, index int, flag
 func (r *run) collectOrigin(ctx context.Context) {
 	sleepFor(ctx, max(warmupDuration, r.UpgradeEnd)-r.getTime())
 	for sleepFor(ctx, 500*time.Millisecond) {
-		// Faults and restores refuse some runs. The checker judges the origin's files.
+		// Faults refuse some runs. The checker judges the origin's files.
 		_ = r.callCluster(ctx, new(any), nil, "origin", "gc", "--older-than", collectionAge.String())
 	}
 }
@@ -255,25 +256,22 @@ func (r *run) restoreBackups(ctx context.Context, mutex *sync.RWMutex, publisher
 	return nil
 }
 
+// restoreBackup takes its changes from the history, because a repeated command reports only those that remain.
 func (r *run) restoreBackup(ctx context.Context, path string, saved map[*publisher]contents) error {
-	var status struct {
-		Snapshot  uint64
-		Restoring bool
-	}
-	if err := r.callCluster(ctx, &status, nil, "status"); err != nil {
-		return err
-	}
-	startedAt, firstSnapshot := r.getTime(), (status.Snapshot>>epochShift+1)<<epochShift
-	err := r.callCluster(ctx, new(any), nil, "restore", path)
-	for status.Restoring = true; status.Restoring && err == nil; sleepFor(ctx, cycle) {
-		err = r.callCluster(ctx, &status, nil, "status")
-	}
-	if err != nil {
+	var before struct{ Snapshot uint64 }
+	startedAt := r.getTime()
+	if err := cmp.Or(r.callCluster(ctx, &before, nil, "status"), r.callCluster(ctx, new(any), nil, "restore", path)); err != nil {
 		return err
 	}
 	for p, restored := range saved {
+		var history struct{ Changes []changeStatus }
+		if err := r.callCluster(ctx, &history, nil, "change", "list", p.dataset, "--limit", "1"); err != nil {
+			return err
+		}
 		p.current, p.lastID = restored, 0
-		r.writeEvent(event{Change: &changeEvent{Kind: "restore", Dataset: p.dataset, StartedAt: startedAt, Snapshot: firstSnapshot, Contents: restored}})
+		if newest := history.Changes[0]; newest.Snapshot > before.Snapshot {
+			r.writeEvent(event{Change: &changeEvent{Kind: "restore", Dataset: p.dataset, StartedAt: startedAt, ID: newest.ID, Snapshot: newest.Snapshot, Contents: restored}})
+		}
 	}
-	return r.callCluster(ctx, new(any), nil, "resume", "deletions")
+	return nil
 }

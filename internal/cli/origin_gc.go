@@ -22,7 +22,7 @@ Imported objects are never deleted. A revert or a backup works only while its ob
 	var minAge time.Duration
 	addParsedFlag(command.Flags(), &minAge, parsePeriod, "older-than", "30d", "keep what was referenced within this `DURATION`")
 	isDryRun := command.Flags().Bool("dry-run", false, "list the objects without deleting them")
-	isForced := command.Flags().Bool("force", false, "include the uploads from before a restore; no other cluster may still use them")
+	isForced := command.Flags().Bool("force", false, "include the uploads of the backup that filled this cluster; no other cluster may still use them")
 	return bindClientCommand(command, func(call invocation) error {
 		var objects []*pb.OriginObject
 		var totalSize int64
@@ -48,7 +48,7 @@ Imported objects are never deleted. A revert or a backup works only while its ob
 			}
 			output.addLine("%s %s (%s)", outcome, formatCount(len(objects), "object"), units.FormatSize(totalSize))
 			if inheritedCount > 0 {
-				output.addLine("kept %s from before a restore; --force includes them, once the backup's source cluster is gone", formatCount(inheritedCount, "object"))
+				output.addLine("kept %s of a backup; --force includes them, once the backup's source cluster is gone", formatCount(inheritedCount, "object"))
 			}
 		}))
 	})

@@ -1,14 +1,7 @@
 package scheduler_test
 
 import (
-	"bytes"
-	"crypto/rand"
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
@@ -18,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -220,66 +212,4 @@ func TestLeaderWithoutQuorumAnswersNoRead(t *testing.T) {
 	}
 	_, err := leader.admin.ListDatasets(t.Context(), &pb.ListDatasetsRequest{})
 	assertCode(t, connect.CodeUnavailable, err)
-}
-
-func (c *cluster) restoreBackup(m *member, backup []byte) (uint64, error) {
-	stream, err := m.admin.Restore(c.t.Context())
-	require.NoError(c.t, err)
-	for part := range slices.Chunk(backup, 100_000) {
-		require.NoError(c.t, stream.Send(&pb.RestoreRequest{Data: part, CallId: rand.Text()}))
-	}
-	require.NoError(c.t, stream.Send(&pb.RestoreRequest{}))
-	response, err := stream.CloseAndReceive()
-	return response.GetSnapshot(), err
-}
-
-func TestBackupAndRestoreThroughFollower(t *testing.T) {
-	t.Parallel()
-	c, ctx := startCluster(t), t.Context()
-	_, follower := c.findLeader()
-	c.createDatasets(follower, "before")
-	change := c.buildChange("before", 0, 10_000)
-	for _, chunk := range change.Add {
-		chunk.Sha256 = fmt.Sprintf("%x", sha256.Sum256([]byte(chunk.Url)))
-	}
-	submitted := c.submitChange(follower, change)
-	stream, err := follower.admin.Backup(ctx, &pb.BackupRequest{})
-	require.NoError(t, err)
-	var backup bytes.Buffer
-	for {
-		message, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		require.NoError(t, err)
-		backup.Write(message.Data)
-	}
-	require.Greater(t, backup.Len(), 256<<10, "the backup spans several messages")
-	c.createDatasets(follower, "after")
-	assertDatasetCount := func(expected int) {
-		response, err := follower.admin.ListDatasets(ctx, &pb.ListDatasetsRequest{})
-		require.NoError(t, err)
-		assert.Len(t, response.Datasets, expected)
-	}
-
-	_, err = c.restoreBackup(follower, backup.Bytes()[:backup.Len()-10])
-	assertCode(t, connect.CodeInvalidArgument, err, "damaged")
-	assertDatasetCount(2)
-	for expectedEpoch := uint64(1); expectedEpoch <= 2; expectedEpoch++ {
-		number, err := c.restoreBackup(follower, backup.Bytes())
-		require.NoError(t, err)
-		assert.Equal(t, expectedEpoch, nodeprotocol.GetEpoch(number))
-	}
-
-	// Replaying the log gives the same state.
-	c.stopMembers()
-	c.startMembers(c.members...)
-	assertDatasetCount(1)
-	status, err := follower.admin.GetStatus(ctx, &pb.GetStatusRequest{})
-	require.NoError(t, err)
-	assert.EqualValues(t, 2, nodeprotocol.GetEpoch(status.Snapshot))
-	assert.Equal(t, []string{"deletions"}, status.Paused)
-	restored, err := follower.admin.GetChange(ctx, &pb.GetChangeRequest{Id: submitted.Id})
-	require.NoError(t, err)
-	assert.EqualValues(t, 10_000, restored.Change.AddedCount)
 }

@@ -157,40 +157,6 @@ func TestAbandonedDeletionSparesTheNextDataset(t *testing.T) {
 	}
 }
 
-// createBackup returns the function that restores it.
-func (f *callFixture) createBackup() func(first *pb.RestoreRequest) error {
-	download, err := f.follower.admin.Backup(f.t.Context(), &pb.BackupRequest{})
-	require.NoError(f.t, err)
-	backup, err := download.Receive()
-	require.NoError(f.t, err)
-	require.NoError(f.t, download.Close())
-	return func(first *pb.RestoreRequest) error {
-		stream, err := f.follower.admin.Restore(f.t.Context())
-		require.NoError(f.t, err)
-		first.Data = backup.Data
-		// CloseAndReceive returns the reason for a failure.
-		_, _ = stream.Send(first), stream.Send(&pb.RestoreRequest{Force: true})
-		_, err = stream.CloseAndReceive()
-		return err
-	}
-}
-
-func TestLateRestoreAndLateCallsAfterARestoreAreRefused(t *testing.T) {
-	f := newCallFixture(t)
-	restoreBackup := f.createBackup()
-	deletion := `{"callId": "delete", "name": "blocks"}`
-	f.requireSuccess("DeleteDataset", deletion)
-	before := f.getStatus()
-	require.NoError(t, restoreBackup(&pb.RestoreRequest{CallId: "first"}))
-	f.createDatasets(f.follower, "later")
-
-	assertCode(t, connect.CodeInvalidArgument, restoreBackup(&pb.RestoreRequest{}), "call_id")
-	assertCode(t, connect.CodeAlreadyExists, restoreBackup(&pb.RestoreRequest{CallId: "first"}), "call_id")
-	assertCode(t, connect.CodeFailedPrecondition, restoreBackup(&pb.RestoreRequest{CallId: "abandoned", ObservedClusterId: before.ClusterId, ObservedSnapshot: before.Snapshot}), "another restore")
-	assert.Contains(t, f.callJSON("DeleteDataset", deletion), "a restore has followed")
-	assert.Regexp(t, "blocks.*later", f.requireSuccess("ListDatasets", `{}`))
-}
-
 func TestLateTransferMovesNoLeadership(t *testing.T) {
 	f := newCallFixture(t)
 	var leaders []string
@@ -237,22 +203,6 @@ func TestChangeIDOfAnotherClusterIsRefused(t *testing.T) {
 	}
 	revert := fmt.Sprintf(`{"clusterId": %q, "change": {"dataset": "blocks", "revertChange": 1}}`, lost.ClusterId)
 	assert.Contains(t, f.callJSON("SubmitChange", revert), "the schedulers now run cluster")
-}
-
-func TestChangeIDOfAReplacedClusterNeedsItsClusterID(t *testing.T) {
-	f := newCallFixture(t)
-	restored := f.submitChange(f.follower, f.buildChange("blocks", 0, 1))
-	f.submitChange(f.follower, f.buildChange("blocks", 1, 1))
-	restoreBackup := f.createBackup()
-	f.forgetFirstCluster()
-	f.startEmptyMembers()
-	f.submitChange(f.follower, f.buildChange("blocks", 5, 1))
-	require.NoError(t, restoreBackup(&pb.RestoreRequest{CallId: "restore"}))
-	assert.Contains(t, f.callJSON("CancelChange", `{"id": 1}`), "ambiguous")
-	assert.Contains(t, f.callJSON("GetChange", `{"id": 1}`), "ambiguous")
-	assert.Contains(t, f.callJSON("SubmitChange", `{"change": {"dataset": "blocks", "revertChange": 1}}`), "ambiguous")
-	f.requireSuccess("GetChange", fmt.Sprintf(`{"id": 1, "clusterId": %q}`, restored.ClusterId))
-	f.requireSuccess("GetChange", `{"id": 2}`)
 }
 
 func TestBareChangeIDOfALostClusterIsRefused(t *testing.T) {
