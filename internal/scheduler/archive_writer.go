@@ -68,7 +68,7 @@ func (s *archiveSession) executeRequest(ctx context.Context, request *schedulerc
 		s.mutex.Unlock()
 	}
 	state := archive.State{
-		ClusterID: request.ClusterID, Epoch: request.Epoch, Schedulers: s.getSchedulerAddresses(),
+		ClusterID: request.ClusterID, Epoch: request.Epoch, History: s.node.GetSealedHistoryID(), Schedulers: s.getSchedulerAddresses(),
 		ArchivedSequence: request.ArchivedSequence, Records: catalogRecords(request.Records),
 	}
 	if s.writer.URL() == request.URL {
@@ -99,11 +99,6 @@ func (s *archiveSession) observeResult(request *schedulercore.ArchiveRequest, re
 	case result.Err != nil:
 		s.observeOriginFailure(&pb.ProbeOriginRequest{ArchiveUrl: &request.URL})
 	}
-}
-
-// handleArchiveConflict follows the proof that the archive has a seal or records that this leader lacks.
-func (s *server) handleArchiveConflict(err error) {
-	s.logger.Error("the archive contradicts this leader's log", "error", err)
 }
 
 func (s *archiveSession) isCurrent() bool {

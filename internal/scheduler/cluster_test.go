@@ -179,12 +179,19 @@ func (m *member) acceptConnections(source net.Listener, isPaused func() bool) {
 }
 
 func (c *cluster) launchMember(m *member) {
-	listener := &memberListener{address: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(m.address)), connections: make(chan net.Conn)}
-	listener.ctx, listener.cancel = context.WithCancel(context.Background())
-	m.listener.Store(listener)
+	openListener := func() (net.Listener, error) {
+		if listener := m.listener.Load(); listener != nil && listener.ctx.Err() == nil {
+			return listener, nil
+		}
+		listener := &memberListener{address: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(m.address)), connections: make(chan net.Conn)}
+		listener.ctx, listener.cancel = context.WithCancel(context.Background())
+		m.listener.Store(listener)
+		return listener, nil
+	}
+	_, _ = openListener() // The first listener exists when this function returns.
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { assert.NoError(c.t, scheduler.Serve(ctx, listener, m.config)) })
+	running.Go(func() { assert.NoError(c.t, scheduler.Serve(ctx, openListener, m.config)) })
 	m.stop = func() { m.isPaused.Store(false); cancel(); running.Wait() }
 }
 

@@ -141,7 +141,3 @@ func describeRestoreFailure(err error, submitted []*pb.Change) error {
 	}
 	return connect.Errorf(failure.Code(), "%s: %s", progress, cause)
 }
-
-func (s *server) replaceClusterByBackup(context.Context, *catalog.Catalog) (uint64, error) {
-	return 0, connect.NewError(connect.CodeUnimplemented, "a backup cannot replace another cluster yet")
-}

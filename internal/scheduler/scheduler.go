@@ -66,6 +66,9 @@ type Config struct {
 	InitialSettings map[string]string
 	// Logger may be nil, for slog.Default.
 	Logger *slog.Logger
+
+	// foundedHistoryID is that of consensus.Config.
+	foundedHistoryID string
 }
 
 // server is a running scheduler. It implements schedulercore.Output.
@@ -95,6 +98,9 @@ type server struct {
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]
 	isInitialized atomic.Bool
+	// hasConflict is set while handleArchiveConflict leads a recovery.
+	hasConflict   atomic.Bool
+	dataDirectory string
 
 	// clientGate admits the handshakes of all but workers and peers.
 	workerGate, clientGate              *handshakeGate
@@ -111,20 +117,29 @@ type server struct {
 
 // Run runs a scheduler until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
-	for {
-		listener, err := net.Listen("tcp", config.ListenAddress)
+	return Serve(ctx, func() (net.Listener, error) { return net.Listen("tcp", config.ListenAddress) }, config)
+}
+
+// Serve is Run on the listeners of openListener, which it closes. It needs a new one whenever it sets its log aside.
+func Serve(ctx context.Context, openListener func() (net.Listener, error), config Config) error {
+	for ctx.Err() == nil {
+		listener, err := openListener()
 		if err != nil {
 			return err
 		}
-		if err = Serve(ctx, listener, config); !errors.Is(err, consensus.ErrReverted) {
+		err = serveHistory(ctx, listener, config)
+		config.foundedHistoryID = ""
+		if sealed, isSealed := errors.AsType[*consensus.SealedError](err); isSealed {
+			config.foundedHistoryID = sealed.FoundedHistoryID
+		} else if !errors.Is(err, consensus.ErrReverted) {
 			return err
 		}
-		cmp.Or(config.Logger, slog.Default()).Error("starting again, to recover as from an old disk", "cause", err)
+		cmp.Or(config.Logger, slog.Default()).Warn("starting again", "cause", err)
 	}
+	return nil
 }
 
-// Serve is Run on an open listener, which it closes.
-func Serve(ctx context.Context, listener net.Listener, config Config) error {
+func serveHistory(ctx context.Context, listener net.Listener, config Config) error {
 	defer listener.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	s, err := newServer(ctx, config)
@@ -137,6 +152,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	monitoring := httpserver.Monitoring{Registry: s.metrics.registry, CheckReady: s.checkProcessReady, Profiling: config.Profiling}
 	s.logger.Info("scheduler started", "address", listener.Addr().String())
 	s.tasks.Go(func() { s.runTimers(ctx) })
+	s.tasks.Go(func() { s.storeArchiveReference(ctx) })
 	s.tasks.Go(func() { s.watchLeader(ctx) })
 	s.tasks.Go(func() { s.writeEvents(ctx) })
 	s.tasks.Go(func() { s.origins.SynchronizeClocks(ctx) })
@@ -185,6 +201,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		return nil, err
 	}
 	s := &server{
+		dataDirectory:        config.DataDirectory,
 		name:                 identity.Name,
 		logger:               cmp.Or(config.Logger, slog.Default()),
 		credentials:          credentials,
@@ -210,7 +227,8 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	s.streams = map[schedulercore.StreamID]*outbox{}
 	s.machine = schedulercore.NewMachine(placement.New())
 	s.core = schedulercore.New(schedulercore.Config{
-		Session: newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
+		OnLostCommits: func() { s.handleArchiveConflict(errors.New("nodes have applied commits that the log lacks")) },
+		Session:       newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
 	}, s.machine, s, 0)
 	return s, nil
 }
@@ -236,6 +254,9 @@ func (s *server) openConsensus(config Config, listenAddress string) (err error) 
 			identity, err := s.credentials.Authorize(request.TLS, pki.RoleScheduler)
 			return identity.Name, err
 		},
+		ReadSeal:              s.readSeal,
+		Recover:               s.recoverFromArchive,
+		FoundedHistoryID:      config.foundedHistoryID,
 		FetchDigest:           s.fetchLeaderDigest,
 		MinPeerCommandVersion: migrate.MinPeerCommandVersion,
 		OnStoredCommand:       s.conversion.machine.AddStoredCommand,
@@ -274,6 +295,8 @@ func (s *server) checkReady() error {
 		return errors.New(errShuttingDown.Message())
 	case s.conversion.isPending.Load():
 		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it serves once two schedulers are upgraded, and one of them leads"))
+	case s.hasConflict.Load():
+		return fmt.Errorf("scheduler %q is not ready: its log lacks commits, so it recovers from the archive", s.name)
 	case !s.node.IsReady() || !s.isInitialized.Load():
 		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it is recovering, and waits for the initialization of the cluster"))
 	}

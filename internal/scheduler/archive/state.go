@@ -17,6 +17,8 @@ type Records interface {
 type State struct {
 	ClusterID string
 	Epoch     uint64
+	// History is that of the seal of Epoch, if it has one.
+	History string
 	// Schedulers has the address of each scheduler, by name.
 	Schedulers map[string]string
 	// ArchivedSequence is the sequence up to which a writer has confirmed the archive.

@@ -125,7 +125,7 @@ func (w *Writer) Adopt(ctx context.Context, state State, snapshot Snapshot) erro
 		return err
 	}
 	segment := head.newSuccessor()
-	segment.Epoch, segment.Schedulers = state.Epoch, state.Schedulers
+	segment.Epoch, segment.History, segment.Schedulers = state.Epoch, state.History, state.Schedulers
 	replaceContent(segment, checkpoint)
 	head, err = w.appendSegment(ctx, segment)
 	if w.isHeadCurrent = err == nil; err == nil {

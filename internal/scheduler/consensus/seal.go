@@ -84,6 +84,14 @@ func (n *Node) isSuperseded(historyID string) bool {
 	return getHistoryEpoch(historyID) > getHistoryEpoch(n.applier.getHistoryID())
 }
 
+// GetSealedHistoryID returns the Seal.HistoryID of this node's history.
+func (n *Node) GetSealedHistoryID() string {
+	if historyID := n.applier.getHistoryID(); getHistoryEpoch(historyID) > 0 {
+		return historyID
+	}
+	return ""
+}
+
 // AuthorizeRecovery sets Recovery.IsAuthorized, until this node has a leader.
 func (n *Node) AuthorizeRecovery() { n.archive.isAuthorized.Store(true) }
 

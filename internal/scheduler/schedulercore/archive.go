@@ -173,14 +173,6 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	}
 }
 
-// GetArchiveReadTime returns the start of the term's last request that found no foreign head.
-func (c *Core) GetArchiveReadTime() (startedAt time.Duration, exists bool) {
-	if c.leader == nil {
-		return 0, false
-	}
-	return c.leader.archive.confirmedAt, c.leader.archive.isConfirmed
-}
-
 // GetArchiveFailure returns the error of a leader's last request to the archive, or nil.
 func (c *Core) GetArchiveFailure() error {
 	if c.leader == nil {
@@ -203,6 +195,7 @@ func (l *leader) describeArchive(now time.Duration) *pb.ArchiveStatus {
 	if l.archive.failure != nil {
 		status.Problem = l.archive.failure.Error()
 	}
+	status.Problem = joinReasons(status.Problem, l.explainFence(now))
 	if status.UnarchivedRecords > 0 || status.Problem != "" {
 		status.LagSeconds = (now - l.archive.currentAt).Seconds()
 	}

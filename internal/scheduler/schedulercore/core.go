@@ -79,6 +79,8 @@ type Config struct {
 	// leader of a new cluster. Zero settings select the defaults.
 	ClusterID       string
 	InitialSettings settings.Settings
+	// OnLostCommits must start a recovery, because nodes have applied commits that the log lacks. It may be nil.
+	OnLostCommits func()
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.
 	ReadWallClock func() time.Time
 	// NewPlanner is called at the start of each term. Nil selects planner.New.

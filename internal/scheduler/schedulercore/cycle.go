@@ -31,6 +31,10 @@ func (l *leader) runDueCycle(now time.Duration) {
 	default:
 		l.burstRefilledAt = max(l.burstRefilledAt, now) + l.settings.Cycle/extraCyclesPerPeriod
 	}
+	if l.isFenced(now) {
+		l.extraCycleAt = now + l.settings.Cycle/extraCyclesPerPeriod
+		return
+	}
 	step := l.planStep(now)
 	l.extraCycleAt = timeline.Never
 	if l.state.IsRestoring() && (step.IsHalfFull() || len(step.Operations) > 0 && !l.planner.IsIdle()) {

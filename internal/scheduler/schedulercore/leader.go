@@ -28,8 +28,10 @@ type leader struct {
 	faults    faultTable
 	archive   archiveProgress
 	// sources holds the schedulers that forward reports, this one included.
-	sources  []*batchSource
-	recovery recoveryProgress
+	sources   []*batchSource
+	recovery  recoveryProgress
+	fence     fence
+	witnesses witnessTable
 
 	formerInterval formerInterval
 
@@ -74,7 +76,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
-	l.recovery = resumeRecovery(core.timers, now)
+	l.recovery, l.fence.reportsExpireAt = resumeRecovery(core.timers, now), map[string]time.Duration{}
 	l.archive = archiveProgress{dueAt: now, retryAt: now, currentAt: now, unarchivedBytes: sumRecordBytes(current.UnarchivedRecords())}
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
@@ -111,6 +113,8 @@ func (l *leader) tick(now time.Duration) {
 	gap := now - l.lastTickAt
 	if gap > l.getPauseThreshold() {
 		l.discountPause(gap, now)
+		clear(l.fence.reportsExpireAt)
+		l.fence.reportsCountAt = now + l.settings.HeartbeatInterval
 	}
 	l.lastTickAt = now
 	l.expireSources(now)
@@ -134,6 +138,7 @@ func advanceDeadline(deadline, period, now time.Duration) time.Duration {
 func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 	barrier := &pb.Barrier{Periodic: isPeriodic, FirstOfTerm: l.barrierCount == 0}
 	l.barrierCount++
+	l.witnesses.beginCheck(l.barrierCount)
 	l.extraBarrierAt = timeline.Never
 	if isPeriodic {
 		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.getBarrierPeriod(), now)
@@ -142,9 +147,12 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.detectGatewayPartition(now)
 		barrier.DisputedWorkers = l.listDisputedWorkers(now)
 		l.commitTimers(barrier, now)
+		l.updateRoster(now)
 	}
-	for _, source := range l.sources {
-		barrier.Batches = append(barrier.Batches, source.id)
+	if !l.isFenced(now) {
+		for _, source := range l.sources {
+			barrier.Batches = append(barrier.Batches, source.id)
+		}
 	}
 	if l.gateways.isChanged {
 		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.listProcessNames()}, false
@@ -164,6 +172,10 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 			l.grace, l.formerInterval = gracePeriod{}, formerInterval{}
 		}
 	}
+	if commit.Command.GetBarrier() != nil {
+		l.finishWitnessCheck(now)
+	}
+	l.observeRosterCommit(commit)
 	// A fenced cycle of an earlier term is not the one in flight.
 	if cycle := commit.Command.GetCycle(); cycle != nil && cycle.GetTerm() == l.term {
 		l.isCycleInFlight = false
@@ -214,9 +226,13 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
+		l.observeWorkerContact(report, now)
 		l.receiveWorkerReport(report, source, expectedNumber, now)
 	}
 	for _, report := range batch.GetGateways() {
+		if report.GetApplied() > l.state.Number() {
+			l.witnesses.recordNumber(gatewayWitness, report.GetApplied())
+		}
 		l.receiveGatewayReport(report, now)
 	}
 	for _, report := range batch.GetObjects() {

@@ -2,6 +2,7 @@ package schedulercore
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -92,7 +93,7 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	case waited >= l.getInventoryTimeout():
 	case step.IsHalfFull() || !l.planner.IsIdle():
 		return "the workers' inventories"
-	case waited < l.settings.RepairDelay && (len(step.Operations) > 0 || countNames(l.getRoster(), l.isConnected) < len(l.getRoster())):
+	case waited < l.settings.RepairDelay && (len(step.Operations) > 0 || !l.isRosterConnected()):
 		if count := l.countChunksWithoutHolder(); count > 0 {
 			return "a holder of " + english.Plural(count, "chunk", "") + ", for at most repair_delay"
 		}
@@ -106,9 +107,12 @@ func (l *leader) hasStoredEpoch(name string) bool {
 	return tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
 }
 
-func (l *leader) isConnected(name string) bool {
-	worker := l.state.WorkerByName(name)
-	return worker != nil && worker.IsConnected()
+// isRosterConnected is false for the empty roster of a backup, whose fleet is unknown.
+func (l *leader) isRosterConnected() bool {
+	return len(l.getRoster()) > 0 && !slices.ContainsFunc(l.getRoster(), func(name string) bool {
+		worker := l.state.WorkerByName(name)
+		return worker == nil || !worker.IsConnected()
+	})
 }
 
 // getInventoryTimeout keeps a worker whose inventory never ends from postponing the recovery.

@@ -1,0 +1,285 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+)
+
+// getSchedulers returns pointers, so that startNode updates the process IDs of d.
+func (d *devCluster) getSchedulers() (schedulers []*node) {
+	for index := range d.Nodes {
+		if d.Nodes[index].Role == "scheduler" {
+			schedulers = append(schedulers, &d.Nodes[index])
+		}
+	}
+	return schedulers
+}
+
+// rebootSchedulers kills the schedulers, calls changeDisk, and starts them without their marks.
+func (w workspace) rebootSchedulers(schedulers []*node, changeDisk func(directory string) error) {
+	for _, scheduler := range schedulers {
+		killNode(w.t, *scheduler)
+	}
+	w.environment = append(slices.Clone(w.environment), "RUNTIME_DIRECTORY="+w.t.TempDir())
+	for _, scheduler := range schedulers {
+		require.NoError(w.t, changeDisk(scheduler.DataDirectory))
+	}
+	for _, scheduler := range schedulers {
+		w.startNode(scheduler)
+	}
+}
+
+func keepDisk(string) error { return nil }
+
+func rollBackDisk(directory string) error {
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	return os.CopyFS(directory, os.DirFS(directory+".old"))
+}
+
+// copySchedulerDisks prepares rollBackDisk.
+func (w workspace) copySchedulerDisks(schedulers []*node) {
+	for _, scheduler := range schedulers {
+		killNode(w.t, *scheduler)
+		require.NoError(w.t, os.CopyFS(scheduler.DataDirectory+".old", os.DirFS(scheduler.DataDirectory)))
+		w.startNode(scheduler)
+	}
+	w.waitUntilSchedulersRecover()
+}
+
+func (w workspace) waitForEpoch(epoch uint64) {
+	w.t.Helper()
+	waitUntil(w.t, fmt.Sprint("epoch ", epoch, " has a snapshot"), func() bool {
+		status := w.getStatus()
+		return !status.Restoring && nodeprotocol.GetEpoch(status.Snapshot) >= epoch
+	})
+}
+
+func (w workspace) getArchiveDirectory() string {
+	paths, _ := filepath.Glob(w.getPath("cluster/data/origin/*/_chunksched-archive/*"))
+	require.Len(w.t, paths, 1)
+	return paths[0]
+}
+
+func sumDownloadedBytes(t *testing.T, dev *devCluster) (sum float64) {
+	for _, worker := range dev.listNodes("worker") {
+		sum += sumMetric(t, worker, "worker_downloaded_bytes_total")
+	}
+	return sum
+}
+
+func TestRecoveryLosesNothingThatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(w workspace, schedulers []*node){
+		"three empty disks": func(w workspace, schedulers []*node) { w.rebootSchedulers(schedulers, os.RemoveAll) },
+		"two empty disks":   func(w workspace, schedulers []*node) { w.rebootSchedulers(schedulers[:2], os.RemoveAll) },
+		"three old disks":   func(w workspace, schedulers []*node) { w.rebootSchedulers(schedulers, rollBackDisk) },
+		"two old disks and a loss": func(w workspace, schedulers []*node) {
+			killNode(w.t, *schedulers[2])
+			w.rebootSchedulers(schedulers[:2], rollBackDisk)
+		},
+		"a loss and a reboot": func(w workspace, schedulers []*node) {
+			killNode(w.t, *schedulers[2])
+			w.rebootSchedulers(schedulers[:1], keepDisk)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startWithRows(3, 2, "heartbeat_interval=1s")
+			gateway, replacedVersion := dev.getNode("gateway-1"), w.listChunks()[0].Version
+			w.copySchedulerDisks(dev.getSchedulers())
+			stopReaders := startReaders(t, dev)
+
+			const put = "chunk put events %d.jsonl --range 0:100 --based-on %s "
+			for revision := range 5 {
+				w.writeFile(fmt.Sprint(revision, ".jsonl"), buildRows(0, 100, revision))
+			}
+			firstBase := w.getBase()
+			w.runCommand(put+"--wait", 1, firstBase)
+			w.runCommand(put+"--wait", 2, w.getBase())
+			revokedConfig := strings.TrimSpace(w.runCommand("token create --role admin --name former"))
+			w.runCommand("node revoke former")
+			w.runCommand("pause downloads")
+			cancelledBase := w.getBase()
+			cancelled := runJSONCommand[changeStatus](w, put, 3, cancelledBase)
+			w.runCommand("change cancel %d", cancelled.ID)
+			lastBase, lastSnapshot, visible, downloadedBytes := w.getBase(), w.getStatus().Snapshot, w.listChunks()[0], sumDownloadedBytes(t, dev)
+			require.Zero(t, nodeprotocol.GetEpoch(lastSnapshot), "a restart with marks needs no recovery")
+
+			injectFault(w, dev.getSchedulers())
+			assert.Contains(t, w.runFailingCommand("dataset list --config %s", revokedConfig), "revoked")
+			w.waitForEpoch(1)
+			waitUntil(t, "the gateway serves the new epoch", func() bool {
+				_, snapshot, err := fetchRows(gateway, 100)
+				return assert.NoError(t, err) && snapshot > lastSnapshot
+			})
+			requireRevision(t, gateway, 2)
+			assert.Equal(t, visible.Version, w.listChunks()[0].Version)
+			assert.Equal(t, []string{"downloads"}, w.getStatus().Paused)
+			assert.Equal(t, "cancelled", w.listChanges("events")[0].State)
+			status, _ := fetchMonitoring(node{MetricsURL: gateway.URL}, fmt.Sprint("/v1/chunks/", replacedVersion))
+			assert.Equal(t, http.StatusOK, status, "the replaced version is retained")
+
+			w.runCommand("resume downloads")
+			w.runConflictingCommand(put, 1, firstBase)
+			w.runConflictingCommand(put, 3, cancelledBase)
+			w.runConflictingCommand("chunk delete events --range 0:100 --based-on %s", firstBase)
+			w.waitUntilHolderCount(2)
+			assert.Equal(t, downloadedBytes, sumDownloadedBytes(t, dev))
+			// A job that started before the loss needs no new base.
+			assert.Greater(t, runJSONCommand[changeStatus](w, put+"--wait", 4, lastBase).ID, cancelled.ID)
+			assert.Greater(t, w.listChunks()[0].Version, visible.Version+1)
+			requireRevision(t, gateway, 4)
+			stopReaders()
+		})
+	}
+}
+
+func TestRecoveriesThatShareNoNodeRepeatNoNumber(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s,repair_delay=4s")
+	worker, gateway := dev.getNode("worker-1"), dev.getNode("gateway-1")
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		last, lastVersion := w.listChanges("events")[0], w.listChunks()[0].Version
+		for _, forgetful := range []node{worker, gateway} {
+			killNode(t, forgetful)
+			require.NoError(t, os.RemoveAll(forgetful.DataDirectory))
+		}
+		w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+		assert.Equal(t, epoch, nodeprotocol.GetEpoch(w.getStatus().Snapshot), "before any node has reported")
+		w.startNode(&worker)
+		w.startNode(&gateway)
+		w.waitForEpoch(epoch)
+		assert.Equal(t, epoch, nodeprotocol.GetEpoch(w.putRows(100, int(epoch))))
+		assert.Greater(t, w.listChanges("events")[0].ID, last.ID)
+		assert.Greater(t, w.listChunks()[0].Version, lastVersion)
+	}
+}
+
+func TestRecoveryWithoutAMajorityOfWorkersNeedsAnAdministrator(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(3, 3, "heartbeat_interval=1s")
+	stopReaders := startReaders(t, dev)
+	assert.Contains(t, w.runCommand("recover"), "No recovery is waiting")
+	killNode(t, dev.getNode("worker-1"))
+	killNode(t, dev.getNode("worker-2"))
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	waitUntil(t, "status names the cause", func() bool {
+		return strings.Contains(w.runCommand("status"), "a majority of the workers, and has 1 of 3")
+	})
+	time.Sleep(retentionMargin)
+	require.True(t, w.getStatus().Restoring)
+	waitUntilNodeIsReady(t, dev.getNode("gateway-1"))
+	assert.Contains(t, w.runCommand("recover"), "without a majority")
+	w.waitForEpoch(1)
+	assert.Equal(t, []string{"worker-3"}, w.listHolders())
+	stopReaders()
+}
+
+func TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	revokedConfig := strings.TrimSpace(w.runCommand("token create --role admin --name former"))
+	w.runCommand("node revoke former")
+	var addresses, peers []string
+	successors := dev.listNodes("scheduler")
+	for index, successor := range successors {
+		addresses = append(addresses, portstest.ReserveAddress(t))
+		peers = append(peers, successor.Name+"="+addresses[index])
+	}
+	for index := range successors {
+		successor, metricsAddress := &successors[index], portstest.ReserveAddress(t)
+		successor.Command, successor.MetricsURL = removeFlag(successor.Command, "--peers"), "http://"+metricsAddress
+		w.startNode(successor, "--listen", addresses[index], "--advertise-address", addresses[index], "--peers", strings.Join(peers, ","),
+			"--metrics-listen", metricsAddress, "--data-dir", t.TempDir())
+	}
+	waitUntilNotReady(t, successors[0], "run 'chunksched recover'")
+	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)), "the copy has fenced the original")
+	version := w.listChunks()[0].Version
+
+	flag := "--schedulers " + strings.Join(addresses, ",")
+	assert.Contains(t, w.runFailingCommand("recover %s --config %s", flag, revokedConfig), "revoked")
+	w.runCommand("recover %s", flag)
+	assert.Equal(t, version, runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events %s", flag).Chunks[0].Version)
+	waitUntilNotReady(t, dev.getNode("scheduler-1"), "run 'chunksched recover'")
+	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(runJSONCommand[clusterStatus](w, "status %s", flag).Snapshot))
+	requireRevision(t, dev.getNode("gateway-1"), 1)
+}
+
+func TestUnusableArchiveIsRefusedAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	for reason, test := range map[string]struct {
+		pattern    string
+		damageFile func(path string) error
+		changeDisk func(directory string) error
+	}{
+		"truncated or malformed": {"log/*", func(path string) error { return os.Truncate(path, 40) }, os.RemoveAll},
+		"SHA-256":                {"checkpoints/*", func(path string) error { return os.Truncate(path, 40) }, os.RemoveAll},
+		"is missing":             {"", os.RemoveAll, keepDisk},
+	} {
+		t.Run(reason, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+			stopReaders, directory, isDamaged := startReaders(t, dev), w.getArchiveDirectory(), false
+			w.rebootSchedulers(dev.getSchedulers(), func(dataDirectory string) error {
+				if paths, _ := filepath.Glob(filepath.Join(directory, test.pattern)); !isDamaged {
+					require.NoError(t, os.CopyFS(w.getPath("intact"), os.DirFS(directory)))
+					require.NoError(t, os.Chmod(paths[len(paths)-1], 0o700))
+					require.NoError(t, test.damageFile(paths[len(paths)-1]))
+					isDamaged = true
+				}
+				return test.changeDisk(dataDirectory)
+			})
+			waitUntilNotReady(t, dev.getNode("scheduler-1"), reason)
+
+			origin := dev.getNode("origin")
+			killNode(t, origin)
+			require.NoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.Rename(w.getPath("intact"), directory))
+			w.startNode(&origin)
+			w.waitForEpoch(1)
+			assert.EqualValues(t, 1, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+			stopReaders()
+		})
+	}
+}
+
+// A machine that is reverted with its memory has its disk and its mark of the same moment.
+func TestRevertedMachinesLoseNoChange(t *testing.T) {
+	w := newWorkspace(t)
+	marks := w.getPath("marks")
+	w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
+	dev := w.startWithRows(2, 2, "heartbeat_interval=1s")
+	stopReaders, reverted := startReaders(t, dev), dev.getSchedulers()[:2]
+	restartMachines := func(changeDirectory func(directory string) error) {
+		killNode(t, *reverted[0])
+		killNode(t, *reverted[1])
+		for _, directory := range []string{marks, reverted[0].DataDirectory, reverted[1].DataDirectory} {
+			require.NoError(t, changeDirectory(directory))
+		}
+		w.startNode(reverted[0])
+		w.startNode(reverted[1])
+	}
+	killNode(t, dev.getNode("scheduler-3"))
+	restartMachines(func(directory string) error { return os.CopyFS(directory+".old", os.DirFS(directory)) })
+	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
+	version := w.listChunks()[0].Version
+	restartMachines(rollBackDisk)
+	w.waitForEpoch(1)
+	assert.Equal(t, version, w.listChunks()[0].Version)
+	w.putRows(100, 2)
+	stopReaders()
+}
