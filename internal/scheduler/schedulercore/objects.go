@@ -234,7 +234,7 @@ func (l *leader) addObjectResult(step *planner.Step, version *placement.Version,
 		// Another scheduler has already checked the contents, or the size is not enough.
 	case result == catalog.ObjectVerified && version.Object == catalog.ObjectUnvalidated && !report.GetFormatValidated():
 		// The check began before an outdated worker confirmed the version.
-	case result == catalog.ObjectWrong && version.Phase == catalog.Pending:
+	case result == catalog.ObjectWrong && version.Phase == catalog.Pending && !version.Change.IsDecided():
 		message := fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, report.GetError())
 		step.Add(&pb.Operation{Kind: placement.OpFailChange, Change: version.Change.ID, Message: message})
 	default:

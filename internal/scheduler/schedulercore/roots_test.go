@@ -111,20 +111,11 @@ func (h *harness) getChange() *pb.Change {
 	return change
 }
 
-// migrateWithFalseRoot runs until the object's size is checked.
-func migrateWithFalseRoot(t *testing.T) *harness {
+func TestBackgroundHashReplacesAFalseRoot(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitSpec(3, &pb.ChunkSpec{Root: hex.EncodeToString(falseRoot), Format: jsonLines})
-	h.apply(placement.NewEffectCommand(catalog.NewSettingsEffect(map[string]string{"migrating": "true"})))
 	h.completeChunk()
-	h.runFor(2 * time.Second)
-	h.answerCheck(catalog.ObjectPresent, "")
-	h.runFor(2 * time.Second)
-	return h
-}
-
-func TestBackgroundHashReplacesAFalseRoot(t *testing.T) {
-	h := migrateWithFalseRoot(t)
+	h.requireBackgroundHashes()
 	require.Equal(t, catalog.Visible, h.getVersion().Phase)
 	h.restartFromCheckpoint()
 	h.runFor(2 * time.Second)
