@@ -41,6 +41,8 @@ type ChangeOptions struct {
 	// AllowShrink lets a change replace keys with under half their former bytes,
 	// and Import remove keys that none of its chunks covers.
 	AllowShrink bool
+	// AllowSchemaChange permits a Parquet chunk whose schema is not that of a chunk that it replaces or adjoins.
+	AllowSchemaChange bool
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
 
@@ -50,20 +52,21 @@ type ChangeOptions struct {
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
 	return &pb.ChangeRequest{
-		BasedOn:          new(o.BasedOn),
-		Dataset:          dataset,
-		Add:              additions,
-		Replace:          o.Replace,
-		IdempotencyKey:   o.IdempotencyKey,
-		ExpectedVersions: o.ExpectedVersions,
-		Priority:         o.Priority,
-		Force:            o.Force,
-		AllowEmpty:       o.AllowEmpty,
-		SkipConflicts:    o.skipConflicts,
-		Supersede:        o.Supersede,
-		AllowShrink:      o.AllowShrink,
-		NewObjects:       o.newObjects,
-		DetectedFormats:  o.detectedFormats,
+		BasedOn:           new(o.BasedOn),
+		Dataset:           dataset,
+		Add:               additions,
+		Replace:           o.Replace,
+		IdempotencyKey:    o.IdempotencyKey,
+		ExpectedVersions:  o.ExpectedVersions,
+		Priority:          o.Priority,
+		Force:             o.Force,
+		AllowEmpty:        o.AllowEmpty,
+		SkipConflicts:     o.skipConflicts,
+		Supersede:         o.Supersede,
+		AllowShrink:       o.AllowShrink,
+		AllowSchemaChange: o.AllowSchemaChange,
+		NewObjects:        o.newObjects,
+		DetectedFormats:   o.detectedFormats,
 	}
 }
 

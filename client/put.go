@@ -101,6 +101,11 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 			return nil, err
 		}
 	}
+	if addsVersion && contentFormat == format.Parquet {
+		if err := c.checkSchema(ctx, dataset, chunk, content, options.AllowSchemaChange); err != nil {
+			return nil, object.annotateError(err)
+		}
+	}
 	if addsVersion && options.OnWarning != nil {
 		warnOfUncheckedContent(object, definition, inspection, options.OnWarning)
 	}
@@ -125,7 +130,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 		}
 		if current != nil {
 			// The idempotency key would return the first change, and leave its wrong object in use.
-			options.ChangeOptions = ChangeOptions{ExpectedVersions: []uint64{current.Version}, Priority: options.Priority, AllowEmpty: options.AllowEmpty, newObjects: true}
+			options.ChangeOptions = ChangeOptions{ExpectedVersions: []uint64{current.Version}, Priority: options.Priority, AllowEmpty: options.AllowEmpty, AllowSchemaChange: true, newObjects: true}
 			// A later change may have given the same bytes another format.
 			chunk.Format = current.Chunk.Format
 		}

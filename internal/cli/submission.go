@@ -105,6 +105,7 @@ func (f *submitFlags) bindWithAdditions(command *cobra.Command) {
 	f.bind(command)
 	command.Flags().StringSliceVar(&f.replacedRanges, "replace", nil, "also remove every chunk inside `START:END`; repeatable")
 	command.Flags().BoolVar(&f.options.AllowEmpty, "allow-empty", false, "permit a chunk without bytes or rows")
+	command.Flags().BoolVar(&f.options.AllowSchemaChange, "allow-schema-change", false, "permit a Parquet chunk with other columns or types than the chunks around it")
 	command.Flags().BoolVar(&f.options.AllowShrink, "allow-shrink", false, "permit a replacement under half the former size, or a manifest that omits replaced keys")
 	addParsedFlag(command.Flags(), &f.options.Priority, parsePriority, "priority", "normal", "`PRIORITY`: normal, or bulk for a backfill that yields to other changes")
 }

@@ -44,6 +44,7 @@ var apiRules = map[string]apiRule{
 	api.SchedulerServiceListChunksProcedure:     {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceExplainChunkProcedure:   {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetChunkURLProcedure:    {allowsPublisher: true, isReadOnly: true},
+	api.SchedulerServiceCheckSchemaProcedure:    {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetStatusProcedure:      {isReadOnly: true},
 	api.SchedulerServiceListSchedulersProcedure: {isLocal: true},
 	api.SchedulerServiceListNodesProcedure:      {isReadOnly: true},

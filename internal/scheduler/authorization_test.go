@@ -74,7 +74,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
 			"ListDatasets", "CreateUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",
-			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL", "GetSnapshot",
+			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL", "CheckSchema", "GetSnapshot",
 		},
 	}
 	for _, method := range listMethods(pb.File_chunksched_v1_api_proto) {

@@ -72,7 +72,7 @@ func (s *server) checkObject(ctx context.Context, check schedulercore.ObjectChec
 }
 
 func isContentsError(err error) bool {
-	return format.IsInvalid(err) || errors.Is(err, errOtherContents)
+	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, errOtherSchema)
 }
 
 // isInconclusive returns pb.ObjectReport.Inconclusive.
@@ -122,19 +122,26 @@ func (s *server) newRateMonitor(version uint64, interval time.Duration) io.Write
 	})
 }
 
-// readObject fills in report, unless it fails.
-func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+func (s *server) openObject(ctx context.Context, spec *pb.ChunkSpec) (origin.ObjectReader, error) {
 	timeout := stallTimeoutFactor * s.getTimeout()
 	resolveContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	url, err := s.origins.ResolveURL(resolveContext, check.Spec.GetUrl())
+	url, err := s.origins.ResolveURL(resolveContext, spec.GetUrl())
+	return origin.ObjectReader{Context: ctx, StallTimeout: timeout, Client: s.originClient, URL: url, Size: spec.GetSize()}, err
+}
+
+// readObject fills in report, unless it fails.
+func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+	object, err := s.openObject(ctx, check.Spec)
 	if err != nil {
 		return err
 	}
-	object := origin.ObjectReader{Context: ctx, StallTimeout: timeout, Client: s.originClient, URL: url, Size: check.Spec.GetSize()}
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
 		report.State = catalog.ObjectPresent
+		if check.ComparesSchema {
+			return s.checkSchema(ctx, check, report)
+		}
 		if check.DetectsFormat && object.Size > 0 {
 			prefix, err := format.ReadPrefix(object)
 			report.Format = format.Detect(prefix)

@@ -111,8 +111,9 @@ type server struct {
 	handshakeSlots, workerHandshakeSlots, pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
 
 	// ctx ends at shutdown, and with it every task.
-	ctx   context.Context
-	tasks sync.WaitGroup
+	ctx     context.Context
+	tasks   sync.WaitGroup
+	schemas *schemaCache
 }
 
 // Run runs a scheduler until ctx ends, and then returns nil.
@@ -209,6 +210,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		archiveLocator:       archiveLocator,
 		originClient:         origin.NewClient(credentials, "chunksched-scheduler"),
 		backgroundReads:      rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
+		schemas:              newSchemaCache(),
 		events:               make(chan event, maxQueuedEvents),
 		pageSlots:            semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
 		handshakeSlots:       semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go/deprecated"
 	parquet "github.com/parquet-go/parquet-go/format"
 )
@@ -72,6 +73,12 @@ func (s Schema) DescribeDifference(expected Schema) string {
 	return ""
 }
 
+// ComputeHash returns a value other than zero that is equal for equal schemas.
+func (s Schema) ComputeHash() uint64 {
+	// fmt prints a map in the order of its keys.
+	return max(1, xxhash.Sum64String(fmt.Sprintf("%q", map[string]string(s))))
+}
+
 type schemaNode struct {
 	*parquet.SchemaElement
 	children []schemaNode
@@ -96,7 +103,7 @@ func parseSchemaTree(elements []parquet.SchemaElement, depth int) (node schemaNo
 func (n schemaNode) describeChildren() Schema {
 	types := Schema{}
 	for _, child := range n.children {
-		types[child.Name] = child.describeField()
+		types[strings.ToValidUTF8(child.Name, "?")] = child.describeField()
 	}
 	return types
 }

@@ -149,7 +149,11 @@ func (c *Completer) hashContent(listed *pb.ChunkSpec, content *io.SectionReader,
 		return nil, fmt.Errorf("%w: it has size %d, sha256 %s and blake3 %s", errMismatch, chunk.Size, chunk.Sha256, chunk.Root)
 	}
 	result, err := validator.Finish(content)
-	chunk.Format = result.Format
+	if chunk.Format = result.Format; err != nil || chunk.Format != format.Parquet {
+		return chunk, err
+	}
+	schema, err := format.ReadSchema(content)
+	chunk.SchemaHash = schema.ComputeHash()
 	return chunk, err
 }
 
@@ -157,6 +161,7 @@ func (c *Completer) hashContent(listed *pb.ChunkSpec, content *io.SectionReader,
 func IsCompletionOf(complete, listed *pb.ChunkSpec) bool {
 	expected := proto.CloneOf(listed)
 	expected.Sha256, expected.Root, expected.Format = cmp.Or(listed.Sha256, complete.Sha256), cmp.Or(listed.Root, complete.Root), cmp.Or(listed.Format, complete.Format)
+	expected.SchemaHash = complete.SchemaHash
 	if listed.Size == UnknownSize {
 		expected.Size = complete.Size
 	}

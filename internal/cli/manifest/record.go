@@ -25,6 +25,7 @@ const (
 	sha256Field
 	formatField
 	blake3Field
+	schemaHashField
 	patchURLField
 	patchSizeField
 	baseSHA256Field
@@ -39,7 +40,7 @@ type requiredFields int
 
 func (f requiredFields) String() string { return strings.Join(fieldNames[:f], ",") }
 
-var fieldNames = [fieldCount]string{"start", "end", "url", "size", "sha256", "format", "blake3", "patch_url", "patch_size", "base_sha256"}
+var fieldNames = [fieldCount]string{"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "patch_url", "patch_size", "base_sha256"}
 
 var normalizedFieldNames = func() (names [fieldCount]string) {
 	for field, name := range fieldNames {
@@ -84,6 +85,12 @@ func (r record) parse(required requiredFields) (*pb.ChunkSpec, error) {
 	chunk.Format, failures[formatField] = ParseFormat(r[formatField])
 	if r[blake3Field] != "" {
 		chunk.Root, failures[blake3Field] = parseDigest(blake3Field, r[blake3Field])
+	}
+	if r[schemaHashField] != "" {
+		var err error
+		if chunk.SchemaHash, err = strconv.ParseUint(r[schemaHashField], 16, 64); err != nil {
+			failures[schemaHashField] = fmt.Errorf("schema_hash %.80q is not 16 hexadecimal digits", r[schemaHashField])
+		}
 	}
 	if cmp.Or(r[patchURLField:]...) != "" {
 		chunk.Patch, failures[patchURLField] = r.parsePatch()

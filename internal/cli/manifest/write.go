@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
@@ -10,6 +11,10 @@ import (
 
 // WriteRecord writes chunk as one line of JSON, in one write.
 func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
+	var schemaHash string
+	if chunk.SchemaHash != 0 {
+		schemaHash = fmt.Sprintf("%016x", chunk.SchemaHash)
+	}
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(struct {
@@ -20,11 +25,12 @@ func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
 		SHA256     string   `json:"sha256"`
 		BLAKE3     string   `json:"blake3"`
 		Format     string   `json:"format"`
+		SchemaHash string   `json:"schema_hash,omitempty"`
 		PatchURL   string   `json:"patch_url,omitempty"`
 		PatchSize  int64    `json:"patch_size,omitempty"`
 		BaseSHA256 []string `json:"base_sha256,omitempty"`
 	}{
-		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format),
+		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format), schemaHash,
 		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(),
 	})
 }

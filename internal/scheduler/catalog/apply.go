@@ -149,6 +149,8 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return c.applyFailChange(effect.FailChange.GetId(), effect.FailChange.GetMessage())
 	case *pb.CatalogEffect_ExpireVersion:
 		return c.applyExpireVersion(effect.ExpireVersion)
+	case *pb.CatalogEffect_AcceptSchema:
+		return c.applyAcceptSchema(effect.AcceptSchema)
 	case *pb.CatalogEffect_SetRoot:
 		return c.applySetRoot(effect.SetRoot)
 	case *pb.CatalogEffect_SetObjectState:

@@ -154,7 +154,7 @@ func (c *Catalog) applyDecideChange(id uint64) error {
 		return err
 	}
 	for _, version := range change.Adds {
-		if version.NeedsRoot() || version.AwaitsObjectCheck() || version.Object == ObjectWrong {
+		if version.NeedsRoot() || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || version.Object == ObjectWrong {
 			return Errorf(Conflict, "version %d of change %d lacks its root, its format or the check of its object", version.ID, id)
 		}
 	}

@@ -46,6 +46,8 @@ type Dataset struct {
 	visible       btree.Map[int64, *Version]
 	deletedRanges btree.Map[int64, stampedRange]
 	pendingRanges btree.Map[int64, pendingRange]
+	// pendingWithSchema holds the pending versions whose schema is accepted, by start key.
+	pendingWithSchema btree.Map[int64, *Version]
 	// While Format is unspecified, these hold the pending versions that have bytes, by ID.
 	pendingWithFormat, pendingWithoutFormat btree.Map[uint64, *Version]
 }

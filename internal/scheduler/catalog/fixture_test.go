@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	datasetName   = "events"
-	formatLines   = pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
-	formatParquet = pb.ChunkFormat_CHUNK_FORMAT_PARQUET
+	datasetName = "events"
+	formatLines = pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
 )
 
 // fixture drives a catalog as a leader and its state machine do.

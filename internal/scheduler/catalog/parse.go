@@ -51,6 +51,7 @@ func parseChunk(dataset *Dataset, chunk *pb.ChunkSpec) (version *Version, err er
 	if version.HasRoot() {
 		version.RootSource = pb.RootSource_ROOT_SOURCE_PUBLISHER
 	}
+	version.SchemaHash = chunk.GetSchemaHash()
 	version.Patch, err = parsePatch(chunk.GetPatch())
 	if version.Patch != nil {
 		version.Object = ObjectUnchecked

@@ -114,6 +114,9 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (*Change,
 	}
 	change.Priority, change.reverts = request.GetPriority(), request.GetRevertChange()
 	change.NewObjects, change.needsRows = request.GetNewObjects() || change.reverts != 0, !request.GetAllowEmpty() && change.reverts == 0
+	for _, version := range change.Adds {
+		version.needsSchemaCheck = !request.GetAllowSchemaChange() && change.reverts == 0
+	}
 	if err := skipped.describeIn(change); err != nil {
 		return nil, err
 	}

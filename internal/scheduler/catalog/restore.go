@@ -109,7 +109,7 @@ func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64)
 	for index, version := range restorable.adds {
 		restorable.adds[index] = version.buildRestoredVersion(dataset)
 	}
-	request := &pb.ChangeRequest{Dataset: name, AllowEmpty: true, AllowShrink: true, NewObjects: true}
+	request := &pb.ChangeRequest{Dataset: name, AllowEmpty: true, AllowShrink: true, AllowSchemaChange: true, NewObjects: true}
 	r := &resolver{catalog: c, dataset: dataset, request: request, number: number}
 	return r.resolveEffect(restorable, min(rollback.Base, number), rollback.Author)
 }

@@ -63,6 +63,7 @@ func (c *Catalog) addChange(change *Change, effect *pb.SubmitChange) error {
 	for _, version := range change.Adds {
 		c.lastVersion++
 		version.ID = c.lastVersion
+		version.acceptKnownSchema()
 		c.addVersion(version)
 		c.addUploadReferences(version, +1)
 	}
@@ -85,6 +86,7 @@ func (c *Catalog) addChange(change *Change, effect *pb.SubmitChange) error {
 func (c *Catalog) addVersion(version *Version) {
 	c.versions.Load(version.ID, version)
 	c.indexPendingFormat(version)
+	version.indexPendingSchema()
 }
 
 // checkResolution refuses an effect whose keys have been stamped or requested since its resolution.

@@ -58,8 +58,11 @@ type Version struct {
 	Format     pb.ChunkFormat
 	Object     pb.ObjectState
 	RootSource pb.RootSource
-	URL        string
-	SHA256     [sha256.Size]byte
+	// needsSchemaCheck and SchemaHash are described in pb.CatalogVersion.
+	needsSchemaCheck bool
+	SchemaHash       uint64
+	URL              string
+	SHA256           [sha256.Size]byte
 	// Root is that of the Merkle tree, or zero if it is not yet known.
 	Root [32]byte
 	// Patch is nil if the version has none.
@@ -161,7 +164,7 @@ func EncodeVersion(version *Version) *pb.CatalogVersion {
 func (v *Version) fillRecord(record *pb.CatalogVersion) {
 	*record = pb.CatalogVersion{
 		Id: v.ID, Start: v.Start, End: v.End, Size: v.Size, Url: v.URL, Sha256: v.SHA256[:], Format: v.Format,
-		RootSource: v.RootSource, Patch: v.Patch.ToProto(), ObjectState: v.Object,
+		RootSource: v.RootSource, Patch: v.Patch.ToProto(), ObjectState: v.Object, SchemaHash: v.SchemaHash, NeedsSchemaCheck: v.needsSchemaCheck,
 		Phase: uint32(v.Phase), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt, Stamp: v.stamp.number, StampChange: v.stamp.change,
 	}
 	if v.HasRoot() {
@@ -177,6 +180,7 @@ func DecodeVersion(record *pb.CatalogVersion, dataset *Dataset) (version *Versio
 	version = &Version{
 		ID: record.GetId(), Start: record.GetStart(), End: record.GetEnd(), Size: record.GetSize(), URL: record.GetUrl(), Dataset: dataset,
 		Format: record.GetFormat(), RootSource: record.GetRootSource(), Object: record.GetObjectState(), Phase: Phase(record.GetPhase()),
+		SchemaHash: record.GetSchemaHash(), needsSchemaCheck: record.GetNeedsSchemaCheck(),
 		VisibleFrom: record.GetVisibleFrom(), ReplacedAt: record.GetReplacedAt(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
 	}
 	digest, root := record.GetSha256(), record.GetRoot()
@@ -196,6 +200,7 @@ func (c *Catalog) updateVersion(version *Version, update func()) {
 	c.previousVersion = *version
 	update()
 	c.indexPendingFormat(version)
+	version.indexPendingSchema()
 	c.observer.OnVersionUpdated(version, &c.previousVersion)
 }
 
@@ -225,8 +230,11 @@ func (c *Catalog) applySetRoot(effect *pb.SetRoot) error {
 		version.Dataset.ChunksWithoutRoot--
 	}
 	c.updateVersion(version, func() {
-		copy(version.Root[:], root)
-		version.RootSource, version.Format = pb.RootSource_ROOT_SOURCE_ORIGIN, cmp.Or(version.Format, effect.GetFormat())
+		// An effect that only sets the format repeats the root, which nobody has then hashed.
+		if !slices.Equal(root, version.Root[:]) {
+			version.Root, version.RootSource = [len(version.Root)]byte(root), pb.RootSource_ROOT_SOURCE_ORIGIN
+		}
+		version.Format = cmp.Or(version.Format, effect.GetFormat())
 	})
 	if version.Phase == Visible && version.Dataset.Format == formatUnknown && version.Format != formatOpaque {
 		c.setDatasetFormat(version.Dataset, version.Format)

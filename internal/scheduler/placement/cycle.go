@@ -34,6 +34,7 @@ const (
 	OpFailChange       = pb.OperationKind_OPERATION_KIND_FAIL_CHANGE
 	OpEndRetentionHold = pb.OperationKind_OPERATION_KIND_END_RETENTION_HOLD
 	OpEndRestore       = pb.OperationKind_OPERATION_KIND_END_RESTORE
+	OpAcceptSchema     = pb.OperationKind_OPERATION_KIND_ACCEPT_SCHEMA
 	OpSetRoot          = pb.OperationKind_OPERATION_KIND_SET_ROOT
 	OpSetObjectState   = pb.OperationKind_OPERATION_KIND_SET_OBJECT_STATE
 	OpSetQuarantine    = pb.OperationKind_OPERATION_KIND_SET_QUARANTINE
@@ -102,6 +103,8 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version *Version,
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:
 		s.touchVersion(version)
 		version.ExtraReplicas = uint16(amount)
+	case kind == OpAcceptSchema:
+		return s.tryEffect(&pb.CatalogEffect{Effect: &pb.CatalogEffect_AcceptSchema{AcceptSchema: operation.GetSchema()}})
 	case kind == OpSetRoot:
 		return s.tryEffect(catalog.NewRootEffect(version.ID, operation.GetRoot(), operation.GetFormat()))
 	case kind == OpSetObjectState:

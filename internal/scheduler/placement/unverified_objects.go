@@ -19,6 +19,8 @@ func (s *State) ExplainUnverified(version *Version) string {
 		return "its format is not yet detected"
 	case version.NeedsRoot():
 		return "the root of its Merkle tree is not yet computed"
+	case version.AwaitsSchemaCheck():
+		return "its schema is not yet checked"
 	case version.AwaitsObjectCheck():
 		return "its object in the origin is not yet checked"
 	}

@@ -86,7 +86,7 @@ func (l *leader) isUrgentOperation(operation *pb.Operation) bool {
 	switch operation.GetKind() {
 	case placement.OpSetLiveness, placement.OpSetQuarantine:
 		return true
-	case placement.OpSetRoot, placement.OpSetObjectState:
+	case placement.OpSetRoot, placement.OpAcceptSchema, placement.OpSetObjectState:
 		return l.isAwaitingPublication(l.state.Version(operation.GetVersion()))
 	default:
 		return false

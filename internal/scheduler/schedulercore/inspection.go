@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -26,6 +27,14 @@ func describeStoredChunk(version *placement.Version) StoredChunk {
 	return StoredChunk{Version: version.ID, Spec: version.ToSpec(), KeyField: version.GetKeyField()}
 }
 
+// DescribeVersions returns the object and the range of each version.
+func DescribeVersions(versions []*catalog.Version) (specs []*pb.ChunkSpec) {
+	for _, version := range versions {
+		specs = append(specs, version.ToSpec())
+	}
+	return specs
+}
+
 // ObjectCheck requests a check of the existence and the size of a version's object.
 type ObjectCheck struct {
 	StoredChunk
@@ -33,6 +42,9 @@ type ObjectCheck struct {
 	ReadsContents bool
 	// DetectsFormat requests the format that the first bytes show.
 	DetectsFormat bool
+	// ComparesSchema, without ReadsContents, requires the schema of one of SchemaReferences.
+	ComparesSchema   bool
+	SchemaReferences []*pb.ChunkSpec
 	// ValidatesFormat requests every check that a worker makes. NeedsRows is as in its order.
 	ValidatesFormat, NeedsRows bool
 	// IsBackground means that the version is visible, so that no change waits for the check.

@@ -119,7 +119,7 @@ func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
 
 // observeObject follows every change of a version.
 func (l *leader) observeObject(version *placement.Version) {
-	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object != catalog.ObjectVerified || version.NeedsRoot()) {
+	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object != catalog.ObjectVerified || version.NeedsRoot() || version.AwaitsSchemaCheck()) {
 		l.objects.markDirty(l.objects.getTask(version))
 	}
 }
@@ -179,7 +179,7 @@ func (l *leader) getNeededCheck(task *objectTask) checkKind {
 		return checkBulkContents
 	case needsContents:
 		return checkPendingContents
-	case version.Phase == catalog.Pending && (needsRoot || version.AwaitsObjectCheck() || task.isWidelyRefused()):
+	case version.Phase == catalog.Pending && (needsRoot || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || task.isWidelyRefused()):
 		return checkSize
 	case version.Phase == catalog.Visible && (needsRoot || task.isReportedWrong || version.Object == catalog.ObjectWrong),
 		version.Phase == catalog.Visible && task.isAwaited && version.Object != catalog.ObjectVerified:
@@ -220,6 +220,10 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 // addObjectResult reports whether the report is still needed, because the step may be fenced.
 func (l *leader) addObjectResult(step *planner.Step, version *placement.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
+	if schema := report.GetAcceptedSchema(); schema != nil && version.CanAcceptSchema(schema) {
+		step.Add(&pb.Operation{Kind: placement.OpAcceptSchema, Version: version.ID, Schema: schema})
+		return true
+	}
 	hasFalseRoot := result == catalog.ObjectVerified && version.HasOtherRoot(report.GetRoot())
 	if hasFalseRoot {
 		step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: report.GetRoot(), Format: version.Format})
@@ -269,12 +273,16 @@ func (l *leader) startObjectChecks() {
 			}
 			running.byVersion[task.version.ID] = kind
 			running.counts[kind]++
-			l.core.output.CheckObject(ObjectCheck{
+			check := ObjectCheck{
 				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, DetectsFormat: task.version.NeedsRoot(),
 				IsBackground:    task.version.Phase == catalog.Visible,
 				ValidatesFormat: task.version.Object == catalog.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
-			})
+			}
+			if version := task.version; version.AwaitsSchemaCheck() {
+				check.ComparesSchema, check.SchemaReferences = true, DescribeVersions(version.Dataset.ListSchemaReferences(version.Start, version.End))
+			}
+			l.core.output.CheckObject(check)
 		}
 	}
 }

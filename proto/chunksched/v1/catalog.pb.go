@@ -170,6 +170,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_FailChange
 	//	*CatalogEffect_ExpireVersion
 	//	*CatalogEffect_SetRoot
+	//	*CatalogEffect_AcceptSchema
 	//	*CatalogEffect_SetObjectState
 	//	*CatalogEffect_UpdateSettings
 	//	*CatalogEffect_EndRetentionHold
@@ -320,6 +321,15 @@ func (x *CatalogEffect) GetSetRoot() *SetRoot {
 	if x != nil {
 		if x, ok := x.Effect.(*CatalogEffect_SetRoot); ok {
 			return x.SetRoot
+		}
+	}
+	return nil
+}
+
+func (x *CatalogEffect) GetAcceptSchema() *AcceptSchema {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_AcceptSchema); ok {
+			return x.AcceptSchema
 		}
 	}
 	return nil
@@ -493,6 +503,10 @@ type CatalogEffect_SetRoot struct {
 	SetRoot *SetRoot `protobuf:"bytes,11,opt,name=set_root,json=setRoot,proto3,oneof"`
 }
 
+type CatalogEffect_AcceptSchema struct {
+	AcceptSchema *AcceptSchema `protobuf:"bytes,170,opt,name=accept_schema,json=acceptSchema,proto3,oneof"`
+}
+
 type CatalogEffect_SetObjectState struct {
 	SetObjectState *SetObjectState `protobuf:"bytes,12,opt,name=set_object_state,json=setObjectState,proto3,oneof"`
 }
@@ -567,6 +581,8 @@ func (*CatalogEffect_FailChange) isCatalogEffect_Effect() {}
 func (*CatalogEffect_ExpireVersion) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_SetRoot) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_AcceptSchema) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_SetObjectState) isCatalogEffect_Effect() {}
 
@@ -2120,10 +2136,14 @@ type CatalogVersion struct {
 	Stamp       uint64 `protobuf:"varint,16,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	StampChange uint64 `protobuf:"varint,17,opt,name=stamp_change,json=stampChange,proto3" json:"stamp_change,omitempty"`
 	// Of a part: the version of its chunk, and its offset in that object. This release creates no parts.
-	Parent        uint64 `protobuf:"varint,18,opt,name=parent,proto3" json:"parent,omitempty"`
-	Offset        int64  `protobuf:"varint,19,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parent uint64 `protobuf:"varint,18,opt,name=parent,proto3" json:"parent,omitempty"`
+	Offset int64  `protobuf:"varint,19,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Zero if unknown; see ChunkSpec.
+	SchemaHash uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
+	// If it is Parquet, it awaits an AcceptSchema.
+	NeedsSchemaCheck bool `protobuf:"varint,171,opt,name=needs_schema_check,json=needsSchemaCheck,proto3" json:"needs_schema_check,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CatalogVersion) Reset() {
@@ -2287,6 +2307,20 @@ func (x *CatalogVersion) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *CatalogVersion) GetSchemaHash() uint64 {
+	if x != nil {
+		return x.SchemaHash
+	}
+	return 0
+}
+
+func (x *CatalogVersion) GetNeedsSchemaCheck() bool {
+	if x != nil {
+		return x.NeedsSchemaCheck
+	}
+	return false
 }
 
 // DeletedRange holds the stamp of those of its keys that no visible chunk covers.
@@ -2995,7 +3029,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xcc\v\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\x91\f\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3011,7 +3045,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"failChange\x12'\n" +
 	"\x0eexpire_version\x18\n" +
 	" \x01(\x04H\x00R\rexpireVersion\x123\n" +
-	"\bset_root\x18\v \x01(\v2\x16.chunksched.v1.SetRootH\x00R\asetRoot\x12I\n" +
+	"\bset_root\x18\v \x01(\v2\x16.chunksched.v1.SetRootH\x00R\asetRoot\x12C\n" +
+	"\raccept_schema\x18\xaa\x01 \x01(\v2\x1b.chunksched.v1.AcceptSchemaH\x00R\facceptSchema\x12I\n" +
 	"\x10set_object_state\x18\f \x01(\v2\x1d.chunksched.v1.SetObjectStateH\x00R\x0esetObjectState\x12B\n" +
 	"\x0fupdate_settings\x18\r \x01(\v2\x17.chunksched.v1.SettingsH\x00R\x0eupdateSettings\x12.\n" +
 	"\x12end_retention_hold\x18\x0e \x01(\bH\x00R\x10endRetentionHold\x12<\n" +
@@ -3157,7 +3192,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x03H\x01R\n" +
 	"writtenEnd\x88\x01\x01B\x19\n" +
 	"\x17_frozen_hash_generationB\x0e\n" +
-	"\f_written_end\"\xd2\x04\n" +
+	"\f_written_end\"\xa3\x05\n" +
 	"\x0eCatalogVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x12\x14\n" +
@@ -3180,7 +3215,10 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x05stamp\x18\x10 \x01(\x04R\x05stamp\x12!\n" +
 	"\fstamp_change\x18\x11 \x01(\x04R\vstampChange\x12\x16\n" +
 	"\x06parent\x18\x12 \x01(\x04R\x06parent\x12\x16\n" +
-	"\x06offset\x18\x13 \x01(\x03R\x06offset\"\x89\x01\n" +
+	"\x06offset\x18\x13 \x01(\x03R\x06offset\x12 \n" +
+	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
+	"schemaHash\x12-\n" +
+	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheck\"\x89\x01\n" +
 	"\fDeletedRange\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\x04R\adataset\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -3294,14 +3332,15 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*Roster)(nil),                  // 31: chunksched.v1.Roster
 	(*UpdateRoster)(nil),            // 32: chunksched.v1.UpdateRoster
 	(*Dataset)(nil),                 // 33: chunksched.v1.Dataset
-	(*Settings)(nil),                // 34: chunksched.v1.Settings
-	(*Conflict)(nil),                // 35: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 36: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 37: chunksched.v1.ObjectState
-	(*Patch)(nil),                   // 38: chunksched.v1.Patch
-	(ChangePriority)(0),             // 39: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 40: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 41: chunksched.v1.Change
+	(*AcceptSchema)(nil),            // 34: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 35: chunksched.v1.Settings
+	(*Conflict)(nil),                // 36: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 37: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 38: chunksched.v1.ObjectState
+	(*Patch)(nil),                   // 39: chunksched.v1.Patch
+	(ChangePriority)(0),             // 40: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 41: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 42: chunksched.v1.Change
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
@@ -3313,56 +3352,57 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	15, // 9: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	34, // 10: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
-	11, // 11: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
-	10, // 12: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
-	16, // 13: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
-	8,  // 14: chunksched.v1.CatalogEffect.collect_uploads:type_name -> chunksched.v1.CollectUploads
-	6,  // 15: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
-	4,  // 16: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
-	17, // 17: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	32, // 18: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
-	18, // 19: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	3,  // 20: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	35, // 21: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	34, // 22: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	25, // 23: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	23, // 24: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	36, // 25: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	28, // 26: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	36, // 27: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	37, // 28: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
-	20, // 29: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	22, // 30: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	23, // 31: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	24, // 32: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	25, // 33: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	28, // 34: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	29, // 35: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	30, // 36: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	34, // 37: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	31, // 38: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
-	17, // 39: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	21, // 40: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	33, // 41: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	36, // 42: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 43: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	38, // 44: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	37, // 45: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	39, // 46: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	40, // 47: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	40, // 48: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	41, // 49: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	40, // 50: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	23, // 51: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 52: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 53: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	34, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
+	35, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
+	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
+	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
+	8,  // 15: chunksched.v1.CatalogEffect.collect_uploads:type_name -> chunksched.v1.CollectUploads
+	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
+	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
+	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
+	32, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
+	3,  // 21: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
+	36, // 22: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	35, // 23: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	25, // 24: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	23, // 25: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	37, // 26: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	28, // 27: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	37, // 28: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	38, // 29: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	20, // 30: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
+	22, // 31: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	23, // 32: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	24, // 33: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	25, // 34: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	28, // 35: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	29, // 36: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	30, // 37: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	35, // 38: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	31, // 39: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 40: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	21, // 41: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	33, // 42: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	37, // 43: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 44: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	39, // 45: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	38, // 46: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	40, // 47: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	41, // 48: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	41, // 49: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	42, // 50: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	41, // 51: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	23, // 52: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 53: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 54: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -3383,6 +3423,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_FailChange)(nil),
 		(*CatalogEffect_ExpireVersion)(nil),
 		(*CatalogEffect_SetRoot)(nil),
+		(*CatalogEffect_AcceptSchema)(nil),
 		(*CatalogEffect_SetObjectState)(nil),
 		(*CatalogEffect_UpdateSettings)(nil),
 		(*CatalogEffect_EndRetentionHold)(nil),

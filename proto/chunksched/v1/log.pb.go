@@ -75,6 +75,8 @@ const (
 	OperationKind_OPERATION_KIND_UNDRAIN_WORKER OperationKind = 25
 	// version, root, format: what a scheduler has computed from bytes with the version's SHA-256.
 	OperationKind_OPERATION_KIND_SET_ROOT OperationKind = 26
+	// version, schema.
+	OperationKind_OPERATION_KIND_ACCEPT_SCHEMA OperationKind = 170
 	// version, object_state.
 	OperationKind_OPERATION_KIND_SET_OBJECT_STATE OperationKind = 27
 	// worker, message (empty ends the quarantine), amount (its quarantines so far).
@@ -84,35 +86,36 @@ const (
 // Enum value maps for OperationKind.
 var (
 	OperationKind_name = map[int32]string{
-		0:  "OPERATION_KIND_UNSPECIFIED",
-		1:  "OPERATION_KIND_REGISTER_WORKER",
-		2:  "OPERATION_KIND_SET_LIVENESS",
-		3:  "OPERATION_KIND_RECORD_PROBE",
-		4:  "OPERATION_KIND_RECONCILE_WORKER",
-		5:  "OPERATION_KIND_DRAIN_WORKER",
-		6:  "OPERATION_KIND_REMOVE_WORKER",
-		7:  "OPERATION_KIND_RECORD_COMPLETE",
-		8:  "OPERATION_KIND_RECORD_ABSENT",
-		9:  "OPERATION_KIND_RECORD_UNKNOWN",
-		10: "OPERATION_KIND_ASSIGN",
-		11: "OPERATION_KIND_CANCEL",
-		12: "OPERATION_KIND_LIST",
-		13: "OPERATION_KIND_RETIRE",
-		14: "OPERATION_KIND_DROP",
-		15: "OPERATION_KIND_FORGET",
-		16: "OPERATION_KIND_EXPIRE_VERSION",
-		17: "OPERATION_KIND_SET_EXTRA_REPLICAS",
-		18: "OPERATION_KIND_START_CHANGE",
-		19: "OPERATION_KIND_SUSPEND_CHANGE",
-		32: "OPERATION_KIND_DECIDE_CHANGE",
-		20: "OPERATION_KIND_PUBLISH_CHANGE",
-		21: "OPERATION_KIND_FAIL_CHANGE",
-		22: "OPERATION_KIND_END_RETENTION_HOLD",
-		24: "OPERATION_KIND_END_RESTORE",
-		25: "OPERATION_KIND_UNDRAIN_WORKER",
-		26: "OPERATION_KIND_SET_ROOT",
-		27: "OPERATION_KIND_SET_OBJECT_STATE",
-		28: "OPERATION_KIND_SET_QUARANTINE",
+		0:   "OPERATION_KIND_UNSPECIFIED",
+		1:   "OPERATION_KIND_REGISTER_WORKER",
+		2:   "OPERATION_KIND_SET_LIVENESS",
+		3:   "OPERATION_KIND_RECORD_PROBE",
+		4:   "OPERATION_KIND_RECONCILE_WORKER",
+		5:   "OPERATION_KIND_DRAIN_WORKER",
+		6:   "OPERATION_KIND_REMOVE_WORKER",
+		7:   "OPERATION_KIND_RECORD_COMPLETE",
+		8:   "OPERATION_KIND_RECORD_ABSENT",
+		9:   "OPERATION_KIND_RECORD_UNKNOWN",
+		10:  "OPERATION_KIND_ASSIGN",
+		11:  "OPERATION_KIND_CANCEL",
+		12:  "OPERATION_KIND_LIST",
+		13:  "OPERATION_KIND_RETIRE",
+		14:  "OPERATION_KIND_DROP",
+		15:  "OPERATION_KIND_FORGET",
+		16:  "OPERATION_KIND_EXPIRE_VERSION",
+		17:  "OPERATION_KIND_SET_EXTRA_REPLICAS",
+		18:  "OPERATION_KIND_START_CHANGE",
+		19:  "OPERATION_KIND_SUSPEND_CHANGE",
+		32:  "OPERATION_KIND_DECIDE_CHANGE",
+		20:  "OPERATION_KIND_PUBLISH_CHANGE",
+		21:  "OPERATION_KIND_FAIL_CHANGE",
+		22:  "OPERATION_KIND_END_RETENTION_HOLD",
+		24:  "OPERATION_KIND_END_RESTORE",
+		25:  "OPERATION_KIND_UNDRAIN_WORKER",
+		26:  "OPERATION_KIND_SET_ROOT",
+		170: "OPERATION_KIND_ACCEPT_SCHEMA",
+		27:  "OPERATION_KIND_SET_OBJECT_STATE",
+		28:  "OPERATION_KIND_SET_QUARANTINE",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -142,6 +145,7 @@ var (
 		"OPERATION_KIND_END_RESTORE":        24,
 		"OPERATION_KIND_UNDRAIN_WORKER":     25,
 		"OPERATION_KIND_SET_ROOT":           26,
+		"OPERATION_KIND_ACCEPT_SCHEMA":      170,
 		"OPERATION_KIND_SET_OBJECT_STATE":   27,
 		"OPERATION_KIND_SET_QUARANTINE":     28,
 	}
@@ -724,10 +728,11 @@ type Operation struct {
 	Message      string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	Registration *Registration          `protobuf:"bytes,11,opt,name=registration,proto3" json:"registration,omitempty"`
 	// The peer to download from. Zero selects the origin.
-	SourceWorker  uint32      `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
-	Root          []byte      `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
-	Format        ChunkFormat `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
-	ObjectState   ObjectState `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
+	SourceWorker  uint32        `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
+	Root          []byte        `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
+	Format        ChunkFormat   `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	ObjectState   ObjectState   `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
+	Schema        *AcceptSchema `protobuf:"bytes,170,opt,name=schema,proto3" json:"schema,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +870,13 @@ func (x *Operation) GetObjectState() ObjectState {
 		return x.ObjectState
 	}
 	return ObjectState_OBJECT_STATE_UNSPECIFIED
+}
+
+func (x *Operation) GetSchema() *AcceptSchema {
+	if x != nil {
+		return x.Schema
+	}
+	return nil
 }
 
 type Registration struct {
@@ -1095,7 +1107,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\xd2\x04\n" +
+	"operations\"\x88\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1112,7 +1124,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\rsource_worker\x18\f \x01(\rR\fsourceWorker\x12\x12\n" +
 	"\x04root\x18\r \x01(\fR\x04root\x122\n" +
 	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12=\n" +
-	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectStateJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
+	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\x124\n" +
+	"\x06schema\x18\xaa\x01 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x06schemaJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -1124,7 +1137,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xd2\a\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xf5\a\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1153,7 +1166,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"!OPERATION_KIND_END_RETENTION_HOLD\x10\x16\x12\x1e\n" +
 	"\x1aOPERATION_KIND_END_RESTORE\x10\x18\x12!\n" +
 	"\x1dOPERATION_KIND_UNDRAIN_WORKER\x10\x19\x12\x1b\n" +
-	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x12#\n" +
+	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x12!\n" +
+	"\x1cOPERATION_KIND_ACCEPT_SCHEMA\x10\xaa\x01\x12#\n" +
 	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x12!\n" +
 	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\"\x04\b\x17\x10\x17\"\x04\b\x1d\x10\x1f2_\n" +
 	"\x0eCommandService\x12M\n" +
@@ -1195,9 +1209,10 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(Liveness)(0),                 // 18: chunksched.v1.Liveness
 	(ChunkFormat)(0),              // 19: chunksched.v1.ChunkFormat
 	(ObjectState)(0),              // 20: chunksched.v1.ObjectState
-	(*WorkerSpec)(nil),            // 21: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 22: chunksched.v1.Change
-	(*CallOutcome)(nil),           // 23: chunksched.v1.CallOutcome
+	(*AcceptSchema)(nil),          // 21: chunksched.v1.AcceptSchema
+	(*WorkerSpec)(nil),            // 22: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 23: chunksched.v1.Change
+	(*CallOutcome)(nil),           // 24: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	11, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -1218,17 +1233,18 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	8,  // 15: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
 	19, // 16: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
 	20, // 17: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	21, // 18: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	10, // 19: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	22, // 20: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	23, // 21: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 22: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	9,  // 23: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 18: chunksched.v1.Operation.schema:type_name -> chunksched.v1.AcceptSchema
+	22, // 19: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	10, // 20: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	23, // 21: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	24, // 22: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 23: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	9,  // 24: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	24, // [24:25] is the sub-list for method output_type
+	23, // [23:24] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }

@@ -85,8 +85,6 @@ const (
 	FailureKind_FAILURE_KIND_DISK FailureKind = 2
 	// This worker cannot get the object, which says nothing about the object.
 	FailureKind_FAILURE_KIND_ACCESS FailureKind = 3
-	// The order has needs_link, and the worker cannot link. The failure ends with that flag.
-	FailureKind_FAILURE_KIND_LINK FailureKind = 4
 )
 
 // Enum value maps for FailureKind.
@@ -96,14 +94,12 @@ var (
 		1: "FAILURE_KIND_OBJECT",
 		2: "FAILURE_KIND_DISK",
 		3: "FAILURE_KIND_ACCESS",
-		4: "FAILURE_KIND_LINK",
 	}
 	FailureKind_value = map[string]int32{
 		"FAILURE_KIND_UNSPECIFIED": 0,
 		"FAILURE_KIND_OBJECT":      1,
 		"FAILURE_KIND_DISK":        2,
 		"FAILURE_KIND_ACCESS":      3,
-		"FAILURE_KIND_LINK":        4,
 	}
 )
 
@@ -898,9 +894,7 @@ type AssignmentEntry struct {
 	// The version is no longer, or will never be, the visible one.
 	Replaced bool `protobuf:"varint,3,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Set in the state ASSIGNED.
-	Download *DownloadOrder `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
-	// The root or the format of the version is not known. The worker reports them.
-	NeedsRoot     bool `protobuf:"varint,5,opt,name=needs_root,json=needsRoot,proto3" json:"needs_root,omitempty"`
+	Download      *DownloadOrder `protobuf:"bytes,4,opt,name=download,proto3" json:"download,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,13 +957,6 @@ func (x *AssignmentEntry) GetDownload() *DownloadOrder {
 	return nil
 }
 
-func (x *AssignmentEntry) GetNeedsRoot() bool {
-	if x != nil {
-		return x.NeedsRoot
-	}
-	return false
-}
-
 type DownloadOrder struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Dataset  string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -990,9 +977,7 @@ type DownloadOrder struct {
 	// No scheduler checks that the object exists, so the worker must not link another copy.
 	NeedsObjectRead bool `protobuf:"varint,9,opt,name=needs_object_read,json=needsObjectRead,proto3" json:"needs_object_read,omitempty"`
 	// The publisher has not allowed an empty chunk, so JSON Lines or Parquet without a row is invalid.
-	NeedsRows bool `protobuf:"varint,10,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
-	// The replica shares the charge of another copy, so the worker must not store a second file.
-	NeedsLink     bool `protobuf:"varint,11,opt,name=needs_link,json=needsLink,proto3" json:"needs_link,omitempty"`
+	NeedsRows     bool `protobuf:"varint,10,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,13 +1082,6 @@ func (x *DownloadOrder) GetNeedsRows() bool {
 	return false
 }
 
-func (x *DownloadOrder) GetNeedsLink() bool {
-	if x != nil {
-		return x.NeedsLink
-	}
-	return false
-}
-
 // WorkerReport is sent every heartbeat interval, after a Hello, and when a
 // difference appears. It lists the differences between the disk and the
 // assignment `applied`, and repeats each until a later assignment resolves it,
@@ -1144,8 +1122,6 @@ type WorkerReport struct {
 	// Every file of the adopt directory that belongs to a version below this ID has
 	// become a copy. Zero while the worker reads those files.
 	OfferedBelow uint64 `protobuf:"varint,17,opt,name=offered_below,json=offeredBelow,proto3" json:"offered_below,omitempty"`
-	// Complete copies whose entry has needs_root.
-	Roots []*CopyRoot `protobuf:"bytes,18,rep,name=roots,proto3" json:"roots,omitempty"`
 	// A persistent error or hang of a file operation. Empty while the disk works.
 	DiskError string `protobuf:"bytes,19,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Peers that sent bytes which failed verification.
@@ -1306,13 +1282,6 @@ func (x *WorkerReport) GetOfferedBelow() uint64 {
 	return 0
 }
 
-func (x *WorkerReport) GetRoots() []*CopyRoot {
-	if x != nil {
-		return x.Roots
-	}
-	return nil
-}
-
 func (x *WorkerReport) GetDiskError() string {
 	if x != nil {
 		return x.DiskError
@@ -1334,66 +1303,6 @@ func (x *WorkerReport) GetSuspectObjects() []uint64 {
 	return nil
 }
 
-type CopyRoot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	Format        ChunkFormat            `protobuf:"varint,3,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyRoot) Reset() {
-	*x = CopyRoot{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyRoot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyRoot) ProtoMessage() {}
-
-func (x *CopyRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyRoot.ProtoReflect.Descriptor instead.
-func (*CopyRoot) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *CopyRoot) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *CopyRoot) GetRoot() []byte {
-	if x != nil {
-		return x.Root
-	}
-	return nil
-}
-
-func (x *CopyRoot) GetFormat() ChunkFormat {
-	if x != nil {
-		return x.Format
-	}
-	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
-}
-
 // WorkerFault is one node's evidence against a worker.
 type WorkerFault struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1407,7 +1316,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1328,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1341,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1468,7 +1377,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1389,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1402,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1528,7 +1437,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1449,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1462,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1594,7 +1503,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1515,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1528,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1675,7 +1584,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1596,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1609,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1733,7 +1642,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1654,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1667,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1801,7 +1710,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1722,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1735,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -1854,7 +1763,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1775,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1788,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -1907,7 +1816,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1828,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +1841,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -1962,7 +1871,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +1883,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +1896,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2046,7 +1955,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +1967,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +1980,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2185,7 +2094,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2106,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2119,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2328,7 +2237,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2249,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2262,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2373,7 +2282,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2294,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2307,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2456,7 +2365,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2377,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2390,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2632,7 +2541,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2553,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2566,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2755,7 +2664,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2676,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2689,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2863,7 +2772,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2784,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2797,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2984,7 +2893,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +2905,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +2918,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3065,14 +2974,16 @@ type ObjectReport struct {
 	// The check has included those that a worker makes of the format.
 	FormatValidated bool `protobuf:"varint,10,opt,name=format_validated,json=formatValidated,proto3" json:"format_validated,omitempty"`
 	// The object seems to be missing, but no other object shows that its origin works.
-	Inconclusive  bool `protobuf:"varint,20,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inconclusive bool `protobuf:"varint,20,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
+	// Set if a requested comparison of schemas has succeeded.
+	AcceptedSchema *AcceptSchema `protobuf:"bytes,21,opt,name=accepted_schema,json=acceptedSchema,proto3" json:"accepted_schema,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +2995,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3008,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3156,6 +3067,13 @@ func (x *ObjectReport) GetInconclusive() bool {
 	return false
 }
 
+func (x *ObjectReport) GetAcceptedSchema() *AcceptSchema {
+	if x != nil {
+		return x.AcceptedSchema
+	}
+	return nil
+}
+
 // LeaderTimers holds the running timers of a leader. Each periodic barrier carries
 // them, and the next leader resumes those of the last.
 type LeaderTimers struct {
@@ -3175,7 +3093,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3105,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3118,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3249,7 +3167,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3179,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3192,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3299,7 +3217,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3229,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3242,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 type ProbeOriginRequest struct {
@@ -3339,7 +3257,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3269,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3282,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3389,7 +3307,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3319,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3332,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 // The fields are those of the leader's own check.
@@ -3431,7 +3349,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3361,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3374,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3506,7 +3424,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3436,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3449,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3563,7 +3481,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3493,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3506,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3658,14 +3576,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\trestoring\x18\f \x01(\bR\trestoringJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"L\n" +
 	"\tCommitAge\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12'\n" +
-	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\"\xd3\x01\n" +
+	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\"\xba\x01\n" +
 	"\x0fAssignmentEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
-	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownload\x12\x1d\n" +
-	"\n" +
-	"needs_root\x18\x05 \x01(\bR\tneedsRoot\"\xbd\x03\n" +
+	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownloadJ\x04\b\x05\x10\x06\"\xa4\x03\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -3678,9 +3594,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRows\x12\x1d\n" +
-	"\n" +
-	"needs_link\x18\v \x01(\bR\tneedsLink\"\xab\x06\n" +
+	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\x82\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3699,17 +3613,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x0e \x01(\x03R\rreceivedBytes\x12)\n" +
 	"\x10busy_nanoseconds\x18\x0f \x01(\x03R\x0fbusyNanoseconds\x12\x18\n" +
 	"\aleaving\x18\x10 \x01(\bR\aleaving\x12#\n" +
-	"\roffered_below\x18\x11 \x01(\x04R\fofferedBelow\x12-\n" +
-	"\x05roots\x18\x12 \x03(\v2\x17.chunksched.v1.CopyRootR\x05roots\x12\x1d\n" +
+	"\roffered_below\x18\x11 \x01(\x04R\fofferedBelow\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\x13 \x01(\tR\tdiskError\x12;\n" +
 	"\vpeer_faults\x18\x14 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\n" +
 	"peerFaults\x12'\n" +
-	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjectsJ\x04\b\x15\x10\x16\"l\n" +
-	"\bCopyRoot\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\x122\n" +
-	"\x06format\x18\x03 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"s\n" +
+	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjectsJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
@@ -3848,7 +3757,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
-	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xae\x02\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xf4\x02\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
@@ -3858,7 +3767,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12)\n" +
 	"\x10format_validated\x18\n" +
 	" \x01(\bR\x0fformatValidated\x12\"\n" +
-	"\finconclusive\x18\x14 \x01(\bR\finconclusive\"\xba\x04\n" +
+	"\finconclusive\x18\x14 \x01(\bR\finconclusive\x12D\n" +
+	"\x0faccepted_schema\x18\x15 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x0eacceptedSchema\"\xba\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -3898,13 +3808,12 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fWorkerFaultKind\x12!\n" +
 	"\x1dWORKER_FAULT_KIND_UNSPECIFIED\x10\x00\x12#\n" +
 	"\x1fWORKER_FAULT_KIND_INVALID_PROOF\x10\x01\x12\x1d\n" +
-	"\x19WORKER_FAULT_KIND_REFUSAL\x10\x02*\x8b\x01\n" +
+	"\x19WORKER_FAULT_KIND_REFUSAL\x10\x02*z\n" +
 	"\vFailureKind\x12\x1c\n" +
 	"\x18FAILURE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13FAILURE_KIND_OBJECT\x10\x01\x12\x15\n" +
 	"\x11FAILURE_KIND_DISK\x10\x02\x12\x17\n" +
-	"\x13FAILURE_KIND_ACCESS\x10\x03\x12\x15\n" +
-	"\x11FAILURE_KIND_LINK\x10\x042\xe9\x02\n" +
+	"\x13FAILURE_KIND_ACCESS\x10\x03\"\x04\b\x04\x10\x042\xe9\x02\n" +
 	"\vNodeService\x12M\n" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
@@ -3930,7 +3839,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3946,52 +3855,52 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*AssignmentEntry)(nil),         // 11: chunksched.v1.AssignmentEntry
 	(*DownloadOrder)(nil),           // 12: chunksched.v1.DownloadOrder
 	(*WorkerReport)(nil),            // 13: chunksched.v1.WorkerReport
-	(*CopyRoot)(nil),                // 14: chunksched.v1.CopyRoot
-	(*WorkerFault)(nil),             // 15: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 16: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 17: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 18: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 19: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 20: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 21: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 22: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 23: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 24: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
-	(*ServingWorkers)(nil),          // 27: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 28: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 29: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 30: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 31: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 32: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 33: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 34: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 35: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 36: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 37: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 38: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 39: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 40: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 41: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 42: chunksched.v1.InspectWorkerResponse
-	nil,                             // 43: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 44: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 45: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 46: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 47: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 48: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 49: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 50: chunksched.v1.WorkerSpec
-	(ChunkFormat)(0),                // 51: chunksched.v1.ChunkFormat
-	(TransferSource)(0),             // 52: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
-	(*Dataset)(nil),                 // 54: chunksched.v1.Dataset
-	(Liveness)(0),                   // 55: chunksched.v1.Liveness
-	(ObjectState)(0),                // 56: chunksched.v1.ObjectState
+	(*WorkerFault)(nil),             // 14: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 15: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 16: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 17: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 18: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 19: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 20: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 21: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 22: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 23: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 24: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 25: chunksched.v1.GatewayReport
+	(*ServingWorkers)(nil),          // 26: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 27: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 28: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 29: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 30: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 31: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 32: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 33: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 34: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 35: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 36: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 37: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 38: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 39: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 40: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 41: chunksched.v1.InspectWorkerResponse
+	nil,                             // 42: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 43: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 44: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 45: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 46: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 47: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 48: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 49: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 50: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 51: google.protobuf.Duration
+	(*Dataset)(nil),                 // 52: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 53: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 54: chunksched.v1.Liveness
+	(ObjectState)(0),                // 55: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 56: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	45, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	44, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -4000,80 +3909,79 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	46, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	45, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	47, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	45, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	44, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	46, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	12, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	48, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	49, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	31, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	20, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	50, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	16, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	17, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	18, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	14, // 21: chunksched.v1.WorkerReport.roots:type_name -> chunksched.v1.CopyRoot
-	15, // 22: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	51, // 23: chunksched.v1.CopyRoot.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 24: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 25: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	52, // 26: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	31, // 27: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	23, // 28: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	12, // 29: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 30: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	26, // 31: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 32: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	29, // 33: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 34: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 35: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	28, // 36: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	53, // 37: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	15, // 38: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	15, // 39: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	15, // 40: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	27, // 41: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	15, // 42: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	45, // 43: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	54, // 44: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	31, // 45: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	32, // 46: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	30, // 47: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	51, // 48: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	55, // 49: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	51, // 50: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	36, // 51: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	13, // 52: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	26, // 53: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	34, // 54: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	56, // 55: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	51, // 56: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	43, // 57: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	44, // 58: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	48, // 59: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	48, // 60: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 61: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 62: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 63: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 64: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 65: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	33, // 66: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	38, // 67: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	40, // 68: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	41, // 69: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 70: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 71: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 72: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 73: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	37, // 74: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	39, // 75: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	34, // 76: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	42, // 77: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	70, // [70:78] is the sub-list for method output_type
-	62, // [62:70] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	47, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	48, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	30, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	19, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	49, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	15, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	16, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	17, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	14, // 21: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	0,  // 22: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 23: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	50, // 24: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	30, // 25: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	22, // 26: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	12, // 27: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 28: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	25, // 29: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 30: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	28, // 31: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 32: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 33: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	27, // 34: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	51, // 35: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	14, // 36: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	14, // 37: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	14, // 38: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	26, // 39: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	14, // 40: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	44, // 41: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	52, // 42: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	30, // 43: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	31, // 44: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	29, // 45: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	53, // 46: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	54, // 47: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	53, // 48: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	35, // 49: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	13, // 50: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	25, // 51: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	33, // 52: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	55, // 53: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	53, // 54: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	56, // 55: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	42, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	43, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	47, // 58: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	47, // 59: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	22, // 60: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 61: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	23, // 62: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	18, // 63: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	20, // 64: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	32, // 65: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	37, // 66: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	39, // 67: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	40, // 68: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 69: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	24, // 70: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	19, // 71: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	21, // 72: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	36, // 73: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	38, // 74: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	33, // 75: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	41, // 76: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	69, // [69:77] is the sub-list for method output_type
+	61, // [61:69] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4093,25 +4001,25 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[21].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[36].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -769,8 +769,10 @@ type ChunkSpec struct {
 	Patch *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
 	// Optional: up to 64 parts that tile the object, and a SHA-256 over the range, format,
 	// hashes and parts. This release ignores them.
-	Parts         []*ChunkPart `protobuf:"bytes,100,rep,name=parts,proto3" json:"parts,omitempty"`
-	PartsDigest   string       `protobuf:"bytes,101,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
+	Parts       []*ChunkPart `protobuf:"bytes,100,rep,name=parts,proto3" json:"parts,omitempty"`
+	PartsDigest string       `protobuf:"bytes,101,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
+	// Optional, from `chunk manifest`: identifies the schema of a Parquet file, and spares the leader a read of its footer.
+	SchemaHash    uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +875,13 @@ func (x *ChunkSpec) GetPartsDigest() string {
 		return x.PartsDigest
 	}
 	return ""
+}
+
+func (x *ChunkSpec) GetSchemaHash() uint64 {
+	if x != nil {
+		return x.SchemaHash
+	}
+	return 0
 }
 
 // ChunkPart is a byte range of a chunk's object, which follows that of the previous part.
@@ -1277,9 +1286,11 @@ type ChangeRequest struct {
 	// with add or replace. The default base is the snapshot of that change.
 	RevertChange uint64 `protobuf:"varint,11,opt,name=revert_change,json=revertChange,proto3" json:"revert_change,omitempty"`
 	// Permits additions that have under half the bytes of the keys that they replace.
-	AllowShrink   bool `protobuf:"varint,23,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowShrink bool `protobuf:"varint,23,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
+	// Permits a Parquet chunk whose schema is not that of a chunk that it replaces or adjoins.
+	AllowSchemaChange bool `protobuf:"varint,170,opt,name=allow_schema_change,json=allowSchemaChange,proto3" json:"allow_schema_change,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -1420,6 +1431,13 @@ func (x *ChangeRequest) GetRevertChange() uint64 {
 func (x *ChangeRequest) GetAllowShrink() bool {
 	if x != nil {
 		return x.AllowShrink
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetAllowSchemaChange() bool {
+	if x != nil {
+		return x.AllowSchemaChange
 	}
 	return false
 }
@@ -1792,6 +1810,68 @@ func (x *Conflict) GetRequiredBase() uint64 {
 	return 0
 }
 
+// AcceptSchema is the result of a scheduler's comparison of a pending version's schema.
+type AcceptSchema struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	SchemaHash uint64                 `protobuf:"fixed64,2,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
+	// The dataset had chunks to compare it with.
+	HadReferences bool `protobuf:"varint,3,opt,name=had_references,json=hadReferences,proto3" json:"had_references,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptSchema) Reset() {
+	*x = AcceptSchema{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptSchema) ProtoMessage() {}
+
+func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptSchema.ProtoReflect.Descriptor instead.
+func (*AcceptSchema) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AcceptSchema) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AcceptSchema) GetSchemaHash() uint64 {
+	if x != nil {
+		return x.SchemaHash
+	}
+	return 0
+}
+
+func (x *AcceptSchema) GetHadReferences() bool {
+	if x != nil {
+		return x.HadReferences
+	}
+	return false
+}
+
 var File_chunksched_v1_types_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_types_proto_rawDesc = "" +
@@ -1812,7 +1892,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x06format\x18\x04 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x19\n" +
 	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01B\b\n" +
-	"\x06_parts\"\xb8\x02\n" +
+	"\x06_parts\"\xda\x02\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
@@ -1823,7 +1903,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x04root\x18\a \x01(\tR\x04root\x12*\n" +
 	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12.\n" +
 	"\x05parts\x18d \x03(\v2\x18.chunksched.v1.ChunkPartR\x05parts\x12!\n" +
-	"\fparts_digest\x18e \x01(\tR\vpartsDigest\"x\n" +
+	"\fparts_digest\x18e \x01(\tR\vpartsDigest\x12 \n" +
+	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
+	"schemaHash\"x\n" +
 	"\tChunkPart\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x12\n" +
@@ -1859,7 +1941,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\x87\x05\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xb8\x05\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -1879,7 +1961,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"allowEmpty\x12#\n" +
 	"\rrevert_change\x18\v \x01(\x04R\frevertChange\x12!\n" +
-	"\fallow_shrink\x18\x17 \x01(\bR\vallowShrinkB\v\n" +
+	"\fallow_shrink\x18\x17 \x01(\bR\vallowShrink\x12/\n" +
+	"\x13allow_schema_change\x18\xaa\x01 \x01(\bR\x11allowSchemaChangeB\v\n" +
 	"\t_based_onJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"\xd1\a\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1922,7 +2005,12 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x12\x16\n" +
 	"\x06change\x18\x05 \x01(\x04R\x06change\x12\x16\n" +
 	"\x06author\x18\x06 \x01(\tR\x06author\x12#\n" +
-	"\rrequired_base\x18\a \x01(\x04R\frequiredBase*{\n" +
+	"\rrequired_base\x18\a \x01(\x04R\frequiredBase\"p\n" +
+	"\fAcceptSchema\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vschema_hash\x18\x02 \x01(\x06R\n" +
+	"schemaHash\x12%\n" +
+	"\x0ehad_references\x18\x03 \x01(\bR\rhadReferences*{\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
@@ -1996,7 +2084,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),      // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),      // 1: chunksched.v1.ObjectState
@@ -2018,10 +2106,11 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*ChangeRequest)(nil), // 17: chunksched.v1.ChangeRequest
 	(*Change)(nil),        // 18: chunksched.v1.Change
 	(*Conflict)(nil),      // 19: chunksched.v1.Conflict
-	nil,                   // 20: chunksched.v1.Settings.ValuesEntry
+	(*AcceptSchema)(nil),  // 20: chunksched.v1.AcceptSchema
+	nil,                   // 21: chunksched.v1.Settings.ValuesEntry
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	20, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	21, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	14, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
@@ -2056,7 +2145,7 @@ func file_chunksched_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,9 @@ const (
 	// SchedulerServiceGetChunkURLProcedure is the procedure name of the SchedulerService's GetChunkURL
 	// RPC.
 	SchedulerServiceGetChunkURLProcedure = "/chunksched.v1.SchedulerService/GetChunkURL"
+	// SchedulerServiceCheckSchemaProcedure is the procedure name of the SchedulerService's CheckSchema
+	// RPC.
+	SchedulerServiceCheckSchemaProcedure = "/chunksched.v1.SchedulerService/CheckSchema"
 	// SchedulerServiceCollectOriginProcedure is the procedure name of the SchedulerService's
 	// CollectOrigin RPC.
 	SchedulerServiceCollectOriginProcedure = "/chunksched.v1.SchedulerService/CollectOrigin"
@@ -149,6 +152,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("GetChunkURL"),
 			Procedure:  SchedulerServiceGetChunkURLProcedure,
+		}
+	})
+	schedulerServiceCheckSchemaSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CheckSchema"),
+			Procedure:  SchedulerServiceCheckSchemaProcedure,
 		}
 	})
 	schedulerServiceCollectOriginSpec = sync.OnceValue(func() connect.Spec {
@@ -305,6 +315,8 @@ type SchedulerServiceClient interface {
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
+	// CheckSchema gives invalid_argument if the schema would fail the change of a Parquet chunk.
+	CheckSchema(context.Context, *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error)
 	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
 	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
 	// GetSnapshot is linearizable: its number includes every change that was visible or cancelled before the call.
@@ -400,6 +412,8 @@ type SchedulerServiceHandler interface {
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
+	// CheckSchema gives invalid_argument if the schema would fail the change of a Parquet chunk.
+	CheckSchema(context.Context, *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error)
 	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
 	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
 	// GetSnapshot is linearizable: its number includes every change that was visible or cancelled before the call.
@@ -440,6 +454,7 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceCreateUploadSpec(), Handler: adapter.createUpload},
 		connect.Method{Spec: schedulerServiceCompleteUploadSpec(), Handler: adapter.completeUpload},
 		connect.Method{Spec: schedulerServiceGetChunkURLSpec(), Handler: adapter.getChunkURL},
+		connect.Method{Spec: schedulerServiceCheckSchemaSpec(), Handler: adapter.checkSchema},
 		connect.Method{Spec: schedulerServiceCollectOriginSpec(), Handler: adapter.collectOrigin},
 		connect.Method{Spec: schedulerServiceGetSnapshotSpec(), Handler: adapter.getSnapshot},
 		connect.Method{Spec: schedulerServiceSubmitChangeSpec(), Handler: adapter.submitChange},
@@ -521,6 +536,10 @@ func (UnimplementedSchedulerServiceHandler) CompleteUpload(context.Context, *v1.
 
 func (UnimplementedSchedulerServiceHandler) GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.GetChunkURL is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) CheckSchema(context.Context, *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CheckSchema is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error) {
@@ -658,6 +677,14 @@ func (c *schedulerServiceClient) CompleteUpload(ctx context.Context, req *v1.Com
 func (c *schedulerServiceClient) GetChunkURL(ctx context.Context, req *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error) {
 	var res v1.GetChunkURLResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceGetChunkURLSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) CheckSchema(ctx context.Context, req *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error) {
+	var res v1.CheckSchemaResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceCheckSchemaSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -903,6 +930,18 @@ func (h schedulerServiceHandler) getChunkURL(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.GetChunkURL(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) checkSchema(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CheckSchemaRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckSchema(ctx, &req)
 	if err != nil {
 		return err
 	}
