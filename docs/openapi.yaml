@@ -115,7 +115,7 @@ paths:
           headers: *versionHeaders
         default: {description: "The status of a GET, without a body."}
   /v1/datasets/{dataset}/snapshots/{snapshot}/versions/{version}:
-    description: The url of a listed chunk during an upgrade. It is not cacheable.
+    description: A version without a check of its SHA-256. It is not cacheable.
     parameters:
       - $ref: "#/components/parameters/Dataset"
       - $ref: "#/components/parameters/VisibleFrom"
@@ -188,7 +188,7 @@ paths:
       summary: Check that the gateway serves queries
       responses:
         "200": {description: The gateway answers queries without allow_stale.}
-        "503": {description: "The gateway is starting, shutting down, or alone cut off from the schedulers."}
+        "503": {description: "The gateway is starting, shutting down, or stale without --serve-stale."}
   /metrics:
     get:
       operationId: getMetrics
@@ -236,7 +236,7 @@ components:
       description: The snapshot of the answer.
       schema: {$ref: "#/components/schemas/Number"}
     Stale:
-      description: Present if the snapshot is not known to have been the newest within grace_window, or the gateway alone is cut off.
+      description: Present if the snapshot is not known to have been the newest within grace_window.
       schema: {type: string, const: "true"}
     Proven:
       description: Whether every byte, and the end of the answer, is verified. Always false for an engine's answer.
@@ -304,7 +304,7 @@ components:
         end: {$ref: "#/components/schemas/Key"}
         version: {$ref: "#/components/schemas/Number"}
         size: {type: integer, format: int64}
-        format: {type: string, enum: [jsonl, parquet, opaque], description: Like sha256 it can be absent during an upgrade.}
+        format: {type: string, enum: [jsonl, parquet, opaque], description: Absent while the version has no root.}
         sha256: {$ref: "#/components/schemas/SHA256"}
         url: {type: string, format: uri-reference}
         replicas: {type: array, description: Worker names., items: {type: string}}
