@@ -61,7 +61,7 @@ func TestGatewayThatMissesACorrectionAnswersOnlyWithAllowStale(t *testing.T) {
 	waitUntil(t, "the disconnected holder serves", servesFirstRevision)
 
 	w.writeFile("rows.jsonl", buildRows(0, 10, 2))
-	w.runCommand("chunk put events rows.jsonl --range 0:10")
+	w.runCommand("chunk put events rows.jsonl --range 0:10 --force")
 	time.Sleep(time.Until(leaseEnd))
 	requireRefusal()
 	require.True(t, servesFirstRevision())

@@ -67,3 +67,18 @@ func TestLeaseThatIsRenewedWithoutNewSnapshotsViolatesP13(t *testing.T) {
 	})})
 	assert.Positive(t, *mutated.Violations["P13"])
 }
+
+func TestGatewayThatLagsBeyondTheGraceWindowLosesItsLease(t *testing.T) {
+	for name, scale := range scalesByName {
+		s, staleCounts := newSimulation(buildScenario(t, "lag_gateways, count: 1, delay: 8s, duration: 25s"), Options{Scale: scale, MaxQueries: 3000}), map[string]int{}
+		s.observeQuery = func(q *query) {
+			if q.isStale {
+				staleCounts[q.gateway.host.name]++
+			}
+		}
+		result, err := s.run(t.Context())
+		require.NoError(t, err)
+		assertPromisesKept(t, result)
+		assert.Len(t, staleCounts, 1, name)
+	}
+}

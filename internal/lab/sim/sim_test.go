@@ -128,7 +128,6 @@ func TestEveryAction(t *testing.T) {
 		{"forge_answers, count: 2, select: hottest, duration: 20s", getBytes("repair"), 5e6},
 		{"hang_scheduler_disks, target: all, duration: 10s", getCorrectionTime, 5},
 		{"correct_chunks, count: 10, atomic: true; revert_change", getBurstCount, 2},
-		{"lag_gateways, count: 1, delay: 8s, duration: 25s", getFailureCount, 1},
 		{"partition_gateways, count: 2, duration: 20s", getFailureCount, 1},
 		{"crash_gateways, count: 1, duration: 5s", getFailureCount, 50},
 		{"crash_schedulers, target: all, duration: 10s", getCorrectionTime, 5},
