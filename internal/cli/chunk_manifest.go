@@ -87,7 +87,7 @@ func selectRecords(listed []*pb.ChunkSpec, selected shard, resumePath string) (r
 	if info, err := os.Stat(resumePath); resumePath != "" && (err != nil || info.Size() > 0) {
 		finished, err := readManifest(resumePath, strings.NewReader(""), manifest.Read)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("--resume: %w; delete a line that an interrupted run has left incomplete", err)
 		}
 		for _, chunk := range finished {
 			finishedByStart[chunk.Start] = chunk

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -62,6 +63,9 @@ func (c *Completer) CompleteRecord(ctx context.Context, listed *pb.ChunkSpec) (*
 			return nil, err
 		}
 		chunk, err := c.readObject(listed, origin.ObjectReader{Context: ctx, Client: c.Client, URL: url, Size: listed.Size, StallTimeout: stallTimeout})
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+			return nil, fmt.Errorf("%w; for a cluster's file origin, run the command on its machine, with --local URL=DATA_DIR/objects", err)
+		}
 		isFinal := err == nil || format.IsInvalid(err) || errors.Is(err, errMismatch) || origin.GetKind(err) > origin.KindExpired
 		if isFinal || attempt+1 == maxAttempts || !ctxtime.Sleep(ctx, firstRetryDelay<<attempt) {
 			return chunk, err
