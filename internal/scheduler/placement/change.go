@@ -36,7 +36,6 @@ func (s *State) linkChange(stored *catalog.Change) *Change {
 
 func (s *State) indexDecision(change *Change) {
 	if change.IsDecided() {
-		change.Started = true
 		s.decidedChanges.Set(change.ID, change)
 	}
 }

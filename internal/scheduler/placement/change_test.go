@@ -33,7 +33,6 @@ func TestDecidedChangeEndsOnlyByItsPublicationAtItsFloor(t *testing.T) {
 	f, change, workers := newDecidedChange(t)
 	version := change.Adds[0]
 	assert.False(t, f.TryCycle(&pb.Operation{Kind: placement.OpFailChange, Change: change.ID}))
-	assert.False(t, f.TryCycle(&pb.Operation{Kind: placement.OpSuspendChange, Change: change.ID}))
 	require.Error(t, f.RunEffect(catalog.NewCancelEffect(change.ID, "admin")).Err)
 	f.SetLiveness(workers[0], placement.Dead)
 	require.Error(t, f.RunEffect(catalog.NewPublishEffect(change.ID)).Err)

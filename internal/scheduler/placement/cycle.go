@@ -146,7 +146,7 @@ func (s *State) applyChangeOperation(operation *pb.Operation, change *Change) bo
 	case kind == OpStartChange && !change.Started:
 		s.touchChange(change)
 		change.Started = true
-	case kind == OpSuspendChange && change.Started && !change.IsDecided():
+	case kind == OpSuspendChange && change.Started:
 		s.touchChange(change)
 		change.Started = false
 		for _, version := range change.Adds {

@@ -79,7 +79,7 @@ func (s *State) checkChanges() error {
 	for stored := range s.catalog.PendingChanges() {
 		change := s.PendingChange(stored.ID)
 		_, isDecided := s.decidedChanges.Get(stored.ID)
-		if change == nil || isDecided != stored.IsDecided() || isDecided && !change.Started ||
+		if change == nil || isDecided != stored.IsDecided() ||
 			!slices.Equal(change.Adds, s.getVersions(stored.Adds)) || !slices.Equal(change.Removes, s.getVersions(stored.Removes)) {
 			return fmt.Errorf("change %d differs from the catalog's", stored.ID)
 		}

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -157,4 +158,49 @@ func TestCorrectionAvoidsAWorkerWhoseAssignmentsArriveLate(t *testing.T) {
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
 	assert.ElementsMatch(t, workers[1:], listWorkers(change.Adds[0], placement.Assigned))
+}
+
+func TestDecidedChangeThatLosesAReplicaIsRepairedBeforeItsPublication(t *testing.T) {
+	h := newHarness(t)
+	h.AddWorkers(8, 10*chunkSize)
+	h.IsArchiveDown = true
+	change := h.putChunks(0, 1, chunkSize)
+	version := change.Adds[0]
+	h.runUntil(15, change.IsDecided)
+	assert.Contains(t, h.getWaitingReason(change), "archive")
+	for _, worker := range listWorkers(version, placement.Confirmed) {
+		h.SetLiveness(worker, placement.Dead)
+	}
+	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "wrong hash"}
+	h.IsArchiveDown = false
+	h.changeLeader()
+	h.runCycles(60)
+	require.True(t, change.IsPending())
+	h.failure = nil
+	h.runUntilVisible(60, change)
+	assert.GreaterOrEqual(t, version.CountEligible(placement.Listed), 3)
+}
+
+func TestTinyChunksArePlacedByTheirBlocks(t *testing.T) {
+	const charge = 3 * 4096
+	h := newHarness(t)
+	addWorkers := func(count int) {
+		for range count {
+			name, spec := fmt.Sprint("worker-", h.Number()), &pb.WorkerSpec{Address: "host:1", Capacity: 40 * charge, DownloadBudget: 1000, BlockSize: 4096}
+			h.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{Name: name, Operator: name, Session: 1, Spec: spec}})
+			h.Connect(h.WorkerByName(name))
+		}
+	}
+	addWorkers(6)
+	oversized, fitting := h.putChunks(0, 100, 10), h.putChunks(100, 60, 10)
+	h.runUntilVisible(45, fitting)
+	assert.Contains(t, h.getWaitingReason(oversized), "no capacity")
+	assert.EqualValues(t, 3*60*charge, h.Totals().UsedBytes)
+	h.MustRunEffect(catalog.NewCancelEffect(oversized.ID, "admin"))
+	addWorkers(3)
+	h.runCycles(300)
+	for worker := range h.Workers() {
+		assert.InDelta(t, 20, len(worker.Versions), 4)
+	}
+	assert.NoError(t, h.planner.CheckSettled())
 }

@@ -50,10 +50,6 @@ func (p *Planner) resolveStarvation(current *changeTask, r *request) {
 	if waited < p.settings.RepairDelay || current.proposedIn == p.stepCount {
 		return
 	}
-	if current.change.IsDecided() {
-		// It must become visible, so it keeps its copies.
-		return
-	}
 	if reason := p.explainNoCapacity(current.change); reason != "" {
 		// Admission keeps it suspended for as long as this reason holds.
 		current.backoffCount, current.restartAt, current.hasLostCapacity = 0, 0, true
@@ -78,7 +74,7 @@ func (p *Planner) resolveStarvation(current *changeTask, r *request) {
 	}
 	// Younger changes that cannot finish by themselves give up what they hold.
 	for _, other := range a.started.Values() {
-		if other.noSpaceSince != 0 && other.isStarted && !other.change.IsDecided() && current.outranks(other) && other.proposedIn != p.stepCount {
+		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount {
 			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID))
 		}
 	}
