@@ -111,7 +111,7 @@ func TestOpaqueChunkWaitsForTheFormatOfTheFirstChunk(t *testing.T) {
 	w.runCommand("chunk import events first.csv")
 	w.writeFile("page", "<html>404</html>")
 	// The detection of the first format can precede the client's check, the submission, or the detection of the second.
-	assert.Regexp(t, w.runFailingCommand("chunk put events page --range 100:200 --wait --timeout 30s"), `has the format jsonl|line 1: invalid JSON|has the format opaque, and dataset "events" has jsonl`)
+	assert.Regexp(t, `has the format jsonl|line 1: invalid JSON|has the format opaque, and dataset "events" has jsonl`, w.runFailingCommand("chunk put events page --range 100:200 --wait --timeout 30s"))
 	w.putChunk(200, 300, 0)
 }
 

@@ -209,8 +209,8 @@ func TestRecoveringSchedulerServesNothing(t *testing.T) {
 	_, err := m.admin.GetStatus(t.Context(), &pb.GetStatusRequest{})
 	assertCode(t, connect.CodeUnavailable, err, "is not ready")
 	_, err = api.NewIdentityServiceClient(httpserver.NewConnectClient(anonymous, m.address)).Join(t.Context(), &pb.JoinRequest{Token: c.pki.CreateToken(pki.RoleWorker, "worker")})
-	assertCode(t, connect.CodeUnavailable, err, "recovering")
-	assertCode(t, connect.CodeUnavailable, drainStream(c.openGatewayStream(m, "gateway", nil).Receive), "recovering")
+	assertCode(t, connect.CodeUnavailable, err, "is not ready")
+	assertCode(t, connect.CodeUnavailable, drainStream(c.openGatewayStream(m, "gateway", nil).Receive), "is not ready")
 	for path, expected := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable} {
 		status, _ := c.sendHTTP(anonymous, m, path, "")
 		assert.Equal(t, expected, status, path)

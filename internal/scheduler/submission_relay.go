@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -76,6 +77,7 @@ func (s *server) commitOnAnyLeader(ctx context.Context, command *pb.Command, isI
 		defer cancel()
 		ctx, call := connect.NewClientContext(ctx)
 		call.RequestHeader().Set(authorHeader, getCaller(ctx).Name)
+		call.RequestHeader().Set(epochHeader, s.formatEpoch())
 		if response, err = api.NewCommandServiceClient(route.api).CommitCommand(ctx, command); err != nil {
 			return convertRelayError(err)
 		}
@@ -106,8 +108,19 @@ func (s *server) commitRelayedCommand(ctx context.Context, command *pb.Command) 
 	return response, err
 }
 
-// authorHeader names the caller whose submission a command of CommandService belongs to.
-const authorHeader = "Chunksched-Author"
+// The headers of a call of CommandService.
+const (
+	// authorHeader names the caller whose submission the command belongs to.
+	authorHeader = "Chunksched-Author"
+	// epochHeader keeps a scheduler that has missed a recovery from acknowledging commits that it lost.
+	epochHeader = "Chunksched-Epoch"
+)
+
+func (s *server) formatEpoch() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return fmt.Sprintf("epoch %d of cluster %s", s.getCatalog().Epoch(), s.getCatalog().ClusterID())
+}
 
 // commandService implements CommandService.
 type commandService struct{ *server }
@@ -120,6 +133,9 @@ func (s commandService) CommitCommand(ctx context.Context, command *pb.Command) 
 	if author := call.RequestHeader().Get(authorHeader); s.credentials.IsRevoked(author) {
 		// The peer may not have applied the revocation yet.
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%q %v", author, pki.ErrRevoked)
+	}
+	if peer, own := call.RequestHeader().Get(epochHeader), s.formatEpoch(); peer != own {
+		return nil, connect.Errorf(connect.CodeUnavailable, "the scheduler that received the submission is in %.100q, and the leader in %q", peer, own)
 	}
 	if placement.CheckKnownFields(command) != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, "the leader cannot commit the large submission of a scheduler of another release")

@@ -199,3 +199,17 @@ func TestSubmissionInTransitKeepsACorrection(t *testing.T) {
 	f.restartWithOrigin(f.originURL)
 	requireConflicts("after")
 }
+
+func TestSchedulerOfAnotherEpochGetsNoAcknowledgement(t *testing.T) {
+	f := newCallFixture(t)
+	leader, follower := f.findLeader()
+	peer := api.NewCommandServiceClient(f.connect(f.pki.Issue(pki.RoleScheduler, follower.name), leader))
+	waitForArchive := func(epoch int) error {
+		ctx, call := connect.NewClientContext(t.Context())
+		call.RequestHeader().Set("Chunksched-Epoch", fmt.Sprintf("epoch %d of cluster %s", epoch, f.getStatus().ClusterId))
+		_, err := peer.CommitCommand(ctx, &pb.Command{})
+		return err
+	}
+	require.NoError(t, waitForArchive(0))
+	assertCode(t, connect.CodeUnavailable, waitForArchive(1), "epoch 1")
+}
