@@ -35,7 +35,7 @@ type disk struct {
 	scratch   map[uint64]scratchFile
 	usedBytes int64
 	// referenceCounts holds the number of versions that use the file of each object.
-	referenceCounts map[uint32]int32
+	referenceCounts map[file]int32
 	clusterID       string
 	number          uint64
 	// undoLog holds the former content of each file that changed recently, oldest first.
@@ -83,11 +83,13 @@ func (d *disk) addReferences(content file, count int32) int64 {
 		return int64(count) * content.size
 	}
 	if d.referenceCounts == nil {
-		d.referenceCounts = map[uint32]int32{}
+		d.referenceCounts = map[file]int32{}
 	}
-	previousCount := d.referenceCounts[content.object]
-	if d.referenceCounts[content.object] += count; previousCount+count == 0 {
-		delete(d.referenceCounts, content.object)
+	// A partial file that is being deleted has only some of the object's bytes.
+	key := file{size: content.size, object: content.object}
+	previousCount := d.referenceCounts[key]
+	if d.referenceCounts[key] += count; previousCount+count == 0 {
+		delete(d.referenceCounts, key)
 	} else if previousCount > 0 {
 		return 0
 	}
