@@ -160,10 +160,8 @@ func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker)
 // a difference until the worker has applied its resolution.
 func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worker, report *pb.WorkerReport) {
 	applied := report.GetApplied()
-	add := func(kind pb.OperationKind, version uint64, amount int64) *pb.Operation {
-		operation := &pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount}
-		step.Add(operation)
-		return operation
+	add := func(kind pb.OperationKind, version uint64, amount int64) {
+		step.Add(&pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount})
 	}
 	// A worker that reports and is unreachable stays dead, and the planner would
 	// forget each of its copies as soon as it was recorded.
