@@ -70,7 +70,7 @@ func TestTruncatedArchiveIsRefusedUntilItIsReplaced(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	w.waitUntilStatusNames("it is truncated")
-	assert.Contains(t, w.runFailingCommand("dataset create other --timeout 4s"), "it is truncated")
+	assert.Contains(t, w.runFailingCommand("pause rebalance"), "it is truncated")
 
 	schedulers := dev.listNodes("scheduler")
 	for index := range schedulers {

@@ -57,8 +57,8 @@ func convertMessage(message proto.Message) map[string]any {
 				items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
 			}
 			object[string(field.Name())] = items
-		case field.Message() == (*pb.Patch)(nil).ProtoReflect().Descriptor():
-			// Its url and size would replace those of the chunk.
+		case field.Message() == (*pb.Patch)(nil).ProtoReflect().Descriptor(), field.Message() == (*pb.ArchiveStatus)(nil).ProtoReflect().Descriptor():
+			// Their url would pass for that of the enclosing message.
 			if reflected.Has(field) {
 				object[string(field.Name())] = convertValue(field, value)
 			}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const archiveURL = "file:///archive"
@@ -30,7 +31,45 @@ func (p *schedulerProcess) WriteArchive(request *schedulercore.ArchiveRequest) {
 			result.AdoptedURL, result.AdoptedSequence = archiveURL, request.GetLastSequence()
 		}
 	}
-	p.runAfter(delay, func() { p.scheduler.FinishArchiveRequest(request, result, p.readClock()) })
+	p.runAfter(delay, func() {
+		p.scheduler.FinishArchiveRequest(request, result, p.readClock())
+		p.answerArchivedCalls()
+	})
+}
+
+// archiveWaiter is an API call whose answer depends on the records up to sequence.
+type archiveWaiter struct {
+	sequence uint64
+	answer   func()
+}
+
+// answerOnceArchived calls answer when the archive has every record that the process has applied.
+func (p *schedulerProcess) answerOnceArchived(answer func()) {
+	sequence := p.state.Catalog().Sequence()
+	p.archiveWaiters = append(p.archiveWaiters, archiveWaiter{sequence, answer})
+	p.scheduler.RequestArchiveWrite(sequence, p.readClock())
+	p.armTimer()
+	p.answerArchivedCalls()
+}
+
+func (p *schedulerProcess) answerArchivedCalls() {
+	for ; len(p.archiveWaiters) > 0 && p.archiveWaiters[0].sequence <= p.scheduler.GetArchivedSequence(); p.archiveWaiters = p.archiveWaiters[1:] {
+		p.archiveWaiters[0].answer()
+	}
+}
+
+// checkDecisionsAreArchived checks that a recovery from the archive alone would undo no publication.
+func (c *checker) checkDecisionsAreArchived(records []*pb.CatalogRecord) {
+	for _, record := range records {
+		if id := record.GetEffect().GetDecideChange(); id != 0 {
+			c.decisionSequences[id] = record.GetSequence()
+		}
+		id := record.GetEffect().GetPublishChange()
+		if sequence := c.decisionSequences[id]; sequence > c.s.archivedSequence {
+			c.addViolation("P8", "change %d is visible, but its decision has sequence %d, and the archive ends at %d", id, sequence, c.s.archivedSequence)
+		}
+		delete(c.decisionSequences, id)
+	}
 }
 
 func (s *simulation) isArchiveDown() bool { return s.now < max(s.originDownUntil, s.archiveDownUntil) }

@@ -198,8 +198,10 @@ func (c *checker) computeLimits(sample *progressSample) map[workKind]time.Durati
 	transferTime := c.computeTransferLimit(sample.largestBytes, sample.lowestRate)
 	repairWait := massSilenceDelays * current.RepairDelay
 	canDownload := s.now >= s.originDownUntil && !current.PauseDownloads && sample.hasSpace()
-	if canDownload {
+	if canDownload && !s.isArchiveDown() {
 		limits[workChange] = reactionTime + transferTime
+	}
+	if canDownload {
 		limits[workRepair] = reactionTime + transferTime + repairWait
 	}
 	if !current.AreDeletionsPaused() {

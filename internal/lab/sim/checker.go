@@ -34,7 +34,9 @@ type checker struct {
 	gappedDataset string
 
 	changeTracker
-	unfinishedWork map[workKey]workProgress
+	// decisionSequences has the catalog sequence of each decided change, by ID.
+	decisionSequences map[uint64]uint64
+	unfinishedWork    map[workKey]workProgress
 	// movedBytes is the total that workers have received.
 	movedBytes int64
 }
@@ -55,7 +57,7 @@ func newChecker(s *simulation) *checker {
 	return &checker{
 		s: s, newestState: placement.New(), newest: empty,
 		publications:  map[uint64]*publication{0: {coveredUntil: timeline.Never, checksum: empty.Checksum()}},
-		changeTracker: newChangeTracker(),
+		changeTracker: newChangeTracker(), decisionSequences: map[uint64]uint64{},
 	}
 }
 
@@ -78,6 +80,7 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		c.observeRestore(source)
 	}
 	c.checkSubmissions(entry.submitted, commit.Effects)
+	c.checkDecisionsAreArchived(commit.Records)
 	delta := commit.Delta
 	if delta == nil {
 		return

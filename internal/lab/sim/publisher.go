@@ -186,10 +186,12 @@ func (p *publisher) sendCall(call *apiCall) {
 			entries = append(entries, &logEntry{command: s.buildDatasetCommand(leader.state)})
 		}
 		p.proposeEntries(leader, entries, outcomes, func() {
-			s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {
-				if p.call == call && !leader.hasCrashed {
-					p.finishCall(outcomes)
-				}
+			leader.answerOnceArchived(func() {
+				s.runAfter(s.drawLatency(leader.site, scenario.OriginSite), func() {
+					if p.call == call && !leader.hasCrashed {
+						p.finishCall(outcomes)
+					}
+				})
 			})
 		})
 	})

@@ -38,7 +38,8 @@ type schedulerProcess struct {
 	// term is that of the process's office as it believes it, or zero.
 	term uint64
 	// proposedCycle is the entry of the Cycle that the current call proposed.
-	proposedCycle *logEntry
+	proposedCycle  *logEntry
+	archiveWaiters []archiveWaiter
 }
 
 func (p *schedulerProcess) NextDeadline() time.Duration { return p.scheduler.NextDeadline() }

@@ -42,6 +42,9 @@ func NewLocator(baseURL string, origins *origin.Set, credentials *pki.Credential
 
 // OpenURL returns the archive at a result of Archive.URL, or at its new location if its origin has moved.
 func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {
+	if candidate := l.findCandidate(archiveURL); candidate != nil {
+		return candidate, nil
+	}
 	store, err := l.origins.OpenArchiveStore(archiveURL, "")
 	if err != nil {
 		return nil, err
@@ -49,39 +52,57 @@ func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {
 	return New(store, l.credentials), nil
 }
 
-// Find returns the archive from which to recover: that of recordedURL or, if it is empty, the
-// configured one, which need not exist. It follows each move of the archive.
-func (l *Locator) Find(ctx context.Context, recordedURL string) (found *Archive, err error) {
-	if recordedURL != "" {
-		found, err = l.OpenURL(recordedURL)
-	} else {
-		found, err = l.findConfigured(ctx)
-	}
-	for visitedURLs := []string{}; err == nil; {
-		head, readErr := found.ReadHead(ctx)
-		switch {
-		case errors.Is(readErr, ErrNotFound) && len(visitedURLs) == 0:
-			return found, nil
-		case errors.Is(readErr, ErrNotFound), slices.Contains(visitedURLs, found.URL()):
-			return nil, found.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
-		case readErr != nil:
-			return nil, readErr
-		case head.MovedTo == "":
-			return found, nil
+func (l *Locator) findCandidate(archiveURL string) *Archive {
+	for _, candidate := range l.candidates {
+		if candidate.URL() == archiveURL {
+			return candidate
 		}
-		visitedURLs = append(visitedURLs, found.URL())
-		found, err = l.OpenURL(head.MovedTo)
 	}
-	return nil, err
+	return nil
+}
+
+// Find returns the archive from which to recover, which need not exist. It follows each move.
+// The configured archive precedes that of recordedURL, which may be empty: a disk can be older
+// than a move that left no pointer.
+func (l *Locator) Find(ctx context.Context, recordedURL string) (*Archive, error) {
+	found, err := l.SelectTarget(ctx, recordedURL)
+	if err == nil {
+		found, err = l.followMoves(ctx, found)
+	}
+	if recordedURL != "" && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnusable)) {
+		if found, err = l.OpenURL(recordedURL); err == nil {
+			found, err = l.followMoves(ctx, found)
+		}
+	}
+	if errors.Is(err, ErrNotFound) {
+		return found, nil
+	}
+	return found, err
+}
+
+// followMoves returns first together with ErrNotFound if first does not exist.
+func (l *Locator) followMoves(ctx context.Context, first *Archive) (*Archive, error) {
+	var visitedURLs []string
+	for current := first; ; {
+		head, err := current.ReadHead(ctx)
+		switch {
+		case errors.Is(err, ErrNotFound) && len(visitedURLs) > 0, slices.Contains(visitedURLs, current.URL()):
+			return nil, current.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
+		case err != nil || head.MovedTo == "":
+			return current, err
+		}
+		visitedURLs = append(visitedURLs, current.URL())
+		if current, err = l.OpenURL(head.MovedTo); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // SelectTarget returns the archive to which a leader writes. That is the one of recordedURL only while
 // the configuration covers it, because schedulers with empty disks have nothing else to find it by.
 func (l *Locator) SelectTarget(ctx context.Context, recordedURL string) (*Archive, error) {
-	for _, candidate := range l.candidates {
-		if candidate.URL() == recordedURL {
-			return candidate, nil
-		}
+	if candidate := l.findCandidate(recordedURL); candidate != nil {
+		return candidate, nil
 	}
 	return l.findConfigured(ctx)
 }
