@@ -21,7 +21,7 @@ import (
 // archiveMaintenanceRetryDelay spaces the attempts, and the warnings, of a maintenance that fails.
 const archiveMaintenanceRetryDelay = 30 * time.Second
 
-// archiveSession executes the archive requests of one term, one at a time.
+// archiveSession executes the archive requests of one term. Only a poll overlaps another request.
 type archiveSession struct {
 	*server
 	period *consensus.Leadership
@@ -47,7 +47,7 @@ func (s *server) WriteArchive(request *schedulercore.ArchiveRequest) {
 	session := s.archiveSession
 	s.tasks.Go(func() {
 		result := session.executeRequest(session.termContext, request)
-		if session.termContext.Err() == nil {
+		if session.termContext.Err() == nil && !request.IsPoll {
 			session.observeResult(request, result)
 		}
 		s.runEvent(func(now time.Duration) {
@@ -58,6 +58,13 @@ func (s *server) WriteArchive(request *schedulercore.ArchiveRequest) {
 }
 
 func (s *archiveSession) executeRequest(ctx context.Context, request *schedulercore.ArchiveRequest) schedulercore.ArchiveResult {
+	if request.IsPoll {
+		err := s.writer.ConfirmHead(ctx, s.getSchedulerAddresses())
+		if errors.Is(err, archive.ErrConflict) {
+			return schedulercore.ArchiveResult{NeedsWrite: true}
+		}
+		return schedulercore.ArchiveResult{Err: err}
+	}
 	if s.writer == nil {
 		target, err := s.archiveLocator.SelectTarget(ctx, request.URL)
 		if err != nil {

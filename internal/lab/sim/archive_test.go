@@ -16,7 +16,7 @@ func TestArchiveAddsOneWriteToABurstOfCorrections(t *testing.T) {
 	undelayed := runScenario(t, spec, Options{Scale: ScaleLarge})
 	spec.ArchiveWriteTime = 200 * time.Millisecond
 	addedSeconds := runScenario(t, spec, Options{Scale: ScaleLarge}).BurstSeconds.Max - undelayed.BurstSeconds.Max
-	assert.InDelta(t, 0.25, addedSeconds, 0.06, "one write, and at most the rest of a poll")
+	assert.InDelta(t, 0.2, addedSeconds, 0.02)
 }
 
 func TestArchiveOutageDelaysPublicationsAndNoRepair(t *testing.T) {

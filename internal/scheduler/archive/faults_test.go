@@ -206,11 +206,14 @@ func TestIdleWriterSeesASealAndRecordsAddresses(t *testing.T) {
 	writer, state := f.writeRecords(records), newState(records, 2)
 	require.NoError(t, writer.Append(t.Context(), state))
 	assert.Len(t, f.listKeys("log"), 2)
+	require.NoError(t, writer.ConfirmHead(t.Context(), state.Schedulers))
 	state.Schedulers = map[string]string{"s1": "127.0.0.1:7400"}
+	require.ErrorIs(t, writer.ConfirmHead(t.Context(), state.Schedulers), archive.ErrConflict)
 	require.NoError(t, writer.Append(t.Context(), state))
 	assert.Equal(t, state.Schedulers, f.readHead().Schedulers)
 	_, err := f.Seal(t.Context(), f.readHead(), archive.Seal{Epoch: 1, History: "new"})
 	require.NoError(t, err)
+	assert.ErrorIs(t, writer.ConfirmHead(t.Context(), state.Schedulers), archive.ErrConflict)
 	assert.ErrorIs(t, writer.Append(t.Context(), state), archive.ErrFenced)
 }
 

@@ -52,6 +52,16 @@ func (w *Writer) Append(ctx context.Context, state State) error {
 	return w.addURL(err)
 }
 
+// ConfirmHead is Append without new records, in one listing. It returns ErrConflict if only Append
+// can proceed. It must follow a success, and may overlap any other call.
+func (w *Writer) ConfirmHead(ctx context.Context, schedulers map[string]string) error {
+	head := w.head.Load()
+	if w.getPendingCheckpoint(head) != nil || !maps.Equal(schedulers, head.Schedulers) {
+		return ErrConflict
+	}
+	return w.addURL(w.checkLogEnd(ctx, head.Number, head.Number))
+}
+
 func (w *Writer) appendRecords(ctx context.Context, state State) error {
 	isConfirmed := !w.isHeadCurrent
 	if !w.isHeadCurrent {

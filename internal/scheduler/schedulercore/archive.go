@@ -12,8 +12,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file decides when the leader writes to the archive. One request is in flight at a
-// time, and the next has every record that was committed meanwhile.
+// This file decides when the leader writes to the archive. One write is in flight at a time,
+// and the next has every record that was committed meanwhile. An idle leader polls the head.
 
 const (
 	// Above either limit, the API accepts no further effects.
@@ -22,13 +22,17 @@ const (
 	// The delay after a failure doubles, up to heartbeat_interval or maxArchiveRetryDelay.
 	firstArchiveRetryDelay = 25 * time.Millisecond
 	maxArchiveRetryDelay   = time.Second
+	// unawaitedRecordDelay limits the wait of a record for which isAwaitedRecord is false.
+	unawaitedRecordDelay = 5 * time.Second
 )
 
 // ArchiveRequest asks the driver to append Records, if any, and to confirm that the
 // archive's head belongs to this leader's history.
 type ArchiveRequest struct {
 	// IsFirst means that the driver must forget what it knows of the archive.
-	IsFirst   bool
+	IsFirst bool
+	// IsPoll means that the driver must only read. A poll follows a success, and the next request need not wait for it.
+	IsPoll    bool
 	ClusterID string
 	Epoch     uint64
 	// URL is the catalog's, and empty until an archive exists.
@@ -41,6 +45,8 @@ type ArchiveRequest struct {
 // ArchiveResult is the outcome of an ArchiveRequest. The zero value is a success.
 type ArchiveResult struct {
 	Err error
+	// NeedsWrite means that a poll could not confirm the head by reading alone.
+	NeedsWrite bool
 	// AdoptedURL, if not empty, is an archive that the driver has begun instead, with a checkpoint at AdoptedSequence.
 	AdoptedURL      string
 	AdoptedSequence uint64
@@ -53,8 +59,8 @@ type archiveProgress struct {
 	request      *ArchiveRequest
 	requestedAt  time.Duration
 	hasRequested bool
-	// The next request is at dueAt, but not before retryAt.
-	dueAt, retryAt, retryDelay time.Duration
+	// No request starts before retryAt.
+	writeAt, pollAt, retryAt, retryDelay time.Duration
 	// proposedURL suspends requests until its effect is committed.
 	proposedURL string
 	// confirmedAt is the start of the last request that succeeded, if isConfirmed.
@@ -65,6 +71,10 @@ type archiveProgress struct {
 	// currentAt is the last time at which the archive lacked no record and had no failure.
 	currentAt       time.Duration
 	unarchivedBytes int
+}
+
+func newArchiveProgress(current *placement.State, now time.Duration) archiveProgress {
+	return archiveProgress{writeAt: now, pollAt: now, retryAt: now, currentAt: now, unarchivedBytes: sumRecordBytes(current.UnarchivedRecords())}
 }
 
 func sumRecordBytes(records []*pb.CatalogRecord) (size int) {
@@ -87,7 +97,7 @@ func (l *leader) listUnarchivedRecords() []*pb.CatalogRecord {
 	return l.state.UnarchivedRecords()[l.core.GetArchivedSequence()-l.state.ArchivedSequence():]
 }
 
-// isAwaitedRecord is false for a record that may wait for the next request. A write of its own
+// isAwaitedRecord is false for a record that may wait for the next write. A write of its own
 // would often be in flight when the decision of a change follows.
 func isAwaitedRecord(record *pb.CatalogRecord) bool {
 	switch record.GetEffect().GetEffect().(type) {
@@ -108,6 +118,8 @@ func (l *leader) observeRecords(records []*pb.CatalogRecord, now time.Duration) 
 	}
 	if slices.ContainsFunc(records, isAwaitedRecord) {
 		l.core.RequestArchiveWrite(l.state.Catalog().Sequence(), now)
+	} else if len(records) > 0 {
+		progress.writeAt = min(progress.writeAt, now+unawaitedRecordDelay)
 	}
 }
 
@@ -117,7 +129,7 @@ func (c *Core) RequestArchiveWrite(sequence uint64, now time.Duration) {
 		return
 	}
 	if progress := &c.leader.archive; progress.request == nil || sequence > progress.request.GetLastSequence() {
-		progress.dueAt = min(progress.dueAt, now)
+		progress.writeAt = min(progress.writeAt, now)
 	}
 }
 
@@ -125,10 +137,13 @@ func (c *Core) RequestArchiveWrite(sequence uint64, now time.Duration) {
 func (r *ArchiveRequest) GetLastSequence() uint64 { return r.ArchivedSequence + uint64(len(r.Records)) }
 
 func (p *archiveProgress) getDeadline() time.Duration {
-	if p.request != nil || p.proposedURL != "" {
+	switch {
+	case p.request != nil && p.request.IsPoll:
+		return p.writeAt
+	case p.request != nil || p.proposedURL != "":
 		return timeline.Never
 	}
-	return max(p.dueAt, p.retryAt)
+	return max(min(p.writeAt, p.pollAt), p.retryAt)
 }
 
 func (l *leader) sendDueArchiveRequest(now time.Duration) {
@@ -138,13 +153,16 @@ func (l *leader) sendDueArchiveRequest(now time.Duration) {
 	}
 	progress.request = &ArchiveRequest{
 		IsFirst: !progress.hasRequested, ClusterID: l.state.ClusterID(), Epoch: l.state.Catalog().Epoch(),
-		URL: l.state.Catalog().ArchiveURL(), ArchivedSequence: l.core.GetArchivedSequence(), Records: l.listUnarchivedRecords(),
+		URL: l.state.Catalog().ArchiveURL(), ArchivedSequence: l.core.GetArchivedSequence(), IsPoll: now < progress.writeAt,
 	}
-	progress.requestedAt, progress.hasRequested, progress.dueAt = now, true, now+l.settings.HeartbeatInterval
+	if !progress.request.IsPoll {
+		progress.request.Records, progress.writeAt = l.listUnarchivedRecords(), timeline.Never
+	}
+	progress.requestedAt, progress.hasRequested, progress.pollAt = now, true, now+l.settings.HeartbeatInterval
 	l.core.output.WriteArchive(progress.request)
 }
 
-// FinishArchiveRequest ignores a request of an earlier term.
+// FinishArchiveRequest ignores a request of an earlier term, and a poll that a write has followed.
 func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResult, now time.Duration) {
 	l := c.leader
 	if l == nil || l.archive.request != request {
@@ -154,10 +172,16 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	progress.request, progress.failure = nil, result.Err
 	if result.Err != nil {
 		progress.retryDelay = min(max(2*progress.retryDelay, firstArchiveRetryDelay), maxArchiveRetryDelay, l.settings.HeartbeatInterval)
-		progress.dueAt, progress.retryAt = now, now+progress.retryDelay
+		progress.writeAt, progress.retryAt = now, now+progress.retryDelay
 		return
 	}
-	progress.retryDelay, progress.currentAt = 0, max(progress.currentAt, progress.requestedAt)
+	if result.NeedsWrite {
+		progress.writeAt = now
+		return
+	}
+	if !request.IsPoll {
+		progress.retryDelay, progress.currentAt = 0, max(progress.currentAt, progress.requestedAt)
+	}
 	if result.AdoptedURL != "" {
 		command := placement.NewEffectCommand(catalog.NewArchiveEffect(result.AdoptedURL))
 		command.ArchivedSequence, progress.proposedURL = result.AdoptedSequence, result.AdoptedURL

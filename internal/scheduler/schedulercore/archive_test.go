@@ -52,10 +52,11 @@ func TestIdleLeaderPollsTheArchiveOnceInEachHeartbeat(t *testing.T) {
 	assert.Zero(t, h.getStatus().GetArchive().GetLagSeconds())
 
 	h.isArchiveStalled = true
-	h.runFor(10 * interval)
-	h.finishArchiveRequest()
-	readAt, _ := h.core.GetArchiveReadTime()
-	assert.GreaterOrEqual(t, h.now-readAt, 9*interval, "a slow answer proves nothing about the time of its arrival")
+	h.runFor(interval)
+	require.True(t, h.archiveRequest.IsPoll)
+	h.commitNumber()
+	h.runFor(50 * time.Millisecond)
+	assert.Len(t, h.archiveRequest.Records, 1, "a write does not wait for a poll")
 }
 
 func TestBacklogIsLimitedAndSharesOneWrite(t *testing.T) {

@@ -77,7 +77,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.recovery, l.fence.reportsExpireAt = resumeRecovery(core.timers, now), map[string]time.Duration{}
-	l.archive = archiveProgress{dueAt: now, retryAt: now, currentAt: now, unarchivedBytes: sumRecordBytes(current.UnarchivedRecords())}
+	l.archive = newArchiveProgress(current, now)
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
 	l.extendGrace(now)
