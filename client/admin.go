@@ -115,3 +115,15 @@ func (c *Client) CollectOriginPages(ctx context.Context, minAge time.Duration, i
 		}
 	}
 }
+
+// AuthorizeRecovery lets schedulers recover from an archive that has other addresses. It reports false if they have a leader.
+func (c *Client) AuthorizeRecovery(ctx context.Context) (bool, error) {
+	response, err := callScheduler(ctx, c, schedulerService.AuthorizeRecovery, &pb.RecoveryRequest{})
+	return response.GetWasNeeded(), err
+}
+
+// WaiveWorkerMajority lets a recovery publish without a majority of the workers. It reports whether one was waiting for that.
+func (c *Client) WaiveWorkerMajority(ctx context.Context) (bool, error) {
+	response, err := callScheduler(ctx, c, schedulerService.WaiveWorkerMajority, &pb.RecoveryRequest{})
+	return response.GetWasNeeded(), err
+}

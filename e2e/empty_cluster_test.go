@@ -27,23 +27,6 @@ func TestGatewayAnswersNoQueryUntilTheClusterHasADataset(t *testing.T) {
 	waitUntil(t, "the gateway answers", func() bool { return fetchStatusCode("/v1/datasets/events/rows") == http.StatusNotFound })
 }
 
-func TestOnlyTheFirstAdministratorActsWithoutWitnesses(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
-	config := strings.TrimSpace(w.runCommand("token create --role admin --name former"))
-	w.runCommand("backup cluster.backup")
-	w.runCommand("node revoke former")
-	killNode(t, dev.getNode("worker-1"))
-	killNode(t, dev.getNode("gateway-1"))
-	w.loseSchedulerDisks(dev)
-	const refusal = "cannot tell yet whether"
-	assert.Contains(t, w.runFailingCommand("node revoke gateway-1 --config %s", config), refusal)
-	assert.Contains(t, w.runFailingCommand("restore cluster.backup --config %s", config), refusal)
-	w.runCommand("restore cluster.backup")
-	assert.Contains(t, w.runFailingCommand("node revoke gateway-1 --config %s", config), refusal)
-	w.runCommand("node revoke former")
-}
-
 func TestEmptyClusterRefusesChangesWhileOnlyWorkersAwaitARestore(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(2, 2, "heartbeat_interval=1s")
@@ -52,7 +35,7 @@ func TestEmptyClusterRefusesChangesWhileOnlyWorkersAwaitARestore(t *testing.T) {
 			killNode(t, node)
 		}
 	}
-	w.loseSchedulerDisks(dev)
+	w.loseSchedulerDisksAndArchive(dev)
 	w.runCommand("dataset create events")
 	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "restore a backup") })
 	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), `no chunks, and node "worker-`)

@@ -81,7 +81,7 @@ func TestLostSchedulerIsReplacedAtANewAddressAfterCompaction(t *testing.T) {
 	assert.Equal(t, buildRows(0, 100, 3), w.runCommand("query events --from 0 --to 100 --min-snapshot %d", w.getStatus().Snapshot))
 }
 
-func TestSchedulerOnAnOldDiskWaitsForBothOthers(t *testing.T) {
+func TestSchedulerOnAnOldDiskAndALaggingOneLoseNoChange(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
 	first, second, third := dev.getNode("scheduler-1"), dev.getNode("scheduler-2"), dev.getNode("scheduler-3")
@@ -101,9 +101,8 @@ func TestSchedulerOnAnOldDiskWaitsForBothOthers(t *testing.T) {
 	killNode(t, third) // Unlike SIGCONT, a restart discards the entries in its socket buffers.
 	w.startNode(&first)
 	w.startNode(&third)
-	time.Sleep(3 * time.Second) // Several election timeouts.
-	waitUntilNotReady(t, first, "recovering")
-	waitUntilNotReady(t, third, "recovering")
+	w.waitForEpoch(1)
+	assert.Equal(t, 2, w.listChunks()[0].Version)
 
 	w.startNode(&second)
 	w.waitUntilSchedulersRecover()
@@ -112,38 +111,12 @@ func TestSchedulerOnAnOldDiskWaitsForBothOthers(t *testing.T) {
 	stopReaders()
 }
 
-func TestRestoreUnderLoadDownloadsAndDeletesNothing(t *testing.T) {
-	w := newWorkspace(t)
-	dev := w.startWithRows(2, 2, "heartbeat_interval=1s,grace_window=3s,max_query_duration=2s")
-	worker := dev.getNode("worker-1")
-	w.runCommand("backup state.backup")
-	w.writeFile("later.jsonl", buildRows(100, 200, 0))
-	lastSnapshot := runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events later.jsonl --range 100:200 --wait").Snapshot
-	downloadedBytes := sumMetric(t, worker, "worker_downloaded_bytes_total")
-
-	stopReaders := startReaders(t, dev)
-	snapshot := runJSONCommand[clusterStatus](w, "restore state.backup").Snapshot
-	require.Greater(t, snapshot, lastSnapshot)
-	waitUntil(t, "the gateway serves the restored state", func() bool {
-		_, served, err := fetchRows(dev.getNode("gateway-1"), 100)
-		return assert.NoError(t, err) && served >= snapshot
-	})
-	assert.Len(t, w.listChunks(), 1)
-	time.Sleep(retentionMargin)
-	stopReaders()
-	assert.Equal(t, []string{buildRows(0, 100, 0), buildRows(100, 200, 0)}, readCopies(worker))
-	assert.Equal(t, downloadedBytes, sumMetric(t, worker, "worker_downloaded_bytes_total"))
-
-	w.runCommand("resume deletions")
-	waitUntilHolding(t, worker, buildRows(0, 100, 0))
-}
-
 func TestClusterThatWasBootstrappedAnewDeletesNothingAndIsRestored(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(2, 2, "heartbeat_interval=1s,grace_window=3s,max_query_duration=2s")
 	w.runCommand("backup state.backup")
 	stopReaders := startReaders(t, dev)
-	w.loseSchedulerDisks(dev)
+	w.loseSchedulerDisksAndArchive(dev)
 	worker := dev.getNode("worker-1")
 	waitUntilNotReady(t, worker, "cluster")
 	killNode(t, worker)

@@ -91,7 +91,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
 		newDashboardCommand(), newPlanCommand(),
-		newPauseCommand(), newResumeCommand(), newMigrationCommand(), newBackupCommand(), newRestoreCommand(),
+		newPauseCommand(), newResumeCommand(), newMigrationCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand(),
 	)
 	addCompletionCommand(root)
 	wrapFlagValues(root)

@@ -13,8 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/client"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -43,16 +41,7 @@ func (f *callFixture) startEmptyMembers() {
 	f.t.Cleanup(f.stopMembers)
 	f.startMembers(f.members...)
 	_, f.follower = f.findLeader()
-	f.waitUntil("the command version is raised", func() bool { return f.getStatus().CommandVersion == placement.CommandVersion })
-	f.createDatasets(f.follower, "blocks")
-}
 
-// forgetFirstCluster makes the next empty cluster issue change IDs from 1 again.
-func (f *callFixture) forgetFirstCluster() {
-	f.stopMembers()
-	for _, m := range f.members {
-		m.config.CredentialsDirectory = f.pki.IssueDirectory(pki.RoleScheduler, m.name)
-	}
 }
 
 func (f *callFixture) getStatus() (status *pb.GetStatusResponse) {
@@ -190,8 +179,13 @@ func TestChangeIDOfAnotherClusterIsRefused(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	f.forgetFirstCluster()
+	f.stopMembers()
+	archiveURL := "file://" + t.TempDir()
+	for _, m := range f.members {
+		m.config.Archive = archiveURL
+	}
 	f.startEmptyMembers()
+	f.createDatasets(f.follower, "blocks")
 	require.Equal(t, lost.Id, f.submitChange(f.follower, f.buildChange("blocks", 5, 1)).Id)
 	for _, bound := range []*client.Client{submitter, inspector} {
 		_, err = bound.CancelChange(ctx, lost.Id)
@@ -205,23 +199,17 @@ func TestChangeIDOfAnotherClusterIsRefused(t *testing.T) {
 	assert.Contains(t, f.callJSON("SubmitChange", revert), "the schedulers now run cluster")
 }
 
-func TestBareChangeIDOfALostClusterIsRefused(t *testing.T) {
-	checkBareChangeID(t, func(*callFixture) {})
-}
-
-func TestBareChangeIDOfAClusterLostWithoutEvidenceIsRefused(t *testing.T) {
-	testenv.ExpectFailure(t, "the ID names another cluster's change")
-	checkBareChangeID(t, (*callFixture).forgetFirstCluster)
-}
-
-func checkBareChangeID(t *testing.T, beforeRestart func(*callFixture)) {
-	f := callFixture{cluster: newCluster(t, "10s")}
+func TestChangeIDKeepsItsMeaningAfterTheLossOfEveryDisk(t *testing.T) {
+	f := newCallFixture(t)
+	earlier := f.submitChange(f.follower, f.buildChange("blocks", 0, 2))
+	f.stopMembers()
+	for _, m := range f.members {
+		m.config.CredentialsDirectory = f.pki.IssueDirectory(pki.RoleScheduler, m.name)
+	}
 	f.startEmptyMembers()
-	lost := f.submitChange(f.follower, f.buildChange("blocks", 0, 1))
-	beforeRestart(&f)
-	f.startEmptyMembers()
-	f.submitChange(f.follower, f.buildChange("blocks", 1, 1))
-	assert.Contains(t, f.callJSON("GetChange", fmt.Sprintf(`{"id": %d}`, lost.Id)), `"code"`, "the ID names another cluster's change")
+	f.waitUntil("the recovery ends", func() bool { return !f.getStatus().Restoring })
+	assert.Greater(t, f.submitChange(f.follower, f.buildChange("blocks", 5, 1)).Id, earlier.Id)
+	assert.Regexp(t, `"addedCount": *2`, f.callJSON("GetChange", fmt.Sprintf(`{"id": %d}`, earlier.Id)))
 }
 
 func TestUnknownJSONFieldsAndValuesAreRefused(t *testing.T) {

@@ -16,8 +16,8 @@ func (n *Node) DescribeProblem() string {
 		return "its state differs from another scheduler's, and none confirms it: " + n.describeRemedy()
 	case latency > n.getTimeouts().minDisk:
 		return "its disk is slow or failing: " + diskDescription
-	case loadString(&n.archive.problem) != "":
-		return "it has no leader, and cannot recover from the archive: " + loadString(&n.archive.problem)
+	case n.archive.getProblem() != "":
+		return "it is recovering or has no leader, and cannot use the archive: " + n.archive.getProblem()
 	case n.hasPeersOfTwoHistories():
 		return "the data directories of the other two schedulers belong to different clusters: empty the outdated one"
 	case !isClosed(n.recovery.answered):

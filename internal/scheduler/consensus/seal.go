@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -69,8 +70,8 @@ type archiveState struct {
 	// expectsSeal makes a node read the seal although it has a leader.
 	expectsSeal  atomic.Bool
 	isAuthorized atomic.Bool
-	// nominee is the member that should recover, and problem the last failure. Both may be nil.
-	nominee, problem atomic.Pointer[string]
+	// nominee is the member that should recover, and the others are the last failures. Each may be nil.
+	nominee, readProblem, recoveryProblem atomic.Pointer[string]
 }
 
 func loadString(pointer *atomic.Pointer[string]) string {
@@ -152,12 +153,13 @@ func (n *Node) watchArchive() {
 		if leader, _ := n.GetLeader(); leader != "" && !n.archive.expectsSeal.Load() {
 			n.archive.isAuthorized.Store(false)
 			n.archive.nominee.Store(nil)
-			n.archive.problem.Store(nil)
+			n.archive.readProblem.Store(nil)
+			n.archive.recoveryProblem.Store(nil)
 			neededSince = time.Now()
 			continue
 		}
 		err := n.followSeal()
-		n.recordArchiveProblem(err)
+		n.recordArchiveProblem(&n.archive.readProblem, err)
 		statuses := n.listWorkingMembers()
 		nominee, delay := selectNominee(statuses), n.getTimeouts().dial
 		if len(statuses) == memberCount {
@@ -173,17 +175,22 @@ func (n *Node) watchArchive() {
 		n.archive.nominee.Store(&nominee)
 		hasSupport := func(status *nodeStatus) bool { return status.Name != nominee && status.Nominee == nominee }
 		if nominee == n.config.Name && slices.ContainsFunc(statuses, hasSupport) {
-			n.recordArchiveProblem(n.Recover(n.ctx, n.config.Recover))
+			n.recordArchiveProblem(&n.archive.recoveryProblem, n.Recover(n.ctx, n.config.Recover))
 			neededSince = time.Now()
 		}
 	}
 }
 
-func (n *Node) recordArchiveProblem(err error) {
-	if err != nil && n.ctx.Err() == nil && loadString(&n.archive.problem) != err.Error() {
-		n.archive.problem.Store(new(err.Error()))
-		n.logger.Warn("cannot recover from the archive", "error", err)
+func (n *Node) recordArchiveProblem(problem *atomic.Pointer[string], err error) {
+	if err == nil {
+		problem.Store(nil)
+	} else if n.ctx.Err() == nil && problem.Swap(new(err.Error())) == nil {
+		n.logger.Warn("cannot use the archive", "error", err)
 	}
+}
+
+func (a *archiveState) getProblem() string {
+	return cmp.Or(loadString(&a.readProblem), loadString(&a.recoveryProblem))
 }
 
 // followSeal stops this node if the archive has a newer history.

@@ -4531,6 +4531,87 @@ func (x *RestoreResponse) GetMissingCount() uint32 {
 	return 0
 }
 
+type RecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRequest) Reset() {
+	*x = RecoveryRequest{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRequest) ProtoMessage() {}
+
+func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
+func (*RecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{69}
+}
+
+type RecoveryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if no recovery was waiting for the call, which then had no effect.
+	WasNeeded     bool `protobuf:"varint,1,opt,name=was_needed,json=wasNeeded,proto3" json:"was_needed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryResponse) Reset() {
+	*x = RecoveryResponse{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryResponse) ProtoMessage() {}
+
+func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
+func (*RecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *RecoveryResponse) GetWasNeeded() bool {
+	if x != nil {
+		return x.WasNeeded
+	}
+	return false
+}
+
 var File_chunksched_v1_api_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_api_proto_rawDesc = "" +
@@ -4884,7 +4965,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12)\n" +
 	"\x10replaced_cluster\x18\x03 \x01(\bR\x0freplacedCluster\x12#\n" +
-	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount2\x9c\x13\n" +
+	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\"\x11\n" +
+	"\x0fRecoveryRequest\"1\n" +
+	"\x10RecoveryResponse\x12\x1d\n" +
+	"\n" +
+	"was_needed\x18\x01 \x01(\bR\twasNeeded2\xca\x14\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
@@ -4915,7 +5000,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vGetSettings\x12!.chunksched.v1.GetSettingsRequest\x1a\".chunksched.v1.GetSettingsResponse\x12]\n" +
 	"\x0eUpdateSettings\x12$.chunksched.v1.UpdateSettingsRequest\x1a%.chunksched.v1.UpdateSettingsResponse\x12G\n" +
 	"\x06Backup\x12\x1c.chunksched.v1.BackupRequest\x1a\x1d.chunksched.v1.BackupResponse0\x01\x12J\n" +
-	"\aRestore\x12\x1d.chunksched.v1.RestoreRequest\x1a\x1e.chunksched.v1.RestoreResponse(\x01BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\aRestore\x12\x1d.chunksched.v1.RestoreRequest\x1a\x1e.chunksched.v1.RestoreResponse(\x01\x12T\n" +
+	"\x11AuthorizeRecovery\x12\x1e.chunksched.v1.RecoveryRequest\x1a\x1f.chunksched.v1.RecoveryResponse\x12V\n" +
+	"\x13WaiveWorkerMajority\x12\x1e.chunksched.v1.RecoveryRequest\x1a\x1f.chunksched.v1.RecoveryResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_api_proto_rawDescOnce sync.Once
@@ -4929,7 +5016,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -5000,51 +5087,53 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*BackupResponse)(nil),         // 66: chunksched.v1.BackupResponse
 	(*RestoreRequest)(nil),         // 67: chunksched.v1.RestoreRequest
 	(*RestoreResponse)(nil),        // 68: chunksched.v1.RestoreResponse
-	nil,                            // 69: chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	nil,                            // 70: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 71: chunksched.v1.Dataset
-	(*Change)(nil),                 // 72: chunksched.v1.Change
-	(*KeyRange)(nil),               // 73: chunksched.v1.KeyRange
-	(*ChangeRequest)(nil),          // 74: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),               // 75: chunksched.v1.Conflict
-	(*ChunkSpec)(nil),              // 76: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 77: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 78: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 79: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 80: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 81: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 82: chunksched.v1.Settings
+	(*RecoveryRequest)(nil),        // 69: chunksched.v1.RecoveryRequest
+	(*RecoveryResponse)(nil),       // 70: chunksched.v1.RecoveryResponse
+	nil,                            // 71: chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	nil,                            // 72: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 73: chunksched.v1.Dataset
+	(*Change)(nil),                 // 74: chunksched.v1.Change
+	(*KeyRange)(nil),               // 75: chunksched.v1.KeyRange
+	(*ChangeRequest)(nil),          // 76: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),               // 77: chunksched.v1.Conflict
+	(*ChunkSpec)(nil),              // 78: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 79: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 80: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 81: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 82: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 83: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 84: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	71, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	71, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	71, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	71, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	73, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	73, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	73, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	73, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	71, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	72, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
-	73, // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
-	69, // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	73, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	74, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	75, // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
+	71, // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
 	15, // 9: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
 	18, // 10: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	70, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	74, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	72, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	74, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	72, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	76, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	74, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	76, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
 	27, // 15: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	72, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	75, // 17: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
-	72, // 18: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	72, // 19: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	72, // 20: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	73, // 21: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	74, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	77, // 17: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	74, // 18: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	74, // 19: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	74, // 20: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	75, // 21: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
 	36, // 22: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	73, // 23: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	76, // 24: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	75, // 23: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	78, // 24: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
 	37, // 25: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	77, // 26: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	78, // 27: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	79, // 28: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	79, // 26: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	80, // 27: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	81, // 28: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
 	36, // 29: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
 	46, // 30: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
 	45, // 31: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
@@ -5055,12 +5144,12 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	46, // 36: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
 	51, // 37: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
 	52, // 38: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	80, // 39: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	81, // 40: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	82, // 41: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	82, // 42: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	82, // 43: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	72, // 44: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	82, // 39: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	83, // 40: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	84, // 41: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	84, // 42: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	84, // 43: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	74, // 44: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
 	0,  // 45: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
 	2,  // 46: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
 	4,  // 47: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
@@ -5089,36 +5178,40 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	63, // 70: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
 	65, // 71: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
 	67, // 72: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	1,  // 73: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 74: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 75: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 76: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	17, // 77: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	20, // 78: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	12, // 79: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10, // 80: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	14, // 81: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	22, // 82: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	24, // 83: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	26, // 84: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	29, // 85: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	31, // 86: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	33, // 87: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	35, // 88: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	39, // 89: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	41, // 90: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	48, // 91: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	50, // 92: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	54, // 93: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	56, // 94: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	58, // 95: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	60, // 96: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	62, // 97: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	64, // 98: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	66, // 99: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	68, // 100: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	73, // [73:101] is the sub-list for method output_type
-	45, // [45:73] is the sub-list for method input_type
+	69, // 73: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	69, // 74: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,  // 75: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 76: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 77: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 78: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	17, // 79: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	20, // 80: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	12, // 81: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10, // 82: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	14, // 83: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	22, // 84: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	24, // 85: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	26, // 86: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	29, // 87: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	31, // 88: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	33, // 89: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	35, // 90: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	39, // 91: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	41, // 92: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	48, // 93: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	50, // 94: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	54, // 95: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	56, // 96: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	58, // 97: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	60, // 98: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	62, // 99: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	64, // 100: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	66, // 101: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	68, // 102: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	70, // 103: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	70, // 104: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	75, // [75:105] is the sub-list for method output_type
+	45, // [45:75] is the sub-list for method input_type
 	45, // [45:45] is the sub-list for extension type_name
 	45, // [45:45] is the sub-list for extension extendee
 	0,  // [0:45] is the sub-list for field type_name
@@ -5139,7 +5232,7 @@ func file_chunksched_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -102,6 +102,12 @@ const (
 	SchedulerServiceBackupProcedure = "/chunksched.v1.SchedulerService/Backup"
 	// SchedulerServiceRestoreProcedure is the procedure name of the SchedulerService's Restore RPC.
 	SchedulerServiceRestoreProcedure = "/chunksched.v1.SchedulerService/Restore"
+	// SchedulerServiceAuthorizeRecoveryProcedure is the procedure name of the SchedulerService's
+	// AuthorizeRecovery RPC.
+	SchedulerServiceAuthorizeRecoveryProcedure = "/chunksched.v1.SchedulerService/AuthorizeRecovery"
+	// SchedulerServiceWaiveWorkerMajorityProcedure is the procedure name of the SchedulerService's
+	// WaiveWorkerMajority RPC.
+	SchedulerServiceWaiveWorkerMajorityProcedure = "/chunksched.v1.SchedulerService/WaiveWorkerMajority"
 )
 
 var (
@@ -301,6 +307,20 @@ var (
 			Procedure:  SchedulerServiceRestoreProcedure,
 		}
 	})
+	schedulerServiceAuthorizeRecoverySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("AuthorizeRecovery"),
+			Procedure:  SchedulerServiceAuthorizeRecoveryProcedure,
+		}
+	})
+	schedulerServiceWaiveWorkerMajoritySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("WaiveWorkerMajority"),
+			Procedure:  SchedulerServiceWaiveWorkerMajorityProcedure,
+		}
+	})
 )
 
 // SchedulerServiceClient is a client for the chunksched.v1.SchedulerService service.
@@ -343,6 +363,10 @@ type SchedulerServiceClient interface {
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	Backup(context.Context, *v1.BackupRequest) (SchedulerServiceBackupClientStream, error)
 	Restore(context.Context) (SchedulerServiceRestoreClientStream, error)
+	// AuthorizeRecovery lets schedulers recover although the archive has other addresses. It is not forwarded, and needs no leader.
+	AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
+	// WaiveWorkerMajority lets a recovery publish without a majority of the workers.
+	WaiveWorkerMajority(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 }
 
 // NewSchedulerServiceClient constructs a client for the chunksched.v1.SchedulerService service.
@@ -440,6 +464,10 @@ type SchedulerServiceHandler interface {
 	UpdateSettings(context.Context, *v1.UpdateSettingsRequest) (*v1.UpdateSettingsResponse, error)
 	Backup(context.Context, *v1.BackupRequest, SchedulerServiceBackupServerStream) error
 	Restore(context.Context, SchedulerServiceRestoreServerStream) (*v1.RestoreResponse, error)
+	// AuthorizeRecovery lets schedulers recover although the archive has other addresses. It is not forwarded, and needs no leader.
+	AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
+	// WaiveWorkerMajority lets a recovery publish without a majority of the workers.
+	WaiveWorkerMajority(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error)
 }
 
 // RegisterSchedulerServiceHandler registers svc as the chunksched.v1.SchedulerService
@@ -475,6 +503,8 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceUpdateSettingsSpec(), Handler: adapter.updateSettings},
 		connect.Method{Spec: schedulerServiceBackupSpec(), Handler: adapter.backup},
 		connect.Method{Spec: schedulerServiceRestoreSpec(), Handler: adapter.restore},
+		connect.Method{Spec: schedulerServiceAuthorizeRecoverySpec(), Handler: adapter.authorizeRecovery},
+		connect.Method{Spec: schedulerServiceWaiveWorkerMajoritySpec(), Handler: adapter.waiveWorkerMajority},
 	)
 }
 
@@ -620,6 +650,14 @@ func (UnimplementedSchedulerServiceHandler) Backup(context.Context, *v1.BackupRe
 
 func (UnimplementedSchedulerServiceHandler) Restore(context.Context, SchedulerServiceRestoreServerStream) (*v1.RestoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.Restore is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) AuthorizeRecovery(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.AuthorizeRecovery is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) WaiveWorkerMajority(context.Context, *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.WaiveWorkerMajority is not implemented")
 }
 
 type schedulerServiceClient struct {
@@ -848,6 +886,22 @@ func (c *schedulerServiceClient) Restore(ctx context.Context) (SchedulerServiceR
 		return SchedulerServiceRestoreClientStream{}, err
 	}
 	return SchedulerServiceRestoreClientStream{stream: stream}, nil
+}
+
+func (c *schedulerServiceClient) AuthorizeRecovery(ctx context.Context, req *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
+	var res v1.RecoveryResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceAuthorizeRecoverySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) WaiveWorkerMajority(ctx context.Context, req *v1.RecoveryRequest) (*v1.RecoveryResponse, error) {
+	var res v1.RecoveryResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceWaiveWorkerMajoritySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 type schedulerServiceHandler struct{ svc SchedulerServiceHandler }
@@ -1174,6 +1228,30 @@ func (h schedulerServiceHandler) backup(ctx context.Context, _ connect.Spec, str
 
 func (h schedulerServiceHandler) restore(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	res, err := h.svc.Restore(ctx, SchedulerServiceRestoreServerStream{stream: stream})
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) authorizeRecovery(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RecoveryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AuthorizeRecovery(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) waiveWorkerMajority(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RecoveryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.WaiveWorkerMajority(ctx, &req)
 	if err != nil {
 		return err
 	}
