@@ -77,6 +77,10 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	w.writeFile("rows.jsonl", buildRows(0, 1000, 1))
 	const keyedPut = "chunk put events rows.jsonl --range 0:1000 --wait --idempotency-key job"
 	keyed := runJSONCommand[changeStatus](release, keyedPut)
+	w.writeFile("deleted.jsonl", buildRows(1000, 1010, 0))
+	const deletedPut = "chunk put events deleted.jsonl --range 1000:1010 --wait"
+	release.runCommand(deletedPut)
+	release.runCommand("chunk delete events --range 1000:1010 --wait")
 	release.runCommand("backup release.backup")
 	expected := release.listChunks()
 	dev.stop(t, syscall.SIGTERM)
@@ -91,7 +95,8 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 		assert.Equal(t, keyed.ID, runJSONCommand[changeStatus](w, keyedPut).ID)
 		assert.Contains(t, w.runCommand("chunk put events rows.jsonl --range 0:1000"), "changes nothing")
 		w.writeFile("outdated.jsonl", buildRows(0, 1000, 0))
-		assert.Contains(t, w.runFailingCommand("chunk put events outdated.jsonl --range 0:1000"), "outdated")
+		assert.Contains(t, w.runConflictingCommand("chunk put events outdated.jsonl --range 0:1000"), "--based-on")
+		assert.Contains(t, w.runConflictingCommand(deletedPut), "--based-on")
 		for _, worker := range dev.listNodes("worker") {
 			assert.Zero(t, sumMetric(t, worker, "worker_downloaded_bytes_total"), worker.Name)
 		}
