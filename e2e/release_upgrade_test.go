@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -124,4 +125,41 @@ func TestLogThatBothReleasesWroteKeepsItsLastResult(t *testing.T) {
 	w.startDev()
 	require.Equal(t, expected, w.listChunks()[0].Version)
 	require.Equal(t, buildRows(0, 1000, 0), w.runCommand("query events"))
+}
+
+// 43b8777 writes a checkpoint when it opens an older directory, and restores a backup through its log.
+func TestDirectoryWithACheckpointAndAnUnfinishedRestoreOpens(t *testing.T) {
+	for _, hasWorkers := range []bool{false, true} {
+		t.Run(fmt.Sprint("workers ran during the restore: ", hasWorkers), func(t *testing.T) {
+			w := newWorkspace(t)
+			w.withRelease("673dc45").startWithRows(3, 3, "heartbeat_interval=1s").stop(t, syscall.SIGTERM)
+			release := w.withRelease("43b8777")
+			dev := release.startDev()
+			waitUntil(t, "each scheduler has a checkpoint", func() bool {
+				return !slices.ContainsFunc(dev.listNodes("scheduler"), func(scheduler node) bool {
+					paths, _ := filepath.Glob(filepath.Join(scheduler.DataDirectory, "snapshots", "*[0-9]"))
+					return len(paths) == 0
+				})
+			})
+			release.runCommand("backup release.backup")
+			discardedSnapshot := release.putRows(100, 1)
+			for _, worker := range dev.listNodes("worker") {
+				if !hasWorkers {
+					killNode(t, worker)
+				}
+			}
+			release.runCommand("restore release.backup")
+			waitUntil(t, "the restore has the expected stage", func() bool { return release.getStatus().Restoring != hasWorkers })
+			dev.stop(t, syscall.SIGTERM)
+
+			w.startDev()
+			waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring && w.getStatus().ChunksBelowFloor == 0 })
+			assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"))
+			assert.Equal(t, []string{"deletions"}, w.getStatus().Paused)
+			_, _, err := w.tryCommand("chunk put events rows.jsonl --range 0:100 --based-on %d", discardedSnapshot)
+			assert.Error(t, err)
+			w.putRows(100, 2)
+			assert.Equal(t, buildRows(0, 100, 2), w.runCommand("query events"))
+		})
+	}
 }

@@ -97,6 +97,9 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 				c.publishCorrection(c.release)
 				if c.isConverted() {
 					c.publishCorrection(c.workspace)
+				} else {
+					// That leader cannot check a base.
+					require.Contains(t, c.runFailingCommand("chunk put corrected corrected.jsonl --range 0:60000"), "upgrade the schedulers first")
 				}
 			})
 			require.True(t, c.isConverted())
@@ -157,9 +160,8 @@ func TestUpgradeWithoutAnArchiveStoreIsRefusedAndCanBeRolledBack(t *testing.T) {
 	upgraded := released
 	// The file origin is not upgraded.
 	started := c.upgradeNode(&upgraded)
-	waitUntil(t, "the scheduler names the flag", func() bool { return started.hasOutput("--archive") })
-	assert.False(t, c.release.getStatus().Schedulers[1].SafeToRestart)
-	started.stop(t, syscall.SIGTERM)
+	waitUntil(t, "the scheduler exits", func() bool { return syscall.Kill(upgraded.PID, 0) != nil })
+	assert.True(t, started.hasOutput("--archive") && started.hasOutput("upgrade it first"))
 
 	c.startNode(&released)
 	waitUntilNodeIsReady(t, released)

@@ -136,6 +136,9 @@ func (c *converter) convertVersion(stored *frozenpb.VersionRecord) *pb.CatalogVe
 	switch {
 	case c.isExpired(stored):
 		version.Phase = uint32(catalog.Expired)
+	case frozen.Phase(stored.GetPhase()) == frozen.Replaced && c.hasUnknownKeyField(stored):
+		// A repair would otherwise validate its rows by another dataset's key field.
+		version.Format = pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
 	case frozen.Phase(stored.GetPhase()) == frozen.Visible:
 		version.Stamp = stored.GetVisibleFrom()
 		if len(version.Root) == 0 && version.ObjectState == catalog.ObjectVerified {
@@ -143,4 +146,12 @@ func (c *converter) convertVersion(stored *frozenpb.VersionRecord) *pb.CatalogVe
 		}
 	}
 	return version
+}
+
+// hasUnknownKeyField reports whether the dataset of a replaced version was deleted below command
+// version 3, which recorded no former key field, and has been created again.
+func (c *converter) hasUnknownKeyField(version *frozenpb.VersionRecord) bool {
+	dataset := c.getCurrentDataset(version.GetDataset())
+	deletion := dataset.GetFrozenHashGeneration()
+	return deletion != dataset.GetDeletedBy() && version.GetReplacedAt() <= c.history.outcomes[deletion].GetSnapshot()
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen"
 	"github.com/fathom-archive/chunksched/internal/scheduler/migrate/frozen/frozenpb"
@@ -25,10 +26,10 @@ import (
 // earlierCluster writes the log of an earlier release, with one worker and the dataset "events".
 type earlierCluster struct {
 	*Machine
-	t *testing.T
+	t testing.TB
 }
 
-func newEarlierCluster(t *testing.T, commandVersion int) earlierCluster {
+func newEarlierCluster(t testing.TB, commandVersion int) earlierCluster {
 	c := earlierCluster{&Machine{}, t}
 	c.applyCommand(`command_version: %d initialize {cluster_id: "cluster"}`, commandVersion)
 	c.applyCommand(`create_dataset {name: "events" replicas: 1}`)
@@ -56,7 +57,7 @@ func (c earlierCluster) applyWorkerOperations(versionID uint64, kinds ...string)
 }
 
 func (c earlierCluster) connectWorker() {
-	c.applyOperation(`REGISTER_WORKER registration {name: "worker" session: 1 spec {address: "worker:1" capacity: 1000000 download_budget: 100 feature_level: 2}}`)
+	c.applyOperation(`REGISTER_WORKER registration {name: "worker" session: 1 spec {address: "worker:1" capacity: 1000000000 download_budget: 100 feature_level: 2}}`)
 	c.applyWorkerOperations(0, "RECORD_PROBE", "RECONCILE_WORKER")
 }
 
@@ -251,4 +252,42 @@ func TestConversionIsRefusedForAnotherStateOrLostCommits(t *testing.T) {
 	require.NoError(t, c.CheckConvertible())
 	c.applyCommand("barrier {gateway_number: 1000}")
 	require.ErrorContains(t, c.CheckConvertible(), "snapshot 1000")
+}
+
+func TestRepairIgnoresAKeyFieldThatChangedBeforeTheUpgrade(t *testing.T) {
+	c := newEarlierCluster(t, 2)
+	c.publishRequest(formatAddition(0, 10, 1))
+	c.applyCommand(`delete_dataset {name: "events"}`)
+	assert.Equal(t, format.JSONLines, convertCopy(t, c.Machine).Version(1).Format)
+	c.applyCommand(`create_dataset {name: "events" replicas: 1 key_field: "block"}`)
+	c.publishRequest(formatAddition(0, 10, 2))
+	c.publishRequest(formatAddition(0, 10, 3))
+	state := convertCopy(t, c.Machine)
+
+	assert.Equal(t, format.JSONLines, state.Version(2).Format)
+	order, rows := state.Version(1).ToDownloadOrder(pb.Reason_REASON_REPAIR, state.Number()), "{\"key\":1}\n"
+	validator := format.NewValidator(order.GetChunk(), order.GetKeyField())
+	_, _ = validator.Write([]byte(rows)) // Finish repeats the error.
+	_, err := validator.Finish(strings.NewReader(rows))
+	assert.NoError(t, err)
+}
+
+func BenchmarkConversion(b *testing.B) {
+	for _, chunkCount := range []int{200_000, 2_000_000} {
+		b.Run(fmt.Sprint(chunkCount), func(b *testing.B) {
+			c := newEarlierCluster(b, 3)
+			const batchSize = 10_000
+			for first := 0; first < chunkCount; first += batchSize {
+				var additions strings.Builder
+				for key := first; key < first+batchSize; key++ {
+					additions.WriteString(formatAddition(key, key+1, key))
+				}
+				c.publishRequest(additions.String())
+			}
+			for b.Loop() {
+				_, err := c.BeginCheckpoint().RunTrial(&sync.Mutex{})
+				require.NoError(b, err)
+			}
+		})
+	}
 }
