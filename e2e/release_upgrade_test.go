@@ -86,6 +86,8 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	expected := release.listChunks()
 	dev.stop(t, syscall.SIGTERM)
 
+	// As after a reboot, no scheduler has its mark.
+	w.environment = append(w.environment, "RUNTIME_DIRECTORY="+t.TempDir())
 	dev = w.startDev()
 	requireWhole := func() {
 		waitUntil(t, "every read is proven", w.areAllReadsProven)
@@ -103,6 +105,9 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 		}
 	}
 	requireWhole()
+	w.runCommand("restore release.backup")
+	requireWhole()
+	w.loseSchedulerDisksAndArchive(dev)
 	w.runCommand("restore release.backup")
 	requireWhole()
 }
@@ -152,13 +157,15 @@ func TestDirectoryWithACheckpointAndAnUnfinishedRestoreOpens(t *testing.T) {
 			waitUntil(t, "the restore has the expected stage", func() bool { return release.getStatus().Restoring != hasWorkers })
 			dev.stop(t, syscall.SIGTERM)
 
-			w.startDev()
+			dev = w.startDev()
 			waitUntil(t, "the restore has finished", func() bool { return !w.getStatus().Restoring && w.getStatus().ChunksBelowFloor == 0 })
 			assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"))
 			assert.Equal(t, []string{"deletions"}, w.getStatus().Paused)
 			_, _, err := w.tryCommand("chunk put events rows.jsonl --range 0:100 --based-on %d", discardedSnapshot)
 			assert.Error(t, err)
 			w.putRows(100, 2)
+			w.loseSchedulerDisks(dev)
+			w.waitForEpoch(2)
 			assert.Equal(t, buildRows(0, 100, 2), w.runCommand("query events"))
 		})
 	}

@@ -169,6 +169,29 @@ func TestUpgradeWithoutAnArchiveStoreIsRefusedAndCanBeRolledBack(t *testing.T) {
 	c.publishCorrection(c.release)
 }
 
+func TestStoppedClusterWithoutAnArchiveStoreNeedsTheArchiveFlag(t *testing.T) {
+	c := startReleasedCluster(t)
+	schedulers := c.dev.listNodes("scheduler")
+	// As after a reboot, no scheduler has its mark, and one has lost its disk.
+	c.environment = append(c.environment, "RUNTIME_DIRECTORY="+t.TempDir())
+	for _, scheduler := range schedulers {
+		killNode(t, scheduler)
+	}
+	require.NoError(t, os.RemoveAll(schedulers[2].DataDirectory))
+	var started []*process
+	for index := range schedulers {
+		started = append(started, c.upgradeNode(&schedulers[index]))
+	}
+	waitUntil(t, "a scheduler names the flag", func() bool {
+		return slices.ContainsFunc(started, func(scheduler *process) bool { return scheduler.hasOutput("--archive") })
+	})
+	for index := range schedulers {
+		c.upgradeNode(&schedulers[index], "--archive", "file://"+c.directory)
+	}
+	c.publishCorrection(c.workspace)
+	c.requireChainIsPublishedAtomically()
+}
+
 func TestNodesOfEarlierReleasesAreRefusedWithTheUpgradeStep(t *testing.T) {
 	for _, commit := range []string{"b376605", "673dc45"} {
 		t.Run(commit, func(t *testing.T) {

@@ -161,7 +161,7 @@ func (m stateMachine) runMigration(step func(*migrate.Machine) (*placement.State
 // handOverLeadership prefers a follower of the earlier release, which can schedule at once.
 func (s *server) handOverLeadership(ctx context.Context, needsEarlierRelease bool) {
 	target := ""
-	for _, follower := range s.node.ListFollowers() {
+	for _, follower := range s.node.ListFollowers(ctx) {
 		if follower.IsOlder || target == "" && !needsEarlierRelease {
 			target = follower.Name
 		}
@@ -197,7 +197,7 @@ func (s *server) compareTrials(ctx context.Context) (migrate.Digest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	runOwnTrial := sync.OnceValues(s.runTrial)
-	followers := s.node.ListFollowers()
+	followers := s.node.ListFollowers(ctx)
 	results, requestCount := make(chan error, len(followers)), 0
 	for _, follower := range followers {
 		if follower.IsOlder {

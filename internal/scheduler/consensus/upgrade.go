@@ -1,10 +1,13 @@
 package consensus
 
-import "fmt"
+import (
+	"context"
+	"fmt"
+)
 
 // This file has what the caller needs to convert the log of an earlier release.
 
-// Follower is a peer that could take over the leadership at its latest poll.
+// Follower is a peer that could take over the leadership.
 type Follower struct {
 	Name string
 	// Address is the one at which this node reaches it.
@@ -13,11 +16,11 @@ type Follower struct {
 	IsOlder bool
 }
 
-// ListFollowers makes no query.
-func (n *Node) ListFollowers() (followers []Follower) {
-	for _, p := range n.peers {
-		if status := p.getStatus(); status != nil && status.State == StateFollower {
-			followers = append(followers, Follower{p.name, p.addresses.getActive(), status.CommandVersion < n.config.CommandVersion})
+// ListFollowers queries both peers, because their latest polls may precede a restart.
+func (n *Node) ListFollowers(ctx context.Context) (followers []Follower) {
+	for _, member := range n.ListMembers(ctx) {
+		if p := n.peers[member.Name]; p != nil && member.State == StateFollower {
+			followers = append(followers, Follower{p.name, p.addresses.getActive(), p.commandVersion.Load() < n.config.CommandVersion})
 		}
 	}
 	return followers

@@ -17,6 +17,6 @@ func TestFollowerThatCannotLeadMakesOtherRestartsUnsafe(t *testing.T) {
 		time.Sleep(settleTime)
 		require.Equal(t, "no store", c.processes[upgraded].DescribeProblem())
 		require.Equal(t, map[string]bool{upgraded: true, leader.name: false, other: false}, listSafeToRestart(t, leader))
-		require.Equal(t, []Follower{{Name: other, Address: "proxy-" + other + ":1"}}, leader.ListFollowers())
+		require.Equal(t, []Follower{{Name: other, Address: "proxy-" + other + ":1"}}, leader.ListFollowers(t.Context()))
 	})
 }

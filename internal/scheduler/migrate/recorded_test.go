@@ -104,8 +104,12 @@ func checkConversion(t *testing.T, machine *Machine) {
 			continue
 		}
 		require.NotNil(t, other, "version %d", version.ID)
-		require.Equal(t, fmt.Sprint(version.Start, version.End, version.Size, version.URL, version.SHA256, version.Root, version.Format, version.VisibleFrom, version.ReplacedAt, len(version.Replicas)),
-			fmt.Sprint(other.Start, other.End, other.Size, other.URL, other.SHA256, other.Root, other.Format, other.VisibleFrom, other.ReplacedAt, len(other.Replicas)))
+		require.Equal(t, fmt.Sprint(version.Start, version.End, version.Size, version.URL, version.SHA256, version.Root, version.VisibleFrom, version.ReplacedAt, len(version.Replicas)),
+			fmt.Sprint(other.Start, other.End, other.Size, other.URL, other.SHA256, other.Root, other.VisibleFrom, other.ReplacedAt, len(other.Replicas)))
+		// TestRepairIgnoresAKeyFieldThatChangedBeforeTheUpgrade covers the replaced versions that become opaque.
+		if version.Phase != frozen.Replaced || other.Format != pb.ChunkFormat_CHUNK_FORMAT_OPAQUE {
+			require.EqualValues(t, version.Format, other.Format)
+		}
 		if version.Phase != frozen.Pending {
 			require.EqualValues(t, version.Phase, other.Phase)
 		}
