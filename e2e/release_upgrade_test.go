@@ -109,6 +109,7 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	requireWhole()
 	w.loseSchedulerDisksAndArchive(dev)
 	w.runCommand("restore release.backup")
+	w.waitForEpoch(1)
 	requireWhole()
 }
 
