@@ -77,8 +77,9 @@ func (s s3Store) classifyError(err error) error {
 		return fs.ErrExist
 	case response.StatusCode == http.StatusConflict, response.StatusCode == http.StatusTooManyRequests:
 		return fmt.Errorf("%w: %w", errContended, err)
-	case response.StatusCode == http.StatusNotImplemented,
-		response.Code == minio.AccessDenied && !IsSignatureError(response.Code, response.Message):
+	case response.Code == minio.AccessDenied && !IsSignatureError(response.Code, response.Message):
+		return fmt.Errorf("%w: %w", ErrStoreDenied, s.backend.classifyError(err))
+	case response.StatusCode == http.StatusNotImplemented:
 		return fmt.Errorf("%w: %w", ErrUnusableStore, s.backend.classifyError(err))
 	}
 	return s.backend.classifyError(err)

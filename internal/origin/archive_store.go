@@ -34,6 +34,9 @@ const (
 // ErrUnusableStore means that a store has answered, and cannot hold an archive.
 var ErrUnusableStore = errors.New("unusable store")
 
+// ErrStoreDenied is the ErrUnusableStore of a store that may nevertheless have an archive.
+var ErrStoreDenied = fmt.Errorf("%w", ErrUnusableStore)
+
 // errContended is a status 409 or 429 for a write, which says nothing about the object's existence.
 var errContended = errors.New("concurrent writes to one key")
 

@@ -167,3 +167,18 @@ func TestLocatorSelectsAndFollowsTheArchive(t *testing.T) {
 	require.ErrorContains(t, err, firstAddress, "an origin that does not answer may have the archive")
 	assert.NotErrorIs(t, err, archive.ErrUnusable)
 }
+
+func TestDeniedListingDoesNotProveThatNoArchiveExists(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+	}))
+	defer server.Close()
+	set, err := origin.NewSet(origin.SetConfig{URLs: []string{"s3://archive"}, S3: origin.S3Config{Endpoint: server.URL, AccessKeyID: "id", SecretAccessKey: "secret"}})
+	require.NoError(t, err)
+	locator, err := archive.NewLocator("", set, pkitest.New(t).Issue(pki.RoleScheduler, "s1"))
+	require.NoError(t, err)
+	_, err = locator.Find(t.Context(), "")
+	require.ErrorContains(t, err, "--archive")
+	assert.NotErrorIs(t, err, archive.ErrUnusable)
+	assert.NotErrorIs(t, err, archive.ErrNotFound)
+}

@@ -124,7 +124,7 @@ func (l *Locator) CheckStore(ctx context.Context) error {
 func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 	var emptyCandidates []*Archive
 	var refusals []string
-	var failure error
+	var failure, deniedRead error
 	recordError := func(err error) {
 		if errors.Is(err, ErrUnusable) {
 			refusals = append(refusals, err.Error())
@@ -138,6 +138,8 @@ func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 			return candidate, nil
 		case errors.Is(err, ErrNotFound):
 			emptyCandidates = append(emptyCandidates, candidate)
+		case errors.Is(err, origin.ErrStoreDenied):
+			deniedRead = err
 		default:
 			recordError(err)
 		}
@@ -154,6 +156,10 @@ func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 	}
 	if failure != nil {
 		return nil, fmt.Errorf("%w (--archive selects the store)", failure)
+	}
+	if deniedRead != nil {
+		// ErrUnusable would let empty schedulers start a new cluster.
+		return nil, fmt.Errorf("%s: permit s3:ListBucket and s3:GetObject, or %s", deniedRead.Error(), flagAdvice)
 	}
 	return nil, fmt.Errorf("%w for the archive of the catalog: %s (%s)", ErrUnusable, flagAdvice, strings.Join(refusals, "; "))
 }
