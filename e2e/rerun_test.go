@@ -155,7 +155,10 @@ func TestRerunOfAnUnrecordedCommandOnAnotherMachineKeepsLaterChanges(t *testing.
 		for _, flags := range []string{"", "--based-on " + base} {
 			command := fmt.Sprintf("chunk %s %s --wait --config %s", cmp.Or(job.rerunCommand, job.command), flags, config)
 			if name == "move" {
-				assert.Contains(t, machine.runCommand("%s", command), "changes nothing")
+				stdout, stderr, err := machine.tryCommand("%s", command)
+				require.NoError(t, err)
+				assert.Contains(t, stdout, "changes nothing")
+				assert.Contains(t, stderr, "URL was not applied to 1 chunk")
 			} else {
 				machine.runConflictingCommand("%s", command)
 			}

@@ -45,6 +45,7 @@ unless --skip-conflicts is given.`,
 				SkipConflicts: *skipsConflicts,
 				OnProgress:    func(chunkCount int) { progress.update("submitted %d of %d chunks", chunkCount, len(chunks)) },
 			})
+			warnOfKeptURLs(call, changes)
 			if err != nil && len(changes) > 0 {
 				err = fmt.Errorf("%w; %s had been submitted, and repeating the import is safe", err, formatCount(len(changes), "change"))
 			}
@@ -55,6 +56,17 @@ unless --skip-conflicts is given.`,
 		}
 		return printImport(call, changes, flags)
 	})
+}
+
+// warnOfKeptURLs tells a move without a base from one that took effect.
+func warnOfKeptURLs(call invocation, changes []*pb.Change) {
+	count := 0
+	for _, change := range changes {
+		count += int(change.GetKeptUrlCount())
+	}
+	if count > 0 {
+		call.PrintErrf("warning: the manifest's URL was not applied to %s with the same bytes, whose present objects stay in use; to move them, pass a newer --based-on\n", formatCount(count, "chunk"))
+	}
 }
 
 func readManifest(path string, source io.Reader, read func(io.Reader) ([]*pb.ChunkSpec, error)) ([]*pb.ChunkSpec, error) {

@@ -129,6 +129,10 @@ func (c *submissionCall) processBatch(ctx context.Context, batch []*submission) 
 			if hasErrorCode(outcome.Err, catalog.Stale) || command.GetStageEffect() != nil && hasErrorCode(outcome.Err, catalog.Unavailable) {
 				stale = append(stale, proposed[index])
 			}
+			if outcome.Change != nil {
+				// Only the resolution has this count.
+				outcome.Change.KeptUrlCount = proposed[index].change.GetKeptUrlCount()
+			}
 			proposed[index].change, proposed[index].err = outcome.Change, outcome.Err
 		}
 		proposed = proposed[len(outcomes):]

@@ -46,6 +46,7 @@ type resolver struct {
 	number, base uint64
 	// supersededID is the pending change that the request cancels, or zero.
 	supersededID uint64
+	keptURLCount uint32
 	work         int
 }
 
@@ -82,6 +83,7 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 	}
 	change.summarizeVersions()
 	status := cmp.Or(r.catalog.PendingChange(change.ID), change).ToProto()
+	status.KeptUrlCount = r.keptURLCount
 	return Resolution{&pb.CatalogEffect{Effect: &pb.CatalogEffect_SubmitChange{SubmitChange: effect}}, status, r.work}, nil
 }
 
@@ -96,6 +98,7 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (*Change,
 		whole = r.omitConflicts(whole, &skipped)
 	}
 	difference, err := r.compareWithVisible(whole)
+	r.keptURLCount = difference.keptURLCount
 	if pending := r.dataset.findPendingRange(whole.listKeys(), r.supersededID); pending.change != nil {
 		if err != nil || r.supersededID != 0 || !difference.isIdenticalTo(pending.change) {
 			return nil, r.newPendingConflict(pending)
@@ -148,6 +151,8 @@ type difference struct {
 	// alteredKeys are those whose contents differ, and newChunks the additions among them.
 	alteredKeys keySet
 	newChunks   []*Version
+	// keptURLCount is the field of pb.Change.
+	keptURLCount uint32
 }
 
 // compareWithVisible leaves a chunk with identical contents in place. It gives that chunk another
@@ -169,6 +174,9 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 			change.Adds = append(change.Adds, version.inheritDescription(current))
 		} else {
 			isKept[current] = true
+			if version.URL != current.URL {
+				result.keptURLCount++
+			}
 		}
 	}
 	change.Removes = slices.DeleteFunc(slices.Clone(result.matched), func(version *Version) bool { return isKept[version] })
