@@ -99,7 +99,7 @@ func TestRecoveryLosesNothingThatWasAcknowledged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
 			dev := w.startWithRows(3, 2, "heartbeat_interval=1s")
-			gateway, replacedVersion := dev.getNode("gateway-1"), w.listChunks()[0].Version
+			gateway, replacedPath := dev.getNode("gateway-1"), fmt.Sprintf("/v1/datasets/events/snapshots/%s/versions/%d", w.getBase(), w.listChunks()[0].Version)
 			w.copySchedulerDisks(dev.getSchedulers())
 			stopReaders := startReaders(t, dev)
 
@@ -130,7 +130,7 @@ func TestRecoveryLosesNothingThatWasAcknowledged(t *testing.T) {
 			assert.Equal(t, visible.Version, w.listChunks()[0].Version)
 			assert.Equal(t, []string{"downloads"}, w.getStatus().Paused)
 			assert.Equal(t, "cancelled", w.listChanges("events")[0].State)
-			status, _ := fetchMonitoring(node{MetricsURL: gateway.URL}, fmt.Sprint("/v1/chunks/", replacedVersion))
+			status, _ := fetchMonitoring(node{MetricsURL: gateway.URL}, replacedPath)
 			assert.Equal(t, http.StatusOK, status, "the replaced version is retained")
 
 			w.runCommand("resume downloads")

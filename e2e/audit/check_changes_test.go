@@ -20,11 +20,9 @@ type checker struct {
 	// effective holds the submissions that took effect, by change ID.
 	effective []effectiveChange
 	versions  map[uint64]chunk
-	// lostVersions were added after the backup.
-	lostVersions map[uint64]bool
-	damaged      map[uint64]map[string]bool
-	catalogs     map[uint64][]chunk
-	content      bytes.Buffer
+	damaged   map[uint64]map[string]bool
+	catalogs  map[uint64][]chunk
+	content   bytes.Buffer
 }
 
 type effectiveChange struct {
@@ -35,7 +33,7 @@ type effectiveChange struct {
 func checkHistory(h *history) *checker {
 	c := &checker{
 		history: h, violations: map[string][]string{}, counts: map[string]int{}, versions: map[uint64]chunk{},
-		lostVersions: map[uint64]bool{}, damaged: map[uint64]map[string]bool{}, catalogs: map[uint64][]chunk{},
+		damaged: map[uint64]map[string]bool{}, catalogs: map[uint64][]chunk{},
 	}
 	for _, held := range h.Damaged {
 		if c.damaged[held.Version] == nil {
@@ -75,7 +73,7 @@ func (c *checker) checkChanges() {
 				if version := answer.FirstVersion + uint64(index); answer.FirstVersion != 0 {
 					earlier, isUsed := c.versions[version]
 					c.checkRule("version IDs", !isUsed || earlier == added, "version %d is both %v and %v", version, earlier, added)
-					c.versions[version], c.lostVersions[version] = added, s.IsLost
+					c.versions[version] = added
 				}
 			}
 		}
@@ -136,7 +134,7 @@ func (c *checker) getCatalog(snapshot uint64) []chunk {
 		return chunks
 	}
 	for _, change := range c.effective {
-		if change.snapshot <= snapshot && (!change.IsLost || snapshot>>epochShift == 0) {
+		if change.snapshot <= snapshot {
 			chunks = slices.DeleteFunc(chunks, func(old chunk) bool { return change.From <= old.Start && old.End <= change.To })
 			chunks = append(chunks, change.Adds...)
 		}
@@ -163,19 +161,13 @@ func (c *checker) identifyChunks(listing []listedChunk) (chunks []chunk) {
 }
 
 func (c *checker) checkSamples() {
-	// Schedulers that have lost all disks learn the epoch from the nodes. Until then
-	// a restore's number is provisional, and no gateway gets it.
-	var highest, previous uint64
-	c.Samples = slices.DeleteFunc(c.Samples, func(s *sample) bool {
-		highest = max(highest, s.Snapshot)
-		return s.Snapshot < highest && slices.ContainsFunc(c.Restores, s.overlaps)
-	})
+	var previous uint64
 	for _, s := range c.Samples {
 		c.checkRule("P4 numbers", s.Snapshot >= previous, "at %s the schedulers went from snapshot %d to %d", s.Start, previous, s.Snapshot)
 		previous = s.Snapshot
 		actual, expected := c.identifyChunks(s.Chunks), c.getCatalog(s.Snapshot)
 		c.checkRule("P4 catalog", slices.Equal(actual, expected), "snapshot %d has %v, expected %v", s.Snapshot, actual, expected)
-		if slices.ContainsFunc(c.Restores, s.overlaps) {
+		if slices.ContainsFunc(c.Recoveries, s.overlaps) {
 			continue
 		}
 		for _, listed := range s.Chunks {
@@ -183,8 +175,8 @@ func (c *checker) checkSamples() {
 		}
 	}
 	var epoch uint64
-	for _, snapshot := range c.RestoredSnapshots {
-		c.checkRule("restore epoch", snapshot>>epochShift > epoch, "a restore from epoch %d gave epoch %d", epoch, snapshot>>epochShift)
+	for _, snapshot := range c.RecoveredSnapshots {
+		c.checkRule("recovery epoch", snapshot>>epochShift > epoch, "a recovery from epoch %d gave epoch %d", epoch, snapshot>>epochShift)
 		epoch = snapshot >> epochShift
 	}
 }

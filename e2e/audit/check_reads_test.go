@@ -113,7 +113,7 @@ func (c *checker) checkProblem(r *read, chunks []chunk) {
 	case "chunk_unavailable":
 		c.checkAvailability(r, chunks)
 	case "version_expired", "unknown_version":
-		c.checkRule("URL retention", c.lostVersions[r.Version] || !c.isRetained(r) && r.Code == "version_expired", "%+v", r)
+		c.checkRule("URL retention", !c.isRetained(r) && r.Code == "version_expired", "%+v", r)
 	case "query_timeout":
 		_, maxQuery := c.getLowerBounds(r.End)
 		c.checkRule("query timeout", r.End-r.Start >= maxQuery, "%+v", r)

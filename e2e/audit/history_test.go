@@ -79,8 +79,6 @@ type submission struct {
 	IsReplace, HasWrongHash bool
 	// IsAmbiguous means that an attempt had no definite answer.
 	IsAmbiguous, IsRefused, IsCancelled bool
-	// IsLost means that it was made after the backup that was restored.
-	IsLost bool
 	// Answers holds every status received, and Final the one after the cluster settled.
 	Answers []changeStatus
 	Final   changeStatus
@@ -196,9 +194,9 @@ type history struct {
 	// LoweredAt is just before the retention was lowered, and LoweredSnapshot has the new values.
 	LoweredAt       time.Duration
 	LoweredSnapshot uint64
-	Restores        []interval
-	// RestoredSnapshots holds a snapshot from the end of each restore.
-	RestoredSnapshots []uint64
+	Recoveries      []interval
+	// RecoveredSnapshots holds a snapshot from the end of each recovery.
+	RecoveredSnapshots []uint64
 }
 
 // recorder serializes the updates of a history.

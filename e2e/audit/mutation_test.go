@@ -43,13 +43,13 @@ var mutations = map[string]func(h *history){
 			s.Base = 0
 		}
 	},
-	"rerun":         func(h *history) { h.Reruns[0].Answer.RemovedCount = 1 },
-	"valid change":  func(h *history) { h.Submissions[0].IsRefused = true },
-	"framing":       func(h *history) { findRead(h, readRows).FramingError = "unexpected bytes" },
-	"min_snapshot":  func(h *history) { findRead(h, readRows).MinSnapshot = 1 << 60 },
-	"restore epoch": func(h *history) { h.RestoredSnapshots[1] = h.RestoredSnapshots[0] },
-	"P13 lease":     func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale, r.RequiresLease = 1, true, true },
-	"stale header":  func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale = 1, false },
+	"rerun":          func(h *history) { h.Reruns[0].Answer.RemovedCount = 1 },
+	"valid change":   func(h *history) { h.Submissions[0].IsRefused = true },
+	"framing":        func(h *history) { findRead(h, readRows).FramingError = "unexpected bytes" },
+	"min_snapshot":   func(h *history) { findRead(h, readRows).MinSnapshot = 1 << 60 },
+	"recovery epoch": func(h *history) { h.RecoveredSnapshots[1] = h.RecoveredSnapshots[0] },
+	"P13 lease":      func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale, r.RequiresLease = 1, true, true },
+	"stale header":   func(h *history) { r := findRead(h, readRows); r.Snapshot, r.IsStale = 1, false },
 	"wait": func(h *history) {
 		// The gateway has just reported the snapshot of the last sample, and the next one is said to be served.
 		r, last := findRead(h, readRows), h.Samples[len(h.Samples)-1]

@@ -172,9 +172,6 @@ func (c *cluster) recordServed(p publication, snapshot uint64) {
 func (c *cluster) resolveChanges() {
 	c.waitUntil("no change is pending", func() bool { return c.getStatus().PendingChanges == 0 })
 	for _, p := range c.publications {
-		if p.IsLost {
-			continue
-		}
 		var response changeResponse
 		c.callUntilAnswered("SubmitChange", object{"change": p.request, "dryRun": true}, &response)
 		p.Final = response.Change

@@ -65,7 +65,7 @@ func (c *cluster) deleteAfterFailedChange() publication {
 func (c *cluster) rerunChanges(outdated publication) {
 	var manifest []byte
 	for index, p := range c.publications {
-		if p.Final.State != stateVisible && p.submission != outdated.submission || p.IsLost {
+		if p.Final.State != stateVisible && p.submission != outdated.submission {
 			continue
 		}
 		c.waitUntil("a rerun is answered", func() bool { return c.sendRerun(p.request, index%2 == 0) })

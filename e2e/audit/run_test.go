@@ -56,20 +56,10 @@ func recordRun(t *testing.T, seed uint64, roundCount int) *history {
 	c.injectFault(faultKill, 0, c.schedulers...)
 	c.rerunChanges(outdated)
 	c.waitUntilConverged()
-	c.runCommand("backup state.backup")
-	c.loseChangeBehindIsolatedGateway(random)
-	c.restoreBackup()
-	// With every process restarted and the schedulers empty, only the workers' disks know of the first restore.
-	c.recordFault(faultKill, slices.Concat(c.schedulers, c.workers, c.gateways), func() {
-		for _, n := range slices.Concat(c.gateways, c.workers, c.schedulers) {
-			c.killNode(n)
-		}
-		for _, scheduler := range c.schedulers {
-			c.replaceDisk(scheduler, faultEmptyDisk)
-			c.startNode(scheduler)
-		}
-		c.restoreBackup(slices.Concat(c.workers, c.gateways)...)
-	})
+	c.publishBehindIsolatedGateway(random)
+	c.loseSchedulerDisks()
+	// With every process restarted, only the archive and the workers' disks know of the first recovery.
+	c.loseSchedulerDisks(slices.Concat(c.gateways, c.workers)...)
 	c.runCommand("resume deletions")
 	c.rerunChanges(outdated)
 	c.revertFirstGroup(random)
@@ -159,15 +149,13 @@ func (c *cluster) drainWorker(worker *node) {
 	c.callUntilAnswered("DrainNode", object{"name": worker.Name, "undrain": true, "callId": time.Now().String()}, &struct{}{})
 }
 
-// loseChangeBehindIsolatedGateway makes a change that the backup lacks, and waits until the
+// publishBehindIsolatedGateway makes a change that a gateway misses, and waits until the
 // lease of the isolated gateway has expired. Deletions are paused, so the workers still hold the old chunks.
-func (c *cluster) loseChangeBehindIsolatedGateway(random *rand.Rand) {
+func (c *cluster) publishBehindIsolatedGateway(random *rand.Rand) {
 	gateway := c.gateways[0]
 	c.runCommand("pause deletions")
-	var changes []publication
 	publishGroup := func() uint64 {
 		p := c.prepareGroup(random, 0, false)
-		changes = append(changes, p)
 		c.submitChange(p, time.Second)
 		c.resolveChanges()
 		return p.Final.Snapshot
@@ -186,27 +174,37 @@ func (c *cluster) loseChangeBehindIsolatedGateway(random *rand.Rand) {
 		c.waitUntil("the isolated gateway refuses a query", func() bool { return readGroup(0).Code == "stale_snapshot" })
 		c.proxy.setBlocked(false)
 	})
-	for _, p := range changes {
-		p.IsLost = true
-	}
 }
 
-// restoreBackup starts stoppedNodes once the schedulers have the backup.
-func (c *cluster) restoreBackup(stoppedNodes ...*node) {
+// loseSchedulerDisks also kills otherNodes, and starts them once the schedulers have sealed the archive.
+func (c *cluster) loseSchedulerDisks(otherNodes ...*node) {
+	nodes := slices.Concat(otherNodes, c.schedulers)
+	c.recordFault(faultKill, nodes, func() {
+		for _, n := range nodes {
+			c.killNode(n)
+		}
+		c.runRecovery(otherNodes)
+	})
+}
+
+func (c *cluster) runRecovery(stoppedNodes []*node) {
 	start := c.getTime()
+	for _, scheduler := range c.schedulers {
+		c.replaceDisk(scheduler, faultEmptyDisk)
+		c.startNode(scheduler)
+	}
 	c.waitUntilReady(c.schedulers...)
-	c.runCommand("restore state.backup")
 	for _, n := range stoppedNodes {
 		c.startNode(n)
 	}
 	var status clusterStatus
-	c.waitUntil("the restore has ended", func() bool {
+	c.waitUntil("the recovery has ended", func() bool {
 		status = c.getStatus()
 		return !status.Restoring
 	})
 	c.waitUntilReady(c.workers...)
 	c.waitUntil("every chunk has its floor", func() bool { return c.getStatus().ChunksBelowFloor == 0 })
 	c.updateHistory(func(h *history) {
-		h.Restores, h.RestoredSnapshots = append(h.Restores, interval{start, c.getTime()}), append(h.RestoredSnapshots, status.Snapshot)
+		h.Recoveries, h.RecoveredSnapshots = append(h.Recoveries, interval{start, c.getTime()}), append(h.RecoveredSnapshots, status.Snapshot)
 	})
 }

@@ -123,6 +123,7 @@ func (s *server) sealArchive(ctx context.Context, recovery *consensus.Recovery, 
 	if _, err := target.Seal(ctx, head, seal); err != nil {
 		return err
 	}
+	s.hasConflict.Store(true)
 	s.logger.Warn("sealed the archive", "epoch", seal.Epoch, "archive", target.URL(), "sequence", state.Catalog().Sequence())
 	return nil
 }

@@ -98,7 +98,7 @@ type server struct {
 	// settings and isInitialized follow the committed state.
 	settings      atomic.Pointer[settings.Settings]
 	isInitialized atomic.Bool
-	// hasConflict is set while handleArchiveConflict leads a recovery.
+	// hasConflict means that the log lacks commits, or that this scheduler has sealed its history.
 	hasConflict   atomic.Bool
 	dataDirectory string
 
@@ -298,7 +298,7 @@ func (s *server) checkReady() error {
 	case s.conversion.isPending.Load():
 		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it serves once two schedulers are upgraded, and one of them leads"))
 	case s.hasConflict.Load():
-		return fmt.Errorf("scheduler %q is not ready: its log lacks commits, so it recovers from the archive", s.name)
+		return fmt.Errorf("scheduler %q is not ready: its log is superseded, so it recovers from the archive", s.name)
 	case !s.node.IsReady() || !s.isInitialized.Load():
 		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it is recovering, and waits for the initialization of the cluster"))
 	}

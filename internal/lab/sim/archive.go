@@ -27,6 +27,7 @@ func (p *schedulerProcess) WriteArchive(request *schedulercore.ArchiveRequest) {
 		result.Err = errArchiveUnreachable
 	default:
 		s.archivedSequence = max(s.archivedSequence, request.GetLastSequence())
+		s.log.storeRecords(p.state, request.Records)
 		if request.URL == "" {
 			result.AdoptedURL, result.AdoptedSequence = archiveURL, request.GetLastSequence()
 		}

@@ -41,7 +41,7 @@ type changeTracker struct {
 	unresolved map[uint64]*trackedChange
 	// versions is indexed by the epoch of a version ID, and then by its low bits.
 	versions [][]submittedVersion
-	// firstIDs holds the ID at index 0 of each epoch, because a restore starts its IDs from the clock.
+	// firstIDs holds the ID at index 0 of each epoch.
 	firstIDs []uint64
 	// unserved holds the resolved changes that a gateway does not serve yet, in
 	// commit order. The first servingCount gateways serve the first of them.

@@ -73,11 +73,11 @@ func (c *checker) addViolation(promise, format string, arguments ...any) {
 // checkCommit is called once for each log entry, after its first application to source.
 func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, source replica) {
 	c.newestState = source.state
-	if commit.SettingsChanged || entry.backup != nil {
+	if commit.SettingsChanged || entry.recovered != nil {
 		c.s.settings = source.state.Settings()
 	}
-	if entry.backup != nil {
-		c.observeRestore(source)
+	if entry.recovered != nil {
+		c.observeRecovery(source)
 	}
 	c.checkSubmissions(entry.submitted, commit.Effects)
 	c.checkDecisionsAreArchived(commit.Records)

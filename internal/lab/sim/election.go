@@ -129,6 +129,9 @@ func (l *replicatedLog) electLeader() {
 		entry.answer = nil
 		l.commit(entry)
 	}
+	if l.nextRecovery != noRecovery {
+		l.commitRecovery()
+	}
 	l.term++
 	leader.term = l.term
 	leader.scheduler.BecomeLeader(l.term, leader.readClock())
@@ -190,8 +193,8 @@ func (l *replicatedLog) startScheduler(host *schedulerHost) {
 func (l *replicatedLog) restoreReplica(entryCount int) replica {
 	restored := l.decodeState(l.base)
 	for _, entry := range l.entries[:entryCount] {
-		if entry.backup != nil {
-			restored = l.decodeBackup(entry, restored)
+		if entry.recovered != nil {
+			restored = l.decodeState(entry.recovered)
 		} else {
 			restored.Apply(entry.term, entry.command)
 		}

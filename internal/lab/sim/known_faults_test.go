@@ -301,7 +301,7 @@ func TestPausedLeaderCannotPublishItsPlan(t *testing.T) {
 }
 
 // https://github.com/kubernetes/kubernetes/issues/107457
-func TestRestoreUnderLiveGatewaysMovesForward(t *testing.T) {
+func TestRecoveryUnderLiveGatewaysMovesForward(t *testing.T) {
 	c := startTestCluster(t, `
 duration: 40s
 workers: [{count: 8, capacity: 60kB, download_budget: 5kB/s}]
@@ -312,14 +312,11 @@ events:
   - {at: 1s, action: join_workers, count: 2}
   - {at: 19s, action: partition_gateways, count: 1, duration: 4s}
 `, Options{})
-	backup := c.takeBackup()
 	require.NoError(t, c.runFor(20*time.Second))
 	formerNumber := c.getState().Number()
-	c.restoreBackup(backup)
+	c.requestRecovery(recoveryFromArchive)
 	require.NoError(t, c.runUntil(func() bool { return c.getState().IsRestoring() }))
 	dropCount := c.countOperations(placement.OpDrop)
-	require.True(t, c.settings.PauseDeletions)
-	c.updateSettings(map[string]string{"pause_deletions": "false"})
 	require.NoError(t, c.runFor(retention))
 	assert.Zero(t, *dropCount)
 	for _, gateway := range c.gateways {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -16,8 +17,8 @@ type logEntry struct {
 	term        uint64
 	command     *pb.Command
 	committedAt time.Duration
-	// backup makes the entry a restore, which has no command.
-	backup []byte
+	// recovered is the first checkpoint of an epoch. Such an entry has no command.
+	recovered []byte
 	// submitted holds the change of each effect that the command applies.
 	submitted []*trackedChange
 	// answer is called if the entry commits in the term of its proposal.
@@ -56,6 +57,10 @@ type replicatedLog struct {
 	// quorumSince is when a majority last became able to vote, or never.
 	quorumSince time.Duration
 	isElecting  bool
+
+	// archived is the catalog in the archive, and nextRecovery precedes the next term.
+	archived     *catalog.Catalog
+	nextRecovery recoverySource
 }
 
 func newReplicatedLog(s *simulation) *replicatedLog {

@@ -38,6 +38,9 @@ func (c *testCluster) waitForConvergence() error {
 		if err := c.runFor(4 * c.settings.HeartbeatInterval); err != nil {
 			return err
 		}
+		if leader := c.log.leader; leader != nil && c.isRosterLost() {
+			_, _ = leader.scheduler.WaiveWorkerMajority(leader.readClock()) // It is repeated.
+		}
 		unfinished := c.findUnfinishedWork()
 		if errors.Is(unfinished, errNoCapacity) && !hasAddedWorkers {
 			c.addSpareWorkers()
@@ -63,6 +66,13 @@ func (c *testCluster) waitForConvergence() error {
 	}
 }
 
+// isRosterLost reports whether a recovery needs `chunksched recover`.
+func (c *testCluster) isRosterLost() bool {
+	names := c.getState().Catalog().Roster().GetNames()
+	running := slices.DeleteFunc(c.listRunningWorkers(), func(host *workerHost) bool { return !slices.Contains(names, host.Name) })
+	return 2*len(running) <= len(names)
+}
+
 func (c *testCluster) describeState() string {
 	var text strings.Builder
 	for worker := range c.getState().Workers() {
@@ -80,16 +90,6 @@ func (c *testCluster) addSpareWorkers() {
 	for version := range c.getState().Versions() {
 		class.Capacity += 2 * version.Size
 	}
-	if c.getState().IsRestoring() {
-		// The publisher has yet to repeat the discarded changes.
-		for _, change := range c.checker.changes {
-			for _, chunk := range change.Add {
-				if change.id == 0 {
-					class.Capacity += 2 * chunk.Size
-				}
-			}
-		}
-	}
 	for _, host := range c.listRunningWorkers() {
 		class.Capacity += host.Class.Capacity / 10
 	}
@@ -106,9 +106,6 @@ func (c *testCluster) listRunningWorkers() []*workerHost {
 // findUnfinishedWork returns an errNoCapacity only if nothing else is unfinished.
 func (c *testCluster) findUnfinishedWork() error {
 	space := c.measureSpace()
-	if c.log.leader != nil && c.getState().IsRestoring() && len(c.listRunningWorkers()) == 0 {
-		return fmt.Errorf("%w: the restore has no worker", errNoCapacity)
-	}
 	if c.log.leader == nil || c.getState().IsRestoring() || c.publisher.call != nil {
 		return errors.New("the schedulers accept no changes")
 	}

@@ -93,7 +93,7 @@ func (m *editModel) checkCommit(commit *schedulercore.Commit, c *checker) error 
 		}
 	}
 	if commit.Command == nil {
-		// A restore loses the changes that were accepted after the backup.
+		// A recovery loses unarchived changes. Nobody waits for their answers.
 		m.accepted = slices.DeleteFunc(m.accepted, func(accepted *edit) bool {
 			_, err := c.newestState.Catalog().GetChange(accepted.id)
 			return err != nil

@@ -1,15 +1,11 @@
 package sim
 
 import (
-	"bytes"
 	"math/rand/v2"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -18,7 +14,6 @@ import (
 type randomOperator struct {
 	*testCluster
 	random *rand.Rand
-	backup []byte
 }
 
 // scheduleOperatorActions spreads random actions over the measured period.
@@ -26,7 +21,7 @@ func scheduleOperatorActions(c *testCluster, random *rand.Rand) {
 	o := &randomOperator{testCluster: c, random: random}
 	actions := drawSubset(random, []func(){
 		o.submitEdits, o.submitEdits, o.submitEdits, o.cancelEdit, o.changeSetting, o.changeSetting, o.togglePause,
-		o.setDraining, o.changeFloor, o.markDead, o.revokeWorker, o.backUpOrRestore,
+		o.setDraining, o.changeFloor, o.markDead, o.revokeWorker, o.loseSchedulerDisks,
 	})
 	for range drawItem(random, 0, 5, 15, 30) {
 		c.runAfter(drawBetween(random, 0, c.scenario.Duration), drawItem(random, actions...))
@@ -107,24 +102,12 @@ func (o *randomOperator) revokeWorker() {
 	}
 }
 
-func (o *randomOperator) backUpOrRestore() {
-	switch {
-	case o.backup != nil && o.random.IntN(3) > 0:
-		o.restoreBackup(o.backup)
-	case !slices.ContainsFunc(o.log.uncommitted, func(entry *logEntry) bool { return entry.backup != nil }):
-		// The checks assume that a change which one restore loses stays lost.
-		o.backup = o.takeBackup()
-	}
+func (o *randomOperator) loseSchedulerDisks() {
+	o.requestRecovery(drawItem(o.random, recoveryFromArchive, recoveryFromNewestDisk))
 }
 
-func (c *testCluster) takeBackup() []byte {
-	view := c.getState().BeginCheckpoint()
-	defer view.Release()
-	var backup bytes.Buffer
-	c.abort(checkpoint.EncodeCatalog(&backup, view, new(sync.Mutex)))
-	return backup.Bytes()
-}
-
-func (c *testCluster) restoreBackup(backup []byte) {
-	c.log.propose(c.log.leader, &logEntry{backup: backup})
+// requestRecovery ends the term, so that the next one begins with a recovery.
+func (c *testCluster) requestRecovery(source recoverySource) {
+	c.log.leader, c.log.nextRecovery = nil, source
+	c.log.updateMembership()
 }

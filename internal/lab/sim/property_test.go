@@ -237,7 +237,7 @@ func (c *testCluster) describeCommit(commit *schedulercore.Commit) string {
 	var text strings.Builder
 	switch command := commit.Command; {
 	case command == nil:
-		text.WriteString("restore")
+		text.WriteString("recovery")
 	case command.GetCycle() == nil:
 		fmt.Fprint(&text, command, commit.Effects)
 	}

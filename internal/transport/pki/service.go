@@ -65,7 +65,7 @@ func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.J
 		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
 	}
 	if s.onlyRole != "" && token.Identity.Role != s.onlyRole {
-		return nil, connect.Errorf(connect.CodeUnavailable, "scheduler %q is not ready: it waits for the initialization or recovery of the cluster", s.credentials.Identity().Name)
+		return nil, connect.Errorf(connect.CodeUnavailable, "scheduler %q is not ready: it is recovering, or waits for the initialization of the cluster", s.credentials.Identity().Name)
 	}
 	if err := s.credentials.checkRevocation(token.Identity); err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err.Error())

@@ -180,6 +180,14 @@ func (c *Core) receiveUnregistered(message *pb.Unregistered, now time.Duration) 
 	if c.session.id == 0 {
 		return
 	}
+	if message.GetByRecovery() {
+		// This stream has had no assignment of the old session, so it can carry the new one.
+		c.discardAssignment()
+		c.startSession(now)
+		c.finishEvent(now)
+		c.sendReport(now)
+		return
+	}
 	const maxDoublings = 5
 	basePause := 2 * c.settings.HeartbeatInterval
 	if now-c.session.startedAt > 2*basePause<<maxDoublings {
@@ -187,9 +195,6 @@ func (c *Core) receiveUnregistered(message *pb.Unregistered, now time.Duration) 
 	}
 	c.discardAssignment()
 	c.registerAt = now + c.addJitter(basePause<<min(c.evictionCount, maxDoublings))
-	if message.GetByRecovery() {
-		c.registerAt = now
-	}
 	c.evictionCount++
 	c.finishEvent(now)
 }
