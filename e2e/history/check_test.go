@@ -22,6 +22,7 @@ const (
 	ruleWrongAnswer      = "P6: an answer is complete, and shows its snapshot"
 	ruleRegression       = "P2: a gateway never goes backward"
 	ruleFailedQuery      = "P1: no query fails avoidably"
+	ruleLostVersion      = "P1: a listed version stays readable for max_query_duration"
 	ruleStaleAnswer      = "P13: a query starts on a recent snapshot"
 	ruleRepeatedDownload = "no worker downloads a copy that it has"
 )
@@ -47,6 +48,7 @@ func checkHistory(h *history) *checker {
 	c.checkChangeReports()
 	c.checkAdministration()
 	c.checkAnswers()
+	c.checkVersionReads()
 	c.checkSnapshotOrder()
 	c.checkDownloads()
 	return c
@@ -99,6 +101,20 @@ func (c *checker) isUnavoidable(r read) bool {
 		}
 		return f.Target == r.Gateway && f.Name != faultWithoutSchedulers && f.overlaps(r.interval)
 	})
+}
+
+func (c *checker) checkVersionReads() {
+	for _, r := range c.VersionReads {
+		hasIntactReplica := slices.ContainsFunc(r.Replicas, func(worker string) bool {
+			return !slices.ContainsFunc(c.Faults, func(f fault) bool {
+				// A listing can name a worker whose loss the schedulers have not yet recorded.
+				lostFiles := f.Name == faultEmptied || f.Name == faultRolledBack
+				return f.Target == worker && (f.overlaps(r.Read.interval) || lostFiles && f.overlaps(interval{r.ListedAt - graceWindow, r.Read.End}))
+			})
+		})
+		isExcused := !hasIntactReplica || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
+		c.checkRule(ruleLostVersion, r.HasListedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
+	}
 }
 
 func (c *checker) checkSnapshotOrder() {

@@ -111,7 +111,7 @@ func startCluster(t *testing.T, program, store string) *cluster {
 	c.requireCommand("init --dir pki --schedulers %s", strings.Join(peers, ","))
 	for _, n := range c.schedulers {
 		n.arguments = fmt.Sprintf("--credentials credentials --advertise-address %s --peers %s --origin %s --set cycle=100ms --set heartbeat_interval=500ms "+
-			"--set repair_delay=10s --set grace_window=%s --set max_query_duration=30s", n.proxyAddress, strings.Join(peers, ","), c.originURL, graceWindow)
+			"--set repair_delay=10s --set grace_window=%s --set max_query_duration=%s", n.proxyAddress, strings.Join(peers, ","), c.originURL, graceWindow, maxQueryDuration)
 	}
 	for _, n := range slices.Concat(c.origins, c.workers, c.gateways) {
 		n.arguments = "--join " + string(c.requireCommand("token create --dir pki --role %s --name %s", n.role, n.name).stdout)

@@ -103,6 +103,7 @@ var schedulerFaults = []schedulerFault{
 		c.emptyDisks(members[1:]...)
 		c.startNodes(members[1:]...)
 		c.publishCorrection()
+		sleepFor(c.ctx, graceWindow+time.Second)
 	}},
 	{"crashes-during-recovery", func(c *cluster, random *rand.Rand, members []*node) {
 		c.emptyDisks(members...)

@@ -48,12 +48,12 @@ func buildProgram(t *testing.T) string {
 	return program
 }
 
-// Each seed distributes the faults among four clusters. It fixes the faults and their order, but not the timing.
+// Each seed distributes the faults among six clusters. It fixes the faults and their order, but not the timing.
 func TestHistoryKeepsPromises(t *testing.T) {
 	program, pattern := buildProgram(t), regexp.MustCompile(*faultPattern)
 	selected := slices.DeleteFunc(slices.Clone(schedulerFaults), func(f schedulerFault) bool { return !pattern.MatchString(f.name) })
 	require.NotEmpty(t, selected, "faults that match -faults")
-	stores := []string{storeFile, storeS3, storeFile, storeS3}
+	stores := []string{storeFile, storeS3, storeFile, storeFile, storeFile, storeS3}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		faults := shuffleElements(rand.New(rand.NewPCG(seed, 0)), slices.Repeat(selected, *roundCount))
 		for index, share := range slices.Collect(slices.Chunk(faults, (len(faults)+len(stores)-1)/len(stores))) {
@@ -98,6 +98,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 			startTask(&readers, func(random *rand.Rand) { c.runReader(readContext, random, gateway, allowStale) })
 		}
 	}
+	startTask(&readers, func(random *rand.Rand) { c.runVersionReader(readContext, random) })
 	readers.Go(func() { c.runObserver(readContext) })
 	for _, worker := range c.workers {
 		c.scanDisk(worker)

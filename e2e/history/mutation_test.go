@@ -106,6 +106,10 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"query fails with one worker", ruleFailedQuery, func(h *history) { h.addRead(70, 40, 2).Failure = "chunk_unavailable" }},
 		{"allow_stale is ignored", ruleFailedQuery, func(h *history) { h.Reads[2].AllowStale = true }},
 		{"lease ends without a fault", ruleFailedQuery, func(h *history) { h.Faults = nil }},
+		{"replaced version is dropped early", ruleLostVersion, func(h *history) {
+			h.VersionReads = []versionRead{{Read: read{interval: buildInterval(25), Failure: "version_expired"}, Replicas: []string{"worker-1"}}}
+		}},
+		{"URL has other bytes", ruleLostVersion, func(h *history) { h.VersionReads = []versionRead{{}} }},
 		{"answer after the lease", ruleStaleAnswer, func(h *history) { h.addRead(36, 20, 2) }},
 		{"marked answer without allow_stale", ruleStaleAnswer, func(h *history) { h.Reads[0].IsStale = true }},
 		{"file is written again", ruleRepeatedDownload, func(h *history) { h.DiskScans[1].Generation = 0 }},

@@ -3,14 +3,10 @@
 package history
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"strconv"
 	"time"
 )
 
@@ -106,66 +102,5 @@ func (c *cluster) probeRevocations(names []string) {
 	for _, name := range names {
 		outcome := c.runProgram(c.getPublisherDirectory(name), waitTimeout, "change list events --limit 1")
 		appendRecord(c, &c.history.RevocationProbes, revocationProbe{outcome, name})
-	}
-}
-
-func (c *cluster) queryGateway(gateway *node, slots slotRange, isListing, allowStale bool) read {
-	r := read{Gateway: gateway.name, Slots: slots, IsListing: isListing, AllowStale: allowStale}
-	endpoint := "rows"
-	if isListing {
-		endpoint = "chunks"
-	}
-	url := fmt.Sprintf("http://%s/v1/datasets/events/%s?from=%d&to=%d&allow_gaps=true", gateway.listenAddress, endpoint, slots.From*slotKeys, slots.To*slotKeys)
-	if allowStale && c.hasPreconditions {
-		url += "&allow_stale=true"
-	}
-	r.Start = c.getTime()
-	response, body, err := c.fetchURL(url)
-	r.End, r.IsStale = c.getTime(), response.Header.Get("Chunksched-Stale") == "true"
-	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
-	var document struct {
-		Code, Detail string
-		Chunks       []listedChunk
-	}
-	switch {
-	case err != nil:
-		r.Failure = err.Error()
-	case response.StatusCode != http.StatusOK:
-		_ = json.Unmarshal(body, &document)
-		r.Failure, r.Detail = cmp.Or(document.Code, strconv.Itoa(response.StatusCode)), document.Detail
-	case isListing:
-		c.checkError(json.Unmarshal(body, &document))
-		r.Chunks = document.Chunks
-	default:
-		r.SlotHashes = hashSlots(body, slots)
-	}
-	appendRecord(c, &c.history.Reads, r)
-	return r
-}
-
-// hashSlots cuts rows before the first line that belongs to a later slot. The last slot gets all remaining bytes.
-func hashSlots(rows []byte, slots slotRange) (hashes []string) {
-	for slot := slots.From; slot < slots.To-1; slot++ {
-		size := 0
-		for line := range bytes.Lines(rows) {
-			field, _, _ := bytes.Cut(bytes.TrimPrefix(line, []byte(`{"key":`)), []byte(","))
-			if key, _ := strconv.Atoi(string(field)); key >= (slot+1)*slotKeys {
-				break
-			}
-			size += len(line)
-		}
-		hashes, rows = append(hashes, hashBytes(rows[:size])), rows[size:]
-	}
-	return append(hashes, hashBytes(rows))
-}
-
-func (c *cluster) runReader(ctx context.Context, random *rand.Rand, gateway *node, allowStale bool) {
-	for sleepFor(ctx, 30*time.Millisecond) {
-		slots := c.getUsedSlots()
-		if random.IntN(10) > 0 {
-			slots.From = slots.To - 1 - random.IntN(activeGroupCount*groupSlots)
-			slots.To = slots.From + 1 + random.IntN(slots.To-slots.From)
-		}
-		c.queryGateway(gateway, slots, random.IntN(2) == 0, allowStale)
 	}
 }

@@ -16,6 +16,7 @@ const (
 	// A chunk covers one slot of keys, or the two slots of a group.
 	slotKeys, groupSlots = 4, 2
 	graceWindow          = 4 * time.Second
+	maxQueryDuration     = 30 * time.Second
 	never                = time.Duration(math.MaxInt64)
 )
 
@@ -126,6 +127,14 @@ type listedChunk struct {
 	SHA256     string
 }
 
+// versionRead fetches the URL of a chunk that an earlier listing had.
+type versionRead struct {
+	Read           read
+	ListedAt       time.Duration
+	Replicas       []string
+	HasListedBytes bool
+}
+
 type read struct {
 	interval
 	Gateway                        string
@@ -178,6 +187,7 @@ type history struct {
 	SettingWrites, SettingReads []numberReport
 	RevocationProbes            []revocationProbe
 	Reads                       []read
+	VersionReads                []versionRead
 	Faults                      []fault
 	DiskScans                   []diskScan
 	IdleDownloads               []idleDownload
