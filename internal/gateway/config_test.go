@@ -27,6 +27,7 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		`"missing.pem"`:         {TLSCertificateFile: "missing.pem", TLSKeyFile: "missing.pem"},
 		`public URL "example"`:  {PublicURL: "example"},
 		"idle timeout -1s":      {IdleTimeout: -time.Second},
+		"queue timeout -1s":     {QueueTimeout: -time.Second},
 		"CORS origin":           {CORSOrigin: "https://app.invalid/page"},
 		"token":                 {JoinToken: "invalid"},
 	} {

@@ -25,6 +25,7 @@ import (
 const (
 	DefaultMaxConcurrentQueries = 4096
 	DefaultMaxQueryBodySize     = 1 << 20
+	DefaultQueueTimeout         = 15 * time.Second
 	// DefaultIdleTimeout exceeds the 600 s for which Google Cloud's load balancer reuses a connection.
 	DefaultIdleTimeout = 620 * time.Second
 )
@@ -67,6 +68,8 @@ type Config struct {
 	// MaxConcurrentQueries is the number of API requests above which one gets 429.
 	// Zero selects DefaultMaxConcurrentQueries.
 	MaxConcurrentQueries int
+	// QueueTimeout limits the wait of a query for its start. Zero selects DefaultQueueTimeout.
+	QueueTimeout time.Duration
 	// MaxQueryBodySize limits the body of a POST query, in bytes. Zero selects DefaultMaxQueryBodySize.
 	MaxQueryBodySize int64
 	// MaxIdleConnections limits the pool of connections to workers. Zero selects
@@ -86,7 +89,10 @@ func (c *Config) applyDefaults() error {
 	c.PublicURL = strings.TrimRight(c.PublicURL, "/")
 	c.CORSOrigin = strings.TrimRight(c.CORSOrigin, "/")
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, DefaultIdleTimeout)
+	c.QueueTimeout = cmp.Or(c.QueueTimeout, DefaultQueueTimeout)
 	switch {
+	case c.QueueTimeout < 0:
+		return fmt.Errorf("invalid queue timeout %s: expected a positive duration", c.QueueTimeout)
 	case c.ListenAddress == "" && c.Listener == nil:
 		return errors.New("the listen address is empty: expected HOST:PORT")
 	case c.MaxConcurrentQueries < 0:
@@ -136,7 +142,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		clientTLS = certificate.newTLSConfig()
 	}
-	registry, gate := httpserver.NewRegistry(), admission.NewGate(runtime.GOMAXPROCS(0))
+	registry, gate := httpserver.NewRegistry(), admission.NewGate(runtime.GOMAXPROCS(0), config.QueueTimeout)
 	chunkRouter, err := router.New(router.Config{
 		JoinToken: config.JoinToken, DataDirectory: config.DataDirectory, Schedulers: config.Schedulers,
 		MaxIdleConnections: config.MaxIdleConnections, Site: config.Site, Registerer: registry, Logger: config.Logger,

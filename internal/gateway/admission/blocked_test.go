@@ -91,11 +91,11 @@ func TestRestartAfterALongOutageRefusesNothing(t *testing.T) {
 func TestLongOutageBoundsTheWait(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		queries := new(workload)
-		s.outageEnd = time.Now().Add(2 * maxQueueDelay)
-		s.sendLoad(queries, 100, 2*maxQueueDelay)
+		s.outageEnd = time.Now().Add(2 * defaultQueueTimeout)
+		s.sendLoad(queries, 100, 2*defaultQueueTimeout)
 		s.queries.Wait()
 		assert.Positive(t, queries.refusalCount.Load())
-		assert.LessOrEqual(t, slices.Max(queries.waits), maxQueueDelay+expiryInterval)
+		assert.LessOrEqual(t, slices.Max(queries.waits), defaultQueueTimeout)
 	})
 }
 

@@ -1,7 +1,7 @@
 // Package admission keeps a gateway's goodput near its capacity under overload, by
 // three mechanisms (journal/admission.md):
 //   - a concurrency limit that follows the length of the process's run queue;
-//   - a fair queue with a delay target for each client;
+//   - a fair queue with a timeout, and a delay target for each client;
 //   - backpressure: refusals and new connections are rate-limited.
 package admission
 
@@ -72,8 +72,8 @@ type Gate struct {
 	limiters [classCount]*limiter
 }
 
-// NewGate returns a gate for a process that may use processorCount cores.
-func NewGate(processorCount int) *Gate {
+// NewGate returns a gate for a process that may use processorCount cores. No query starts after a longer wait than queueTimeout.
+func NewGate(processorCount int, queueTimeout time.Duration) *Gate {
 	scale := max(processorCount/processorsPerMinLimit, 1)
 	return &Gate{
 		processorCount: processorCount,
@@ -82,8 +82,8 @@ func NewGate(processorCount int) *Gate {
 		queueSlots:     httpserver.NewClientLimit(maxQueueLength),
 		queued:         make(chan struct{}, 1),
 		limiters: [classCount]*limiter{
-			ClassSmall: newLimiter(minSmallLimit*scale, processorCount+smallRunQueueMargin, processorCount),
-			ClassLarge: newLimiter(minLargeLimit*scale, processorCount, processorCount),
+			ClassSmall: newLimiter(minSmallLimit*scale, processorCount+smallRunQueueMargin, processorCount, queueTimeout),
+			ClassLarge: newLimiter(minLargeLimit*scale, processorCount, processorCount, queueTimeout),
 		},
 	}
 }

@@ -22,7 +22,7 @@ func fillClass(t *testing.T, gate *Gate, class Class) []Slot {
 }
 
 func TestCancellationsLeakNoSlot(t *testing.T) {
-	gate := NewGate(1)
+	gate := NewGate(1, defaultQueueTimeout)
 	var clients sync.WaitGroup
 	for range 4 * minSmallLimit {
 		clients.Go(func() {
@@ -45,7 +45,7 @@ func TestCancellationsLeakNoSlot(t *testing.T) {
 
 func TestLargeAnswersTakeNoSlotOfSmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(1)
+		gate := NewGate(1, defaultQueueTimeout)
 		fillClass(t, gate, ClassLarge)
 		fillClass(t, gate, ClassSmall)[0].RecordWrite(maxSmallSize + 1)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -56,7 +56,7 @@ func TestLargeAnswersTakeNoSlotOfSmallOnes(t *testing.T) {
 }
 
 func TestIdleProcessAdmitsBeyondTheLimit(t *testing.T) {
-	gate := NewGate(1)
+	gate := NewGate(1, defaultQueueTimeout)
 	go gate.Run(t.Context(), func() time.Duration { return time.Minute })
 	fillClass(t, gate, ClassLarge)
 	fillClass(t, gate, ClassLarge)
@@ -69,7 +69,7 @@ func (readyListener) Accept() (net.Conn, error) { return nil, nil }
 
 func TestConnectionsAreThrottledOnlyWhileManyQueriesWaitForCPUTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := NewGate(1)
+		gate := NewGate(1, defaultQueueTimeout)
 		listener := gate.ThrottleListener(readyListener{})
 		measureAccepts := func() time.Duration {
 			startedAt := time.Now()

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxQueueDelay bounds the wait in a backlog.
-	maxQueueDelay = 15 * time.Second
 	// overloadedLengthPerSlot sizes an overloaded client's queue, so that it does not run empty between bursts of arrivals.
 	overloadedLengthPerSlot = 2
 	// Below minSaturatedShare, a queue is not due to a lack of CPU time, and early refusals would not help.
@@ -21,6 +19,8 @@ type limiter struct {
 	// limit has no free slot while queue has a waiter.
 	limit concurrencyLimit
 	queue *fairQueue
+	// maxWait is the queue timeout, less the time until the next refuseExpired.
+	maxWait time.Duration
 	// wroteAt is the last time at which adjustLimit found hasWritten set by a query.
 	wroteAt    time.Time
 	hasWritten atomic.Bool
@@ -28,10 +28,11 @@ type limiter struct {
 	saturatedShare float64
 }
 
-func newLimiter(minLimit, runQueueTarget, processorCount int) *limiter {
+func newLimiter(minLimit, runQueueTarget, processorCount int, queueTimeout time.Duration) *limiter {
 	return &limiter{
-		limit: concurrencyLimit{minValue: float64(minLimit), value: float64(minLimit), runQueueTarget: float64(runQueueTarget)},
-		queue: newFairQueue(processorCount),
+		limit:   concurrencyLimit{minValue: float64(minLimit), value: float64(minLimit), runQueueTarget: float64(runQueueTarget)},
+		queue:   newFairQueue(processorCount),
+		maxWait: queueTimeout - expiryInterval,
 	}
 }
 
@@ -100,7 +101,7 @@ func (l *limiter) refuseExpired(queryTimeout time.Duration, now time.Time) {
 // more, because the queue will restart slowly, and arrival order would then keep every query near its timeout.
 func (l *limiter) getMaxWait(queryTimeout time.Duration, now time.Time) time.Duration {
 	if l.isInOutage(now) {
-		return min(maxQueueDelay, queryTimeout*3/4)
+		return min(l.maxWait, queryTimeout*3/4)
 	}
-	return min(maxQueueDelay, queryTimeout*19/20)
+	return min(l.maxWait, queryTimeout*19/20)
 }

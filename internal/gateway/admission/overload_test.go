@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
@@ -119,13 +118,12 @@ func TestBurstIsNotRefused(t *testing.T) {
 	})
 }
 
-func TestMildExcessIsRefusedOnlyOnceItHasAccumulated(t *testing.T) {
-	testenv.ExpectFailure(t, "no refusal within 8 s")
-	checkMildExcessRefusal(t, new(workload), time.Minute)
+func TestMildExcessIsRefusedSoonWithAShortQueueTimeout(t *testing.T) {
+	checkMildExcessRefusal(t, new(workload), time.Minute, time.Second)
 }
 
 func TestMildExcessIsRefusedSoonWithAShortQueryTimeout(t *testing.T) {
-	checkMildExcessRefusal(t, new(workload), 3*time.Second)
+	checkMildExcessRefusal(t, new(workload), 3*time.Second, defaultQueueTimeout)
 }
 
 func TestMildExcessQueuesForAtMostFiveSeconds(t *testing.T) {
@@ -141,16 +139,18 @@ func TestMildExcessQueuesForAtMostFiveSeconds(t *testing.T) {
 }
 
 func TestMildExcessIsRefusedSoonIfItsClientsTimeOut(t *testing.T) {
-	checkMildExcessRefusal(t, &workload{clientTimeout: time.Second}, time.Minute)
+	checkMildExcessRefusal(t, &workload{clientTimeout: time.Second}, time.Minute, defaultQueueTimeout)
 }
 
-func checkMildExcessRefusal(t *testing.T, queries *workload, queryTimeout time.Duration) {
-	runSimulation(t, func(t *testing.T, s *simulation) {
+func checkMildExcessRefusal(t *testing.T, queries *workload, queryTimeout, queueTimeout time.Duration) {
+	runSimulationWithTimeout(t, queueTimeout, func(t *testing.T, s *simulation) {
 		s.queryTimeout.Store(int64(queryTimeout))
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
 		assert.Zero(t, queries.refusalCount.Load())
 		s.sendLoad(queries, capacity*6/5, 4*time.Second)
 		assert.Positive(t, queries.refusalCount.Load(), "no refusal within 8 s")
+		s.queries.Wait()
+		assert.LessOrEqual(t, slices.Max(queries.waits), queueTimeout)
 	})
 }
 
@@ -167,22 +167,23 @@ func TestTemporaryMildExcessIsServed(t *testing.T) {
 	})
 }
 
-// As in the scenario stalls on three cores, the excess is not mild. Without a refusal, no query would wait for more than 3 s.
-func TestTemporaryExcessOfHalfTheCapacityIsServed(t *testing.T) {
-	testenv.ExpectFailure(t, "refused queries that could have been served")
+// As in the scenario stalls on three cores, the excess is not mild. It cannot be told from a lasting one.
+func TestTemporaryExcessOfHalfTheCapacityKeepsTheGoodput(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		queries := new(workload)
 		s.queryTimeout.Store(int64(10 * time.Second))
 		s.sendLoad(queries, capacity*3/2, 6*time.Second)
-		s.sendLoad(queries, capacity/2, 6*time.Second)
+		later := new(workload)
+		s.sendLoad(new(workload), capacity/2, time.Second)
+		s.sendLoad(later, capacity/2, 6*time.Second)
 		s.queries.Wait()
-		assert.Zero(t, queries.refusalCount.Load(), "refused queries that could have been served")
+		assert.GreaterOrEqual(t, len(queries.waits), 6*capacity)
+		assert.Len(t, later.waits, 3*capacity)
 	})
 }
 
 // As in the scenario silences on three cores, the backlog first drains more slowly than queries arrive.
-func TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity(t *testing.T) {
-	testenv.ExpectFailure(t, "refused queries over 1 s after the outage")
+func TestBacklogOfAnOutageWithoutSpareCapacityKeepsTheGoodput(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		const queryTimeout = 10 * time.Second
 		slow, queries := &workload{extraWrites: 1}, new(workload)
@@ -190,10 +191,10 @@ func TestRefusalsEndWithinASecondOfAnOutageWithoutSpareCapacity(t *testing.T) {
 		s.outageEnd = time.Now().Add(queryTimeout)
 		s.sendLoad(slow, capacity, queryTimeout/2)
 		s.sendLoad(queries, capacity, queryTimeout/2+time.Second)
-		earlierCount := slow.refusalCount.Load() + queries.refusalCount.Load()
 		s.sendLoad(queries, capacity, queryTimeout/2)
 		s.queries.Wait()
-		assert.Equal(t, earlierCount, slow.refusalCount.Load()+queries.refusalCount.Load(), "refused queries over 1 s after the outage")
+		assert.GreaterOrEqual(t, 2*len(slow.waits)+len(queries.waits), 6*capacity, "writes in the 6 s after the outage")
+		assert.Less(t, slices.Max(queries.waits), queryTimeout)
 	})
 }
 

@@ -35,10 +35,17 @@ type simulation struct {
 	queries   sync.WaitGroup
 }
 
+// defaultQueueTimeout is that of package gateway.
+const defaultQueueTimeout = 15 * time.Second
+
 func runSimulation(t *testing.T, test func(*testing.T, *simulation)) {
+	runSimulationWithTimeout(t, defaultQueueTimeout, test)
+}
+
+func runSimulationWithTimeout(t *testing.T, queueTimeout time.Duration, test func(*testing.T, *simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		s := &simulation{ctx: ctx, gate: NewGate(1), processor: make(chan struct{}, 1)}
+		s := &simulation{ctx: ctx, gate: NewGate(1, queueTimeout), processor: make(chan struct{}, 1)}
 		defer s.queries.Wait()
 		defer cancel()
 		s.queryTimeout.Store(int64(time.Minute))
