@@ -1066,7 +1066,7 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\x85\x04\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\x8d\x04\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -1079,7 +1079,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
-	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16\"\x8a\x03\n" +
+	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\x8a\x03\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
