@@ -59,7 +59,7 @@ linters:
           deny:
             - {pkg: github.com/fathom-archive/chunksched, desc: the frozen state machine depends on no code that can change}
         lab:
-          files: ["$all", "!**/internal/lab/**", "!**/internal/cli/*.go", "!$test"]
+          files: ["$all", "!**/internal/lab/**", "!**/internal/cli/*.go", "!**/e2e/**", "!$test"]
           deny:
             - {pkg: github.com/fathom-archive/chunksched/internal/lab, desc: only cli imports lab}
   exclusions:

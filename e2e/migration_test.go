@@ -14,9 +14,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"lukechampine.com/blake3"
 
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
+
+// tinyChunkCharge is the capacity that a chunk of one row occupies: three files of one block.
+const tinyChunkCharge = 3 * 4096
 
 // migration is an existing fleet. Object i has the one row with key i, and each
 // of the first heldCount objects is a file on replicaCount consecutive workers.
@@ -27,6 +31,8 @@ type migration struct {
 	startDelay time.Duration
 	// startsWorkersFirst puts the import after the workers' starts.
 	startsWorkersFirst bool
+	// omitsRoots leaves blake3 out of the manifest, so that the leader hashes each object before its publication.
+	omitsRoots bool
 }
 
 // The planner starts about 2,048 versions that lack copies, and then waits for downloads.
@@ -41,7 +47,7 @@ func TestMigrationKeepsCopiesBetweenTheStartsOfWorkers(t *testing.T) {
 }
 
 func TestMigrationAllowsWorkersToStartBeforeTheImport(t *testing.T) {
-	runMigration(newWorkspace(t), migration{objectCount: 40, heldCount: 38, workerCount: 4, replicaCount: 3, startsWorkersFirst: true})
+	runMigration(newWorkspace(t), migration{objectCount: 40, heldCount: 38, workerCount: 4, replicaCount: 3, startsWorkersFirst: true, omitsRoots: true})
 }
 
 func TestMigrationAdoptsForARepeatedImport(t *testing.T) {
@@ -50,9 +56,9 @@ func TestMigrationAdoptsForARepeatedImport(t *testing.T) {
 		http.ServeFile(writer, request, w.getPath("old", "0", strings.TrimSuffix(request.URL.Path, ".jsonl")+".data"))
 	}))
 	t.Cleanup(origin.Close)
-	heldBytes := m.writeInputs(w, origin.URL)
+	m.writeInputs(w, origin.URL)
 	cluster, _ := w.openCluster(localcluster.Config{OriginURL: origin.URL, Settings: map[string]string{"cycle": "100ms", "heartbeat_interval": "1s"}})
-	worker := addNode(t, cluster, newWorkerSpec("--adopt", w.getPath("old", "0"), "--capacity", fmt.Sprint(heldBytes*4/3, "B")))
+	worker := addNode(t, cluster, newWorkerSpec("--adopt", w.getPath("old", "0"), "--capacity", fmt.Sprint(m.objectCount*tinyChunkCharge*4/3, "B")))
 	w.runCommand("dataset create misspelled --replicas 1")
 	w.runCommand("chunk import misspelled manifest.csv --priority bulk --wait")
 	w.runCommand("dataset delete misspelled --wait")
@@ -94,10 +100,14 @@ func (m migration) writeInputs(w workspace, originURL string) (heldBytes int) {
 		require.NoError(w.t, os.MkdirAll(w.getPath("old", strconv.Itoa(index)), 0o700))
 	}
 	var manifest strings.Builder
-	manifest.WriteString("start,end,url,size,sha256\n")
+	manifest.WriteString("start,end,url,size,sha256,blake3\n")
 	for key := range m.objectCount {
 		content := []byte(buildRows(key, key+1, 0))
-		fmt.Fprintf(&manifest, "%d,%d,%s/%d.jsonl,%d,%x\n", key, key+1, originURL, key, len(content), sha256.Sum256(content))
+		root := fmt.Sprintf("%x", blake3.Sum256(content))
+		if m.omitsRoots {
+			root = ""
+		}
+		fmt.Fprintf(&manifest, "%d,%d,%s/%d.jsonl,%d,%x,%s\n", key, key+1, originURL, key, len(content), sha256.Sum256(content), root)
 		if key < m.heldCount {
 			paths := m.listPaths(w, key)
 			require.NoError(w.t, os.WriteFile(paths[0], content, 0o400))
@@ -189,7 +199,11 @@ func runMigration(w workspace, m migration) {
 	waitForCount(t, "visible chunks", m.heldCount-m.objectCount/1000, countVisible)
 	logProgress("published the adopted chunks")
 	assert.Zero(t, heldRequestCount.Load()+otherRequestCount.Load(), "workers' origin requests during the migration")
-	waitForCount(t, "checks of sizes and hashes", 2*(m.heldCount-m.objectCount/1000), func() int { return int(checkCount.Load()) })
+	checksPerObject := 2
+	if m.omitsRoots {
+		checksPerObject = 1
+	}
+	waitForCount(t, "checks of sizes and hashes", checksPerObject*(m.heldCount-m.objectCount/1000), func() int { return int(checkCount.Load()) })
 
 	w.runCommand("pause rebalance") // A later move would count as a download of a held object.
 	w.runCommand("migration finish")
@@ -203,7 +217,7 @@ func runMigration(w workspace, m migration) {
 	assert.Zero(t, heldRequestCount.Load())
 	assert.Equal(t, m.replicaCount*len(buildRows(m.heldCount, m.objectCount, 0)), sumWorkerMetric("worker_downloaded_bytes_total"))
 	assert.Equal(t, heldBytes, sumWorkerMetric("worker_adopted_bytes_total"))
-	assert.Equal(t, m.replicaCount*len(rows), sumWorkerMetric("worker_used_bytes"), "no copy is deleted")
+	assert.Equal(t, m.replicaCount*m.objectCount*tinyChunkCharge, sumWorkerMetric("worker_used_bytes"), "no copy is deleted")
 	waitForCount(t, "checks of hashes", m.objectCount, func() int { return int(hashCount.Load()) })
 	for key := range m.objectCount {
 		require.EqualValues(t, 1, checksByKey[key].hashCount.Load(), "checks of the hash of object %d", key)

@@ -45,7 +45,7 @@ func TestWorkerWithABrokenDiskIsQuarantinedUntilItProvesItsCopies(t *testing.T) 
 	require.NoError(t, os.Rename(directory, directory+".moved"))
 	require.NoError(t, os.WriteFile(directory, nil, 0o600))
 	w.writeFile("rows.jsonl", buildRows(0, 10, 2))
-	w.runCommand("chunk put events rows.jsonl --range 0:10")
+	w.runCommand("chunk put events rows.jsonl --range 0:10 --force")
 	waitUntil(t, "the worker is quarantined", func() bool { return dev.hasSchedulerSample(t, "quarantined_workers 1") })
 	assert.True(t, dev.hasSchedulerSample(t, `faulty_worker{worker="`+broken.Name+`"} 1`))
 

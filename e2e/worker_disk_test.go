@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,11 +63,14 @@ func TestBitRotIsUnlistedAndRepaired(t *testing.T) {
 	}
 	verifyRepair(func() { requireRevision(t, gateway, 0) })
 
+	// The gateway's test reads could find the damage first.
+	require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGSTOP))
 	killNode(t, worker)
 	w.startNode(&worker, "--scrub-interval", "50ms")
 	waitUntilNodeIsReady(t, worker)
 	verifyRepair(func() {})
 	assert.Zero(t, sumMetric(t, worker, "worker_requests_total"), "the scrub, and no read, found the damage")
+	require.NoError(t, syscall.Kill(gateway.PID, syscall.SIGCONT))
 
 	w.runCommand("pause downloads")
 	damageCopy(t, worker)

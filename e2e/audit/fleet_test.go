@@ -51,7 +51,9 @@ func (c *cluster) countDownloads() (count int) {
 				count++
 			}
 		}
-		count += len(c.listFiles(worker, "partial"))
+		// An adoption has temporary files too, but none without an extension.
+		entries, _ = os.ReadDir(filepath.Join(worker.DataDirectory, "partial"))
+		count += len(slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) != "" }))
 	}
 	return count
 }

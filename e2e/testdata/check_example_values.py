@@ -57,7 +57,7 @@ def publish_tables(
         manifest += f"{key},{key + 1},{url},{len(content)},{digest}\n"
     for command in (
         f"dataset create {dataset} --replicas 1 --key-field {key_field}",
-        f"chunk import {dataset} - --wait",
+        f"chunk import {dataset} - --wait --allow-schema-change",
     ):
         subprocess.run(
             [BINARY, *command.split()],

@@ -51,6 +51,8 @@ type directory struct {
 	started       checker.Time
 	bytes         int64
 	isDownloading bool
+	// hasUnreferencedFile means that the last scan could not attribute some bytes to a version.
+	hasUnreferencedFile bool
 }
 
 // NewScanner returns a scanner without workers.
@@ -177,7 +179,11 @@ func (s *Scanner) scanDirectory(d *directory, kind scanKind) error {
 			scan.WrittenByVersion[version] = growth
 		}
 	}
-	scan.PreviousStarted, d.started = d.started, scan.Started
+	scan.PreviousStarted = d.started
+	// Otherwise a later scan reports bytes that were written before this one.
+	if !d.hasUnreferencedFile {
+		d.started = scan.Started
+	}
 	hasChanged := len(scan.Added)+len(scan.Removed) > 0 || scan.Written > 0 || wasOverCapacity != (d.bytes > d.capacity)
 	if kind != scanPeriodic || hasChanged {
 		s.log.Record(checker.Event{Disk: scan})
@@ -218,7 +224,7 @@ func (d *directory) readFiles() error {
 		}
 	}
 	d.allSizes = map[uint64]int64{}
-	if len(unreferenced) > 0 {
+	if d.hasUnreferencedFile = len(unreferenced) > 0; d.hasUnreferencedFile {
 		// A download's file gets its new name before its metadata does, and is not written again.
 		maps.Copy(d.allSizes, previousSizes)
 	}
