@@ -53,10 +53,10 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 	s.latestWorker = winner.worker
 	t, target := &s.transfer, &s.target
 	*t = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner, readAt: s.query.router.getTime()}}
-	switch {
-	case target.kind == kindEngine:
+	switch target.kind {
+	case kindEngine:
 		t.answer = &t.body
-	case target.kind == kindBytes:
+	case kindBytes:
 		t.byteVerifier = byteVerifiers.Get().(*proof.Verifier)
 		t.byteVerifier.Reset(&t.body, s.chunk.Root, s.chunk.Size, target.from+s.offset, target.to)
 		t.answer = t.byteVerifier

@@ -21,6 +21,8 @@ type attempt struct {
 	// holdsFile is true while a long read delays the deletion of its file.
 	holdsFile, isCancelled bool
 	isForged               bool
+	// hasArrived is true once the gateway has the answer.
+	hasArrived bool
 }
 
 // attemptAnswer is the receiver of an attempt's answer at the gateway.

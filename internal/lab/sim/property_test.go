@@ -192,8 +192,7 @@ func (c *testCluster) checkFailedRead(failed *query, healthy *workerHost, cause 
 	isExcused := false
 	for _, made := range failed.attempts {
 		attempts = append(attempts, fmt.Sprint(made.host.Name, ":", made.outcome))
-		// Succeeded is also the outcome of an attempt whose answer is still under way.
-		if made.outcome == gatewaycore.Succeeded {
+		if made.outcome == gatewaycore.Succeeded || made.isForged && !made.hasArrived {
 			requiredTime += current.SilenceTimeout()
 		} else if !isTried[made.host] {
 			requiredTime += current.HeartbeatInterval

@@ -168,6 +168,7 @@ func (q *query) receive(any) {
 }
 
 func (q *query) handleAnswer(a *attempt) {
+	a.hasArrived = true
 	if a.isCancelled || !q.isRunning() {
 		return
 	}
