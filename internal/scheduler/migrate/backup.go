@@ -21,7 +21,7 @@ func DecodeBackup(source io.Reader) (*catalog.Catalog, error) {
 	if err != nil {
 		return nil, catalog.Errorf(catalog.Invalid, "%v", err)
 	}
-	converted, _, err := Checkpoint{state.BeginCheckpoint()}.convert(&sync.Mutex{})
+	converted, _, err := Checkpoint{Checkpoint: state.BeginCheckpoint(), isBackup: true}.convert(&sync.Mutex{})
 	if err != nil {
 		return nil, catalog.Errorf(catalog.Invalid, "the backup is damaged: %v", err)
 	}

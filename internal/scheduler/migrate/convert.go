@@ -39,8 +39,9 @@ func (c Checkpoint) RunTrial(lock sync.Locker) (Digest, error) {
 type converter struct {
 	records iter.Seq[*frozenpb.CheckpointRecord]
 	header  *frozenpb.CheckpointHeader
-	// number is the one that the conversion takes.
-	number uint64
+	// number is the one that the conversion takes. A backup keeps its own, because the next belongs to its lost history.
+	number   uint64
+	isBackup bool
 
 	workers []*frozenpb.WorkerRecord
 	// datasets has, for each name, the deleted datasets with other key fields and then the current one.
@@ -56,7 +57,7 @@ type converter struct {
 }
 
 func (c Checkpoint) convert(lock sync.Locker) (state *placement.State, digest Digest, err error) {
-	converter := &converter{catalogLoader: catalog.NewLoader(), digest: sha256.New()}
+	converter := &converter{isBackup: c.isBackup, catalogLoader: catalog.NewLoader(), digest: sha256.New()}
 	if converter.records, err = c.IterateVersion3Records(lock); err == nil {
 		state, err = converter.buildState()
 	}
@@ -70,7 +71,7 @@ func (c *converter) buildState() (*placement.State, error) {
 	for record := range c.records {
 		switch {
 		case record.GetHeader() != nil:
-			c.header, c.number = record.GetHeader(), record.GetHeader().GetNumber()+1
+			c.header = record.GetHeader()
 		case record.GetWorker() != nil:
 			c.workers = append(c.workers, record.GetWorker())
 		case record.GetPendingChange() != nil:
@@ -79,7 +80,10 @@ func (c *converter) buildState() (*placement.State, error) {
 			c.history.collectRecord(record)
 		}
 	}
-	c.pending.mergeChains()
+	if c.number = c.header.GetNumber(); !c.isBackup {
+		c.number++
+	}
+	c.pending.mergeChains(c.header.GetLastChange())
 	c.addCatalogHeader()
 	c.addVersions()
 	c.addPendingChanges()

@@ -25,7 +25,7 @@ func (c *converter) addCatalogHeader() {
 	header := &pb.CatalogHeader{
 		// The conversion counts as the first record.
 		Sequence:  1,
-		ClusterId: c.header.GetClusterId(), LastNumber: c.number, LastVersion: c.header.GetLastVersion(), LastChange: c.header.GetLastChange(),
+		ClusterId: c.header.GetClusterId(), LastNumber: c.number, LastVersion: c.header.GetLastVersion(), LastChange: c.pending.lastChange,
 		LastDataset: uint64(len(datasets)), Settings: &pb.Settings{Values: c.header.GetSettings().GetValues()},
 		HeldRetentionNanoseconds: c.header.GetHeldRetentionNanoseconds(), HeldSince: c.header.GetHeldSince(),
 		RevokedNodes: c.header.GetRevokedNodes(), DrainedWorkers: slices.Clone(c.header.GetDrainedWorkers()), LostHistories: listLostHistories(c.header),

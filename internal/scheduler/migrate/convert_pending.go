@@ -23,7 +23,9 @@ type pendingChanges struct {
 	isWithdrawn map[uint64]bool
 	// versionKeys has an entry for each version that a chain adds or removes. addVersions fills it in.
 	versionKeys map[uint64]*pb.KeyRange
-	startedIDs  []uint64
+	// changeIDs has the ID of the change that each of chains becomes, and lastChange is the highest ID issued.
+	changeIDs, startedIDs []uint64
+	lastChange            uint64
 }
 
 // findChainRoot returns zero unless the change remains pending.
@@ -38,7 +40,8 @@ func (p *pendingChanges) findChainRoot(id uint64) uint64 {
 	return id
 }
 
-func (p *pendingChanges) mergeChains() {
+func (p *pendingChanges) mergeChains(lastChange uint64) {
+	p.lastChange = lastChange
 	p.chainRoots, p.isWithdrawn, p.versionKeys = map[uint64]uint64{}, map[uint64]bool{}, map[uint64]*pb.KeyRange{}
 	for _, change := range p.records {
 		// The dependents of a held change are held too.
@@ -63,14 +66,20 @@ func (p *pendingChanges) mergeChains() {
 	for _, change := range p.records {
 		root := p.findChainRoot(change.GetId())
 		if members[root] = append(members[root], change); root == change.GetId() {
-			p.chains = append(p.chains, members[root])
+			id := root
+			if len(members[root]) > 1 {
+				// Under the ID of a member, its author's revert would undo the other members too.
+				p.lastChange++
+				id = p.lastChange
+			}
+			p.chains, p.changeIDs = append(p.chains, members[root]), append(p.changeIDs, id)
 		}
 	}
 }
 
 func (c *converter) addPendingChanges() {
-	for _, chain := range c.pending.chains {
-		merged := c.pending.mergeChain(chain)
+	for index, chain := range c.pending.chains {
+		merged := c.pending.mergeChain(c.pending.changeIDs[index], chain)
 		merged.Dataset = c.getCurrentDataset(chain[0].GetDataset()).GetId()
 		if slices.ContainsFunc(chain, (*frozenpb.PendingChangeRecord).GetStarted) {
 			c.pending.startedIDs = append(c.pending.startedIDs, merged.GetId())
@@ -79,18 +88,18 @@ func (c *converter) addPendingChanges() {
 	}
 }
 
-// mergeChain returns the combined effect of chain, under the ID of its last change.
-func (p *pendingChanges) mergeChain(chain []*frozenpb.PendingChangeRecord) *pb.CatalogChange {
+// mergeChain returns the combined effect of chain.
+func (p *pendingChanges) mergeChain(id uint64, chain []*frozenpb.PendingChangeRecord) *pb.CatalogChange {
 	last := chain[len(chain)-1]
 	merged := &pb.CatalogChange{
-		Id: last.GetId(), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK, NeedsRows: true,
+		Id: id, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK, NeedsRows: true,
 		Author: last.GetAuthor(), SubmittedAtUnixMilliseconds: last.GetSubmittedAtUnixMilliseconds(),
 	}
 	if len(chain) == 1 {
 		merged.Reverts = last.GetReverts()
 	}
 	for _, change := range chain {
-		if change != last {
+		if change.GetId() != id {
 			merged.MergedIds = append(merged.MergedIds, change.GetId())
 		}
 		merged.Adds, merged.Removes = append(merged.Adds, change.GetAdds()...), append(merged.Removes, change.GetRemoves()...)

@@ -159,13 +159,13 @@ func TestChainBecomesOneChangeWhoseIDsShareItsOutcome(t *testing.T) {
 	state := convertCopy(t, c.Machine)
 
 	require.Equal(t, 2, state.PendingChangeCount())
-	merged := state.PendingChange(5)
+	merged := state.PendingChange(6)
 	assert.Equal(t, []*placement.Version{state.Version(6), state.Version(3)}, merged.Adds)
 	assert.Equal(t, []*placement.Version{state.Version(1)}, merged.Removes)
 	assert.Equal(t, placement.Retired, state.Version(2).Replicas[0].State)
 	assert.Equal(t, placement.Assigned, state.Version(3).Replicas[0].State)
 	require.NoError(t, state.Apply(2, placement.NewEffectCommand(catalog.NewCancelEffect(2, "admin"))).Effects[0].Err)
-	for _, id := range []uint64{2, 3, 4, 5} {
+	for _, id := range []uint64{2, 3, 4, 5, 6} {
 		status, err := state.Catalog().GetChange(id)
 		require.NoError(t, err)
 		assert.Equal(t, id != 3, status.GetState() == pb.ChangeState_CHANGE_STATE_CANCELLED, "change %d", id)
@@ -195,6 +195,16 @@ func TestRestoreContinuesAndPublishesNoHeldChange(t *testing.T) {
 	assertConflict(t, state, false, formatAddition(10, 20, 3), 0)
 	_, err = resolveRequest(t, state, "%s based_on: %d", formatAddition(0, 10, 3), source.state.Number()+1)
 	assert.Error(t, err, "the base belongs to the discarded history")
+}
+
+func TestBackupKeepsItsSnapshotNumber(t *testing.T) {
+	c := newEarlierCluster(t, 2)
+	c.publishRequest(formatAddition(0, 10, 1))
+	var backup bytes.Buffer
+	require.NoError(t, c.BeginCheckpoint().EncodeBackup(&backup, &sync.Mutex{}))
+	converted, err := DecodeBackup(&backup)
+	require.NoError(t, err)
+	assert.Equal(t, c.state.Number(), converted.LastNumber())
 }
 
 func TestUnverifiedRootsAreStillChecked(t *testing.T) {

@@ -161,10 +161,15 @@ func (m *Machine) CheckConvertible() error {
 func (m *Machine) HasUnfinishedRestore() bool { return m.state.HasUnfinishedRestore() }
 
 // Checkpoint is a copy-on-write view of an unconverted state. Encode writes the earlier release's format.
-type Checkpoint struct{ *frozen.Checkpoint }
+type Checkpoint struct {
+	*frozen.Checkpoint
+	isBackup bool
+}
 
 // BeginCheckpoint needs the exclusive access that Apply needs, as does Release.
-func (m *Machine) BeginCheckpoint() Checkpoint { return Checkpoint{m.state.BeginCheckpoint()} }
+func (m *Machine) BeginCheckpoint() Checkpoint {
+	return Checkpoint{Checkpoint: m.state.BeginCheckpoint()}
+}
 
 // ComputeCheckpointDigest returns Machine.ComputeDigest for an earlier release's checkpoint.
 func ComputeCheckpointDigest(reader io.Reader) (uint64, error) {
