@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,29 +12,15 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/origin"
 )
-
-// loseSchedulerDisks restarts all schedulers without their data directories and otherDirectories.
-func (w workspace) loseSchedulerDisks(dev *devCluster, otherDirectories ...string) {
-	schedulers := dev.listNodes("scheduler")
-	for _, scheduler := range schedulers {
-		killNode(w.t, scheduler)
-		otherDirectories = append(otherDirectories, scheduler.DataDirectory)
-	}
-	for _, directory := range otherDirectories {
-		require.NoError(w.t, os.RemoveAll(directory))
-	}
-	for index := range schedulers {
-		w.startNode(&schedulers[index])
-	}
-	w.waitUntilSchedulersRecover()
-}
 
 // loseSchedulerDisksAndArchive restarts all schedulers as a new, empty cluster.
 func (w workspace) loseSchedulerDisksAndArchive(dev *devCluster) {
-	w.loseSchedulerDisks(dev, w.getPath("cluster/data/origin/objects", origin.ArchiveDirectory))
+	archiveDirectory := w.getArchiveDirectory()
+	w.rebootSchedulers(dev.getSchedulers(), func(directory string) error {
+		return errors.Join(os.RemoveAll(directory), os.RemoveAll(archiveDirectory))
+	})
+	w.waitUntilSchedulersRecover()
 }
 
 func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
@@ -107,7 +94,8 @@ func TestRevocationAfterTheBackupSurvivesTheLossOfAllSchedulerDisks(t *testing.T
 	w.runCommand("node revoke worker-2")
 	w.runCommand("dataset set events --replicas 1")
 	w.putRows(100, 1)
-	w.loseSchedulerDisks(dev)
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitUntilSchedulersRecover()
 	w.runCommand("restore cluster.backup")
 	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"))
 	assert.NotRegexp(t, `worker-2 .* alive`, w.runCommand("node list"))

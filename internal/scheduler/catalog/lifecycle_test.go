@@ -94,6 +94,15 @@ func TestPendingChangeOfABackupIsNeverPublishedByItsRetry(t *testing.T) {
 	f.requireRefusal(request, KeyConflict, "the cancellation of change 1")
 }
 
+func TestEffectOfAReplacedClusterIsStale(t *testing.T) {
+	t.Parallel()
+	replaced, restored := newFixture(t), newFixture(t)
+	resolution, err := replaced.ResolveChange(newAddition(newChunk("A", 0, 10)), "", replaced.number)
+	require.NoError(t, err)
+	restored.beginEpoch(restored.number)
+	assert.Equal(t, Stale, getErrorCode(restored.applyEffect(resolution.Effect).Err))
+}
+
 func TestIdempotencyKeyReturnsTheFirstChange(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -15,6 +15,10 @@ func (c *Catalog) applySubmitChange(effect *pb.SubmitChange) error {
 	if dataset == nil || dataset.deletedBy != 0 {
 		return newStaleError("its dataset has been deleted")
 	}
+	if effect.GetResolvedNumber() < c.epochStart {
+		// Its IDs may be those of a cluster that a backup has replaced.
+		return newStaleError("a recovery has followed its resolution")
+	}
 	if _, found := c.history.findReceipt(effect.GetReceipt()); found {
 		return newStaleError("its idempotency key has been used")
 	}
