@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -117,8 +118,28 @@ func (c *Client) SubmitRestore(ctx context.Context, backup io.Reader, isForced b
 		}
 	}
 	response, err := stream.CloseAndReceive()
-	if response.GetReplacedCluster() && c.config.ClusterID == "" {
-		c.clusterID.Store(nil)
+	if !response.GetReplacedCluster() {
+		return response, classifyError(err)
 	}
-	return response, classifyError(err)
+	if c.config.ClusterID == "" {
+		defer c.clusterID.Store(nil)
+	}
+	if err := c.waitForSnapshot(ctx, response.GetSnapshot()); err != nil {
+		return nil, fmt.Errorf("the backup was restored as snapshot %d, but no scheduler serves it yet: %w", response.GetSnapshot(), err)
+	}
+	return response, nil
+}
+
+// waitForSnapshot outlasts the replaced cluster, which answers reads until its schedulers have restarted.
+func (c *Client) waitForSnapshot(ctx context.Context, snapshot uint64) error {
+	const pollInterval = 100 * time.Millisecond
+	for {
+		status, err := c.GetStatus(ctx)
+		if status.GetSnapshot() >= snapshot || err != nil && !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		if !ctxtime.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
 }

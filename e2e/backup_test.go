@@ -14,6 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// loseSchedulerDisks makes the schedulers recover from the archive.
+func (w workspace) loseSchedulerDisks(dev *devCluster) {
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitUntilSchedulersRecover()
+}
+
 // loseSchedulerDisksAndArchive restarts all schedulers as a new, empty cluster.
 func (w workspace) loseSchedulerDisksAndArchive(dev *devCluster) {
 	archiveDirectory := w.getArchiveDirectory()
@@ -94,8 +100,7 @@ func TestRevocationAfterTheBackupSurvivesTheLossOfAllSchedulerDisks(t *testing.T
 	w.runCommand("node revoke worker-2")
 	w.runCommand("dataset set events --replicas 1")
 	w.putRows(100, 1)
-	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
-	w.waitUntilSchedulersRecover()
+	w.loseSchedulerDisks(dev)
 	w.runCommand("restore cluster.backup")
 	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events"))
 	assert.NotRegexp(t, `worker-2 .* alive`, w.runCommand("node list"))

@@ -3,8 +3,11 @@ package scheduler_test
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -64,6 +67,14 @@ func TestLateCollectionDeletesNoLaterUpload(t *testing.T) {
 	collectOrigin("empty")
 	collectOrigin("first")
 	require.Equal(t, http.StatusOK, sendRequest(http.MethodHead, laterURL, ""))
+
+	// A recovery would undo a collection that is not archived, so its object must remain.
+	movedArchive := filepath.Join(t.TempDir(), "archive")
+	require.NoError(t, errors.Join(os.Rename(f.archiveDirectory, movedArchive), os.WriteFile(f.archiveDirectory, nil, 0o600)))
+	require.Contains(t, f.callJSON("CollectOrigin", `{"callId": "second", "olderThanMilliseconds": 0}`), "archive")
+	require.Equal(t, http.StatusOK, sendRequest(http.MethodHead, laterURL, ""))
+	require.NoError(t, errors.Join(os.Remove(f.archiveDirectory), os.Rename(movedArchive, f.archiveDirectory)))
+	f.waitUntil("the collection is archived", func() bool { return f.getStatus().GetArchive().GetUnarchivedRecords() == 0 })
 	collectOrigin("second")
 	require.Equal(t, http.StatusNotFound, sendRequest(http.MethodHead, laterURL, ""))
 }
