@@ -41,7 +41,7 @@ func (f *callFixture) startEmptyMembers() {
 	f.t.Cleanup(f.stopMembers)
 	f.startMembers(f.members...)
 	_, f.follower = f.findLeader()
-
+	f.createDatasets(f.follower, "blocks")
 }
 
 func (f *callFixture) getStatus() (status *pb.GetStatusResponse) {

@@ -41,18 +41,21 @@ func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, 
 	}
 	isMissing, reasons := c.findMissingObjects(ctx, visible)
 	// The search can take a minute, so the cluster is examined after it.
-	revokedNodes, err := readLinearizable(ctx, c.server, func(time.Duration) ([]string, error) {
+	_, err := readLinearizable(ctx, c.server, func(time.Duration) (any, error) {
 		current := c.getCatalog()
 		if datasetCount := len(slices.Collect(current.Datasets())); datasetCount > 0 {
 			reasons = append(reasons, fmt.Sprintf("the backup is of cluster %q, and would replace cluster %q, which has %s",
 				backup.ClusterID(), current.ClusterID(), english.Plural(datasetCount, "dataset", "")))
 		}
-		return current.RevokedNodes(), c.checkReasons(reasons, "restores it nevertheless")
+		return nil, c.checkReasons(reasons, "restores it nevertheless")
 	})
 	if err != nil {
 		return nil, err
 	}
-	backup.AmendBackup(revokedNodes, isMissing)
+	for id := range isMissing {
+		// It is refused only if the backup has that state already.
+		backup.Apply(catalog.NewObjectStateEffect(id, catalog.ObjectWrong), catalog.Commit{})
+	}
 	snapshot, err := c.replaceClusterByBackup(ctx, backup)
 	return &pb.RestoreResponse{Snapshot: snapshot, ReplacedCluster: true, MissingCount: uint32(len(isMissing))}, err
 }

@@ -28,16 +28,6 @@ func (c *Catalog) PublishDecidedChanges() {
 	}
 }
 
-// AmendBackup adds to the catalog of a backup what the cluster that it replaces knows: revocations, and versions without an object.
-func (c *Catalog) AmendBackup(revokedNodes []string, missingVersions map[uint64]bool) {
-	for _, name := range revokedNodes {
-		c.Apply(NewRevokeEffect(name), Commit{Number: c.lastNumber})
-	}
-	for id := range missingVersions {
-		c.Apply(NewObjectStateEffect(id, ObjectWrong), Commit{Number: c.lastNumber})
-	}
-}
-
 // ListRollbackDatasets returns the sorted names of the datasets of either catalog.
 func (c *Catalog) ListRollbackDatasets(rollback Rollback) []string {
 	var names []string
