@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
 )
 
 // getSchedulers returns pointers, so that startNode updates the process IDs of d.
@@ -41,6 +44,8 @@ func (w workspace) rebootSchedulers(schedulers []*node, changeDisk func(director
 	}
 }
 
+func copyDisk(directory string) error { return os.CopyFS(directory+".old", os.DirFS(directory)) }
+
 func keepDisk(string) error { return nil }
 
 func rollBackDisk(directory string) error {
@@ -54,7 +59,7 @@ func rollBackDisk(directory string) error {
 func (w workspace) copySchedulerDisks(schedulers []*node) {
 	for _, scheduler := range schedulers {
 		killNode(w.t, *scheduler)
-		require.NoError(w.t, os.CopyFS(scheduler.DataDirectory+".old", os.DirFS(scheduler.DataDirectory)))
+		require.NoError(w.t, copyDisk(scheduler.DataDirectory))
 		w.startNode(scheduler)
 	}
 	w.waitUntilSchedulersRecover()
@@ -210,8 +215,15 @@ func TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes(t 
 	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)), "the copy has fenced the original")
 	version := w.listChunks()[0].Version
 
-	flag := "--schedulers " + strings.Join(addresses, ",")
-	assert.Contains(t, w.runFailingCommand("recover %s --config %s", flag, revokedConfig), "revoked")
+	redirectClient := func(path string) string {
+		file, err := clientfile.Read(path)
+		require.NoError(t, err)
+		file.Schedulers = addresses
+		require.NoError(t, clientfile.Write(path+".new", file))
+		return "--config " + path + ".new"
+	}
+	flag := redirectClient(w.getPath("cluster", "client.yaml"))
+	assert.Contains(t, w.runFailingCommand("recover %s", redirectClient(w.getPath(strings.TrimPrefix(revokedConfig, w.directory)))), "revoked")
 	w.runCommand("recover %s", flag)
 	assert.Equal(t, version, runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events %s", flag).Chunks[0].Version)
 	waitUntilNotReady(t, dev.getNode("scheduler-1"), "run 'chunksched recover'")
@@ -274,7 +286,7 @@ func TestRevertedMachinesLoseNoChange(t *testing.T) {
 		w.startNode(reverted[1])
 	}
 	killNode(t, dev.getNode("scheduler-3"))
-	restartMachines(func(directory string) error { return os.CopyFS(directory+".old", os.DirFS(directory)) })
+	restartMachines(copyDisk)
 	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
 	version := w.listChunks()[0].Version
 	restartMachines(rollBackDisk)
@@ -282,4 +294,45 @@ func TestRevertedMachinesLoseNoChange(t *testing.T) {
 	assert.Equal(t, version, w.listChunks()[0].Version)
 	w.putRows(100, 2)
 	stopReaders()
+}
+
+func TestNodesRevealAnArchiveThatWasRolledBack(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	directory, origin, gateway := w.getArchiveDirectory(), dev.getNode("origin"), dev.getNode("gateway-1")
+	loseDisks := func(changeArchive func(directory string) error) {
+		killNode(t, origin)
+		require.NoError(t, changeArchive(directory))
+		w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+		w.startNode(&origin)
+	}
+	loseDisks(copyDisk)
+	w.waitForEpoch(1)
+	lostSnapshot := w.putRows(100, 1)
+	time.Sleep(2 * time.Second) // Each node gets a heartbeat.
+	loseDisks(rollBackDisk)
+	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "nodes have seen a longer archive") })
+	time.Sleep(retentionMargin)
+	requireRevision(t, gateway, 1)
+	// The first recovery has reused the lost epoch, so a second one follows.
+	waitUntil(t, "the loss is accepted", func() bool {
+		w.runCommand("recover")
+		_, snapshot, err := fetchRows(gateway, 100)
+		return assert.NoError(t, err) && nodeprotocol.GetEpoch(snapshot) > nodeprotocol.GetEpoch(lostSnapshot)
+	})
+	requireRevision(t, gateway, 0)
+}
+
+func TestDevRecoversOnOtherPortsAfterAReboot(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	dev.stop(t, syscall.SIGTERM)
+	for _, scheduler := range dev.listNodes("scheduler") {
+		// A port that another test has taken is as good.
+		if listener, err := net.Listen("tcp", getAddress(scheduler)); err == nil {
+			t.Cleanup(func() { listener.Close() })
+		}
+	}
+	w.environment = []string{"RUNTIME_DIRECTORY=" + t.TempDir()}
+	requireRevision(t, w.startDev("--workers", "1", "--gateways", "1").getNode("gateway-1"), 0)
 }

@@ -7,9 +7,10 @@ func newRecoverCommand() *cobra.Command {
 		Use:   "recover",
 		Short: "Let a recovery continue at new addresses, or without a majority of the workers",
 		Long: `Schedulers that have lost their disks recover from the archive by themselves. Run this only if status asks for it:
-if the archive has other addresses for two of them, or if the recovery reaches no majority of the workers.
+if the archive has other addresses for two of them, if the recovery reaches no majority of the workers,
+or to accept the loss of changes from an archive that was rolled back.
 The former schedulers must have stopped. Never run it on a copy that uses the original's archive.`,
-		Example: "  chunksched recover --schedulers s4.example.org:7400",
+		Example: "  chunksched recover",
 		Args:    requireArguments(),
 	}, func(call invocation) error {
 		isAuthorized, err := call.client.AuthorizeRecovery(call.Context())
@@ -25,7 +26,7 @@ The former schedulers must have stopped. Never run it on a copy that uses the or
 			case isAuthorized:
 				output.addLine("The schedulers recover from the archive once two of them run.")
 			case isWaived:
-				output.addLine("The recovery continues without a majority of the workers.")
+				output.addLine("The recovery continues, even without a majority of the workers.")
 			default:
 				output.addLine("No recovery is waiting for this command.")
 			}

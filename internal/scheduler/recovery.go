@@ -18,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -187,4 +188,13 @@ func (s *server) handleArchiveConflict(cause error) {
 			}
 		}
 	})
+}
+
+// getShutdownTimeout is short before a restart within the process, because HTTP/2 waits a second for each idle peer.
+func (s *server) getShutdownTimeout() time.Duration {
+	const sealedShutdownTimeout = 200 * time.Millisecond
+	if _, isSealed := errors.AsType[*consensus.SealedError](context.Cause(s.ctx)); isSealed {
+		return sealedShutdownTimeout
+	}
+	return httpserver.DefaultShutdownTimeout
 }

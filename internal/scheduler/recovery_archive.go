@@ -80,7 +80,8 @@ func (s *server) findArchive(ctx context.Context) (found *archive.Archive, head 
 		return nil, nil, fmt.Errorf("archive %s is missing (%s)", reference.URL, err.Error())
 	}
 	if err == nil && reference.URL != "" && reference.ClusterID != head.ClusterId && reference.ClusterID != decodeSealPayload(head).ReplacedClusterID {
-		err = fmt.Errorf("%w: %s has the cluster ID %s, and the data directory %s", archive.ErrForeign, found.URL(), head.ClusterId, reference.ClusterID)
+		err = fmt.Errorf("%w: %s has the cluster ID %s, and the data directory %s: correct --archive, or empty the data directory to continue the archive's cluster",
+			archive.ErrForeign, found.URL(), head.ClusterId, reference.ClusterID)
 	}
 	return found, head, err
 }

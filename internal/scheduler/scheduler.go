@@ -164,7 +164,10 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 	group.Go(func() error {
 		serverTLS := s.credentials.PublicServerTLS()
 		serverTLS.GetConfigForClient = s.admitHandshake
-		return httpserver.Serve(ctx, &throttledListener{Listener: listener}, httpserver.Config{Handler: s.announceCommitDelay(s.newHandler(monitoring)), TLS: serverTLS, Logger: s.logger})
+		return httpserver.Serve(ctx, &throttledListener{Listener: listener}, httpserver.Config{
+			Handler: s.announceCommitDelay(s.newHandler(monitoring)), TLS: serverTLS, Logger: s.logger,
+			GetShutdownTimeout: s.getShutdownTimeout,
+		})
 	})
 	group.Go(func() error {
 		// Closing the node first ends the calls that wait for a commit.

@@ -69,10 +69,12 @@ type Cluster struct {
 	lock      *flock.Flock
 	authority *pki.Authority
 
-	mutex  sync.Mutex
-	ports  *ports.Allocator
-	nodes  []*Node
-	closed bool
+	mutex sync.Mutex
+	ports *ports.Allocator
+	// hasMovedScheduler means that a recovery may need an authorization.
+	hasMovedScheduler bool
+	nodes             []*Node
+	closed            bool
 }
 
 // Open starts the schedulers, the origin, and the workers and gateways that the
@@ -211,6 +213,9 @@ func (c *Cluster) assignAddresses(nodes []*Node) (err error) {
 		for _, address := range []*string{&node.Address, &node.MetricsAddress} {
 			if !c.ports.Reclaim(*address) {
 				unassigned = append(unassigned, address)
+				if node.Role == RoleScheduler && *address != "" {
+					c.hasMovedScheduler = true
+				}
 				if node.Role == RoleOrigin && address == &node.Address && node.Address != "" {
 					node.FormerURLs = append(node.FormerURLs, node.URL())
 				}

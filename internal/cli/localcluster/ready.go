@@ -49,6 +49,11 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 				return nil
 			}
 		}
+		if c.hasMovedScheduler && len(unprobed) > 0 {
+			callContext, cancel := context.WithTimeout(ctx, readyProbeTimeout)
+			_, _ = administrator.AuthorizeRecovery(callContext) // A failure is repeated.
+			cancel()
+		}
 		if !ctxtime.Sleep(ctx, readyPollInterval) {
 			return fmt.Errorf("the cluster is not ready (%w): %w; logs are in %s", ctx.Err(), reason, c.getPath(LogDirectory))
 		}

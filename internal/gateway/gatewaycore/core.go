@@ -15,6 +15,7 @@
 package gatewaycore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -96,6 +97,9 @@ type Core struct {
 	transfer  *snapshot.Snapshot
 	freshness freshness
 
+	// archivedSequence is that of pb.GatewayReport.
+	archivedSequence uint64
+
 	connected      bool
 	welcomed       bool
 	contactAt      time.Duration
@@ -152,6 +156,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 		// The last scheduler may not yet have applied a restore into empty schedulers, which changes the cluster's ID.
 		empty := snapshot.Empty()
 		c.clusterID, c.current, c.head, c.freshness.pending = c.storedClusterID, empty, empty, false
+		c.archivedSequence = 0
 	}
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
@@ -237,6 +242,7 @@ func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
 	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
+	c.archivedSequence = 0
 	c.selector.SetSnapshot(empty)
 }
 
@@ -298,6 +304,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		return err
 	}
 	c.contactAt = now
+	c.archivedSequence = cmp.Or(heartbeat.GetArchivedSequence(), c.archivedSequence)
 	isAcknowledged := c.freshness.recordAcknowledgement(heartbeat.GetAcknowledgedSequence(), heartbeat.GetNumber(), c.current.Number())
 	if isAcknowledged {
 		c.acknowledgedAt, c.contactBackoff = now, 0

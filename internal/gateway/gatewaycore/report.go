@@ -68,6 +68,7 @@ func (c *Core) sendReport(now time.Duration) {
 	report := &pb.GatewayReport{
 		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:            c.current.Number(),
+		ArchivedSequence:   c.archivedSequence,
 		BarrierRequested:   c.View().IsStale(now),
 		UnreachableWorkers: unreachable,
 		ProbeRequests:      c.selector.listProbeRequests(unreachable, now),

@@ -118,8 +118,8 @@ func (r *run) checkSizes() error {
 		return fmt.Errorf("duration %s, phase timeout %s and repeat count %d must be positive", r.options.Duration, r.options.PhaseTimeout, r.options.RepeatCount)
 	case r.scenario.Gateways == 0:
 		return fmt.Errorf("scenario %q has no gateway", r.scenario.Name)
-	case len(r.scenario.Datasets) == 0 || r.scenario.Datasets[0].Chunks < r.options.RepeatCount:
-		return fmt.Errorf("the first dataset of scenario %q needs at least %d chunks, one for each failover", r.scenario.Name, r.options.RepeatCount)
+	case len(r.scenario.Datasets) == 0 || r.scenario.Datasets[0].Chunks <= r.options.RepeatCount:
+		return fmt.Errorf("the first dataset of scenario %q needs over %d chunks: one for each failover, and one for the recovery", r.scenario.Name, r.options.RepeatCount)
 	}
 	return nil
 }

@@ -55,7 +55,7 @@ func TestEveryPhaseCompletes(t *testing.T) {
 	for _, phase := range result.Phases {
 		phases[phase.Name] = phase
 	}
-	for _, name := range []string{"register_catalog", "gateway_cold_start", "restart_all_gateways", "churn", "checkpoint", "failover"} {
+	for _, name := range []string{"register_catalog", "gateway_cold_start", "restart_all_gateways", "churn", "checkpoint", "failover", "recovery"} {
 		require.Contains(t, phases, name)
 	}
 	assert.Positive(t, phases["churn"].CommitToLastGateway.P50)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,7 +60,22 @@ func (r *run) runPhases(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return r.measureRecovery(ctx)
+}
+
+// measureRecovery empties every scheduler's disk.
+func (r *run) measureRecovery(ctx context.Context) error {
+	schedulers := r.cluster.ListNodes(localcluster.RoleScheduler)
+	return r.measureDeletion(ctx, "recovery", r.options.RepeatCount, func() (err error) {
+		for _, scheduler := range schedulers {
+			scheduler.Kill()
+			err = errors.Join(err, os.RemoveAll(scheduler.DataDirectory))
+		}
+		for _, scheduler := range schedulers {
+			err = errors.Join(err, scheduler.Start())
+		}
+		return err
+	})
 }
 
 // measureColdStart times a real gateway process from its start to its readiness.
@@ -114,30 +130,40 @@ func (r *run) sampleLeader(ctx context.Context) error {
 	return nil
 }
 
-// measureFailover kills the leader, deletes the chunk of the given index, and ends
+// measureDeletion calls injectFault, deletes the chunk of the given index, and ends
 // when every gateway serves that deletion. A deletion needs a cycle but no download.
-func (r *run) measureFailover(ctx context.Context, chunkIndex int) error {
-	status, err := r.client.GetStatus(ctx)
+func (r *run) measureDeletion(ctx context.Context, name string, chunkIndex int, injectFault func() error) error {
+	number, err := r.client.GetSnapshot(ctx)
 	if err != nil {
 		return err
 	}
-	leader, dataset := r.cluster.GetNode(status.Leader), r.scenario.Datasets[0].Name
+	dataset := r.scenario.Datasets[0].Name
 	keys := &pb.KeyRange{Start: int64(chunkIndex) * scenario.KeysPerChunk, End: int64(chunkIndex+1) * scenario.KeysPerChunk}
 	deleted := r.gateways.gateways[0].serving.Load().Lookup(dataset, keys.Start)
 	if deleted == nil {
 		return fmt.Errorf("dataset %q has no visible chunk at key %d", dataset, keys.Start)
 	}
-	err = r.measurePhase(ctx, "failover", func(ctx context.Context) error {
-		leader.Kill()
+	return r.measurePhase(ctx, name, func(ctx context.Context) error {
+		if err := injectFault(); err != nil {
+			return err
+		}
 		if err := r.submitRequest(ctx, &pb.ChangeRequest{Dataset: dataset, Replace: []*pb.KeyRange{keys}}); err != nil {
 			return err
 		}
 		return r.waitForGateways(ctx, func(serving *snapshot.Snapshot) bool {
 			current := serving.Lookup(dataset, keys.Start)
-			return serving.Number() > status.Snapshot && (current == nil || current.Version != deleted.Version)
+			return serving.Number() > number && (current == nil || current.Version != deleted.Version)
 		})
 	})
+}
+
+func (r *run) measureFailover(ctx context.Context, chunkIndex int) error {
+	status, err := r.client.GetStatus(ctx)
 	if err != nil {
+		return err
+	}
+	leader := r.cluster.GetNode(status.Leader)
+	if err := r.measureDeletion(ctx, "failover", chunkIndex, func() error { leader.Kill(); return nil }); err != nil {
 		return err
 	}
 	restartLeader := func(ctx context.Context) error {

@@ -50,6 +50,12 @@ func (r *run) preloadSchedulers(context.Context) error {
 		scheduler.Kill()
 		members = append(members, scheduler.Name)
 	}
+	// The empty cluster may have begun an archive.
+	origin := r.cluster.ListNodes(localcluster.RoleOrigin)[0]
+	origin.Kill()
+	if err := errors.Join(os.RemoveAll(origin.DataDirectory), origin.Start()); err != nil {
+		return err
+	}
 	var content bytes.Buffer
 	var placementErr error
 	encodingErr := checkpoint.EncodeRecords(&content, p.generateCatalog, func(yield func(*pb.CheckpointRecord) bool) { placementErr = p.generateRecords(yield) })

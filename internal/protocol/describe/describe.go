@@ -79,7 +79,7 @@ const maxListedItems = 20
 func ListWarnings(status *pb.GetStatusResponse) []string {
 	var warnings []string
 	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
-		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; check --archive and --origin; if the archive was lost too, restore a backup", clusterID))
+		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; correct --archive or --origin and empty their data directories, or if the archive was lost too, restore a backup", clusterID))
 	}
 	if problem := status.GetArchive().GetProblem(); problem != "" {
 		warnings = append(warnings, "no change is acknowledged or published until the archive can be written: "+problem)

@@ -32,9 +32,10 @@ type Catalog struct {
 	heldRetention time.Duration
 	heldSince     uint64
 	// revoked is sorted, and replaced rather than modified.
-	revoked []string
-	drained boundedSet[string]
-	roster  *pb.Roster
+	revoked           []string
+	drained           boundedSet[string]
+	recoveredSequence uint64
+	roster            *pb.Roster
 
 	datasets btree.Map[uint64, *Dataset]
 	// datasetsByName has the newest dataset of each name, which may be deleted.

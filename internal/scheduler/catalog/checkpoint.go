@@ -94,7 +94,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 			ClusterId: c.clusterID, Sequence: c.sequence, LastNumber: c.lastNumber, LastVersion: c.lastVersion, LastChange: c.lastChange, LastDataset: c.lastDataset,
 			Settings: c.settings.ToProto(), HeldRetentionNanoseconds: int64(c.heldRetention), HeldSince: c.heldSince,
 			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
-			Roster: c.roster,
+			Roster: c.roster, RecoveredSequence: c.recoveredSequence,
 		},
 		versions:            newPreservedTable(&c.versions),
 		changes:             newPreservedTable(&c.pendingChanges),

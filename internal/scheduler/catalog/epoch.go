@@ -11,6 +11,9 @@ import (
 // No retention ends before this number is older than the retention.
 func (c *Catalog) EpochStart() uint64 { return c.epochStart }
 
+// RecoveredSequence is the last sequence before the epoch. It is zero unless that began from the archive.
+func (c *Catalog) RecoveredSequence() uint64 { return c.recoveredSequence }
+
 // Epoch is that of the snapshot numbers and IDs that are being issued.
 func (c *Catalog) Epoch() uint64 { return nodeprotocol.GetEpoch(c.lastNumber) }
 
@@ -21,7 +24,8 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 	hasLostHistory := effect.GetLastKnownNumber() != 0
 	first := c.takeNumber()
 	c.epochStart, c.lastVersion, c.lastChange, c.lastDataset = first, first, first, first
-	if hasLostHistory {
+	if c.recoveredSequence = c.sequence; hasLostHistory {
+		c.recoveredSequence = 0
 		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
 	}
 	if c.heldSince != 0 {

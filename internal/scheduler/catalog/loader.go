@@ -84,7 +84,7 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.lastVersion, c.lastChange, c.lastDataset = header.GetLastVersion(), header.GetLastChange(), header.GetLastDataset()
 	c.heldRetention, c.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	c.revoked, c.archive, c.lostHistories = slices.Sorted(slices.Values(header.GetRevokedNodes())), header.GetArchive(), header.GetLostHistories()
-	c.roster = header.GetRoster()
+	c.roster, c.recoveredSequence = header.GetRoster(), header.GetRecoveredSequence()
 	for _, name := range header.GetDrainedWorkers() {
 		c.drained.addElement(name, c.limits.drainedNames)
 	}

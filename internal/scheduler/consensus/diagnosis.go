@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+const archiveProblemPrefix = "it is recovering or has no leader, and cannot use the archive: "
+
 // DescribeProblem says why this node is not ready, or that its disk is slow. It is empty otherwise.
 func (n *Node) DescribeProblem() string {
 	latency, diskDescription := n.store.disk.getLatency()
@@ -17,7 +19,7 @@ func (n *Node) DescribeProblem() string {
 	case latency > n.getTimeouts().minDisk:
 		return "its disk is slow or failing: " + diskDescription
 	case n.archive.getProblem() != "":
-		return "it is recovering or has no leader, and cannot use the archive: " + n.archive.getProblem()
+		return archiveProblemPrefix + n.archive.getProblem()
 	case n.hasPeersOfTwoHistories():
 		return "the data directories of the other two schedulers belong to different clusters: empty the outdated one"
 	case !isClosed(n.recovery.answered):
@@ -62,6 +64,9 @@ func DiagnoseOutage(members []Member) (cause, remedy string) {
 		if member.Remedy != "" && !isFutile {
 			remedies = append(remedies, member.Remedy)
 		}
+	}
+	if slices.ContainsFunc(members, func(member Member) bool { return strings.HasPrefix(member.Problem, archiveProblemPrefix) }) {
+		remedies = slices.Insert(remedies, 0, "end the archive's problem that the cause names")
 	}
 	if len(remedies) == 0 {
 		causes = append(causes, "all three schedulers run, but none has completed an election and a commit")

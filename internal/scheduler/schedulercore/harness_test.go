@@ -53,6 +53,7 @@ type harness struct {
 	archiveErr          error
 	isArchiveStalled    bool
 	archiveRequestCount int
+	lostCommitsCount    int
 }
 
 // scriptedWorker has no files. It reports once a second unless it is silent.
@@ -72,7 +73,7 @@ const gatewayStream = 1000
 func newHarness(t *testing.T, workerCount int) *harness {
 	h := &harness{t: t, machine: schedulercore.NewMachine(placement.New()), closed: map[schedulercore.StreamID]error{}}
 	h.core = schedulercore.New(schedulercore.Config{
-		Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner, ReadWallClock: h.readWallClock,
+		Session: 1, ClusterID: "cluster", NewPlanner: h.newPlanner, OnLostCommits: func() { h.lostCommitsCount++ }, ReadWallClock: h.readWallClock,
 	}, h.machine, h, 0)
 	h.core.BecomeLeader(1, 0)
 	h.runFor(time.Second)

@@ -32,7 +32,7 @@ func TestEmptyClusterStartsNoGatewayWhileNodesAwaitARestore(t *testing.T) {
 
 func TestRestoredClusterWelcomesOnlyForeignNodesWithoutChunks(t *testing.T) {
 	h := newHarness(t, 0)
-	h.restoreOnEmptySchedulers()
+	h.recoverFromArchive()
 	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(false), h.now), `belongs to cluster "other"`)
 	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(true), h.now))
 	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: 5 << nodeprotocol.EpochShift}, h.now)
@@ -50,7 +50,7 @@ func TestWorkerIsNotDrainedBeforeItsInventory(t *testing.T) {
 		return nodes.Workers[0].ReplicaCount == 0
 	}
 	require.True(t, isDrained())
-	h.restoreOnEmptySchedulers()
+	h.recoverFromState(h.machine.State())
 	assert.False(t, isDrained())
 	h.runFor(30 * time.Minute)
 	assert.False(t, isDrained(), "it is dead, and has never reported")

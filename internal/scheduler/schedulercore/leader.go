@@ -226,6 +226,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
+		l.observeArchivedSequence(report.GetName(), report.GetArchivedSequence())
 		l.observeWorkerContact(report, now)
 		l.receiveWorkerReport(report, source, expectedNumber, now)
 	}
@@ -233,6 +234,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		if report.GetApplied() > l.state.Number() {
 			l.witnesses.recordNumber(gatewayWitness, report.GetApplied())
 		}
+		l.observeArchivedSequence(gatewayWitness, report.GetArchivedSequence())
 		l.receiveGatewayReport(report, now)
 	}
 	for _, report := range batch.GetObjects() {

@@ -28,10 +28,16 @@ type recoveryProgress struct {
 	// gatewayDeadline is when gateways have had the time to get the first snapshot.
 	gatewayDeadline time.Duration
 	waitingReason   string
+	// rollbackWitnesses have known the archive at a higher sequence than this recovery found.
+	rollbackWitnesses  map[string]bool
+	isRollbackAccepted bool
 }
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
-	return recoveryProgress{hasMajority: timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now)}
+	return recoveryProgress{
+		rollbackWitnesses: map[string]bool{},
+		hasMajority:       timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now),
+	}
 }
 
 // encodeTimer returns pb.LeaderTimers.RestoreMilliseconds.
@@ -42,24 +48,36 @@ func (r *recoveryProgress) encodeTimer(now time.Duration) int64 {
 	return max((now - r.majorityAt).Milliseconds(), 1)
 }
 
-// WaiveWorkerMajority lets the recovery continue with the workers that it has. It reports whether one was waiting for more.
+// WaiveWorkerMajority lets the recovery continue with the workers that it has, and with an archive
+// that was rolled back. It reports whether one was waiting for that.
 func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 	if c.leader == nil {
 		return false, ErrNotLeader
 	}
 	recovery := &c.leader.recovery
-	if !c.state.IsRestoring() || recovery.hasMajority {
+	if !c.state.IsRestoring() || recovery.hasMajority && !c.leader.isArchiveRolledBack() {
 		return false, nil
 	}
-	recovery.hasMajority, recovery.majorityAt = true, now
+	recovery.hasMajority, recovery.majorityAt, recovery.isRollbackAccepted = true, now, c.leader.isArchiveRolledBack()
 	return true, nil
+}
+
+func (l *leader) observeArchivedSequence(witness string, sequence uint64) {
+	if recovered := l.state.Catalog().RecoveredSequence(); l.state.IsRestoring() && recovered != 0 && sequence > recovered {
+		l.recovery.rollbackWitnesses[witness] = true
+	}
+}
+
+func (l *leader) isArchiveRolledBack() bool {
+	isWitness := func(name string) bool { return l.recovery.rollbackWitnesses[name] }
+	return !l.recovery.isRollbackAccepted && (isWitness(gatewayWitness) || 2*countNames(l.getRoster(), isWitness) > len(l.getRoster()))
 }
 
 // awaitsInventories reports whether a worker of the roster may still report the copies that versions lack.
 func (l *leader) awaitsInventories(now time.Duration) bool {
 	isReconciled := func(name string) bool {
 		worker := l.state.WorkerByName(name)
-		return worker != nil && (worker.Reconciled || worker.Liveness == placement.Dead)
+		return l.state.IsRevoked(name) || worker != nil && (worker.Reconciled || worker.Liveness == placement.Dead)
 	}
 	isRecent := l.recovery.hasMajority && now-l.recovery.majorityAt < l.settings.RepairDelay
 	return isRecent && countNames(l.getRoster(), isReconciled) < len(l.getRoster())
@@ -80,9 +98,13 @@ func (l *leader) advanceRecovery(step *planner.Step) {
 
 // findRecoveryObstacle returns what the first snapshot waits for, or "".
 func (l *leader) findRecoveryObstacle(step *planner.Step) string {
+	if l.isArchiveRolledBack() {
+		return "an administrator, because nodes have seen a longer archive: put that one back and empty the schedulers' data directories, " +
+			"or accept the loss of acknowledged changes with 'chunksched recover'"
+	}
 	if !l.recovery.hasMajority {
 		roster := l.getRoster()
-		if count := countNames(roster, l.hasStoredEpoch); len(roster) > 0 && 2*count <= len(roster) {
+		if count := countNames(roster, l.hasLeftFormerEpoch); len(roster) > 0 && 2*count <= len(roster) {
 			return fmt.Sprintf("a majority of the workers, and has %d of %d; if the others are lost and no former scheduler runs, run 'chunksched recover'", count, len(roster))
 		}
 		l.recovery.hasMajority, l.recovery.majorityAt = true, step.Now
@@ -93,7 +115,7 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	case waited >= l.getInventoryTimeout():
 	case step.IsHalfFull() || !l.planner.IsIdle():
 		return "the workers' inventories"
-	case waited < l.settings.RepairDelay && (len(step.Operations) > 0 || !l.isRosterConnected()):
+	case waited < l.settings.RepairDelay && (len(step.Operations) > 0 || !l.isFleetConnected()):
 		if count := l.countChunksWithoutHolder(); count > 0 {
 			return "a holder of " + english.Plural(count, "chunk", "") + ", for at most repair_delay"
 		}
@@ -101,17 +123,25 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	return ""
 }
 
-// hasStoredEpoch relies on a worker reporting no number of an epoch that is not on its disk.
-func (l *leader) hasStoredEpoch(name string) bool {
+// hasLeftFormerEpoch relies on a worker reporting no number of an epoch that is not on its disk,
+// and on a former leader refusing a revoked worker.
+func (l *leader) hasLeftFormerEpoch(name string) bool {
 	tracker := l.workers.byName[name]
-	return tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
+	return l.state.IsRevoked(name) || tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
 }
 
-// isRosterConnected is false for the empty roster of a backup, whose fleet is unknown.
-func (l *leader) isRosterConnected() bool {
-	return len(l.getRoster()) > 0 && !slices.ContainsFunc(l.getRoster(), func(name string) bool {
+// isFleetConnected reports whether no further inventory is expected. A backup has no
+// roster, but a running worker registers within the fence's timeout.
+func (l *leader) isFleetConnected() bool {
+	names := slices.Clone(l.getRoster())
+	for worker := range l.state.Workers() {
+		if worker.Liveness == placement.Alive {
+			names = append(names, worker.Name)
+		}
+	}
+	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
 		worker := l.state.WorkerByName(name)
-		return worker == nil || !worker.IsConnected()
+		return !l.state.IsRevoked(name) && (worker == nil || !worker.IsConnected())
 	})
 }
 

@@ -2,6 +2,7 @@ package schedulercore_test
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,8 +18,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// restoreOnEmptySchedulers restores a backup of the current state, in epoch 1.
-func (h *harness) restoreOnEmptySchedulers() { h.restoreBackup(h.encodeBackup()) }
+// recoverFromArchive begins the next epoch from the catalog alone.
+func (h *harness) recoverFromArchive() { h.restoreBackup(h.encodeBackup()) }
 
 func (h *harness) encodeBackup() *bytes.Buffer {
 	var backup bytes.Buffer
@@ -31,8 +32,11 @@ func (h *harness) encodeBackup() *bytes.Buffer {
 func (h *harness) restoreBackup(backup *bytes.Buffer) {
 	stored, err := checkpoint.DecodeCatalog(backup)
 	require.NoError(h.t, err)
-	restored := placement.NewFromCatalog(stored)
-	require.NoError(h.t, restored.BeginRecovery(stored.Epoch()+1, 0))
+	h.recoverFromState(placement.NewFromCatalog(stored))
+}
+
+func (h *harness) recoverFromState(restored *placement.State) {
+	require.NoError(h.t, restored.BeginRecovery(restored.Catalog().Epoch()+1, 0))
 	h.machine, h.proposals = schedulercore.NewMachine(restored), nil
 	h.core.ReplaceMachine(h.machine, h.now)
 }
@@ -46,7 +50,7 @@ func (h *harness) restartInEpoch(index int, epoch uint64) {
 
 func TestRestartDuringARestoreKeepsTheEpoch(t *testing.T) {
 	h := newHarness(t, 1)
-	h.restoreOnEmptySchedulers()
+	h.recoverFromArchive()
 	h.restartInEpoch(0, 0)
 	h.runFor(3 * time.Second)
 	require.True(t, h.machine.State().IsRestoring())
@@ -71,7 +75,7 @@ func TestOneWorkerCannotPostponeTheEndOfARestore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 10)
-			h.restoreOnEmptySchedulers()
+			h.recoverFromArchive()
 			for index := range h.workers {
 				h.restartInEpoch(index, 0)
 			}
@@ -86,7 +90,7 @@ func TestOneWorkerCannotPostponeTheEndOfARestore(t *testing.T) {
 
 func TestUnknownCopiesAreBounded(t *testing.T) {
 	h := newHarness(t, 4)
-	h.restoreOnEmptySchedulers()
+	h.recoverFromArchive()
 	for index := range h.workers {
 		h.restartInEpoch(index, 0)
 	}
@@ -103,7 +107,7 @@ func TestUnknownCopiesAreBounded(t *testing.T) {
 
 func TestInventoryTimeoutSurvivesLeaderChanges(t *testing.T) {
 	h := newHarness(t, 10)
-	h.restoreOnEmptySchedulers()
+	h.recoverFromArchive()
 	for index := range h.workers {
 		h.restartInEpoch(index, 0)
 	}
@@ -117,7 +121,7 @@ func TestInventoryTimeoutSurvivesLeaderChanges(t *testing.T) {
 
 func TestInventoryTimeoutWaitsForASilentFleet(t *testing.T) {
 	h := newHarness(t, 10)
-	h.restoreOnEmptySchedulers()
+	h.recoverFromArchive()
 	for _, worker := range h.workers {
 		worker.isSilent = true
 	}
@@ -133,7 +137,7 @@ func TestInventoryTimeoutWaitsForASilentFleet(t *testing.T) {
 func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
 	const fileCount = 55_000
 	h := newHarness(t, 4)
-	h.restoreOnEmptySchedulers()
+	h.recoverFromArchive()
 	for index := range h.workers {
 		h.restartInEpoch(index, 0)
 	}
@@ -157,4 +161,64 @@ func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
 		h.runFor(time.Second)
 	}
 	assert.Len(t, isDeleted, fileCount)
+}
+
+// startRecoveryOfChunk publishes a chunk with one replica, and returns the index of its holder.
+func startRecoveryOfChunk(t *testing.T) (h *harness, holderIndex int) {
+	h = newHarness(t, 5)
+	h.submitChunk(1, nil)
+	h.completeChunk()
+	holderIndex = slices.IndexFunc(h.workers, func(worker *scriptedWorker) bool { return worker.name == h.getVersion().Replicas[0].Worker.Name })
+	h.recoverFromArchive()
+	return h, holderIndex
+}
+
+func TestRecoveryWaitsForAMajorityAndThenForTheFence(t *testing.T) {
+	h := newHarness(t, 4)
+	h.recoverFromArchive()
+	h.restartInEpoch(0, 0)
+	h.restartInEpoch(1, 0)
+	h.runFor(time.Hour)
+	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "has 2 of 4")
+	h.restartInEpoch(2, 0)
+	h.runFor(7 * time.Second)
+	assert.True(t, h.machine.State().IsRestoring())
+	h.runFor(4 * time.Second)
+	assert.False(t, h.machine.State().IsRestoring())
+	assert.Len(t, h.machine.State().Catalog().Roster().GetNames(), 4)
+	h.runFor(h.machine.State().Settings().RepairDelay)
+	assert.Len(t, h.machine.State().Catalog().Roster().GetNames(), 3)
+}
+
+func TestRevokedWorkerDoesNotDelayARecovery(t *testing.T) {
+	h := newHarness(t, 2)
+	h.apply(placement.NewEffectCommand(catalog.NewRevokeEffect("worker-1")))
+	h.recoverFromArchive()
+	h.restartInEpoch(0, 0)
+	h.runFor(12 * time.Second)
+	assert.False(t, h.machine.State().IsRestoring())
+}
+
+func TestRecoveryWaitsOneRepairDelayForAnAbsentHolder(t *testing.T) {
+	h, holderIndex := startRecoveryOfChunk(t)
+	for index := range h.workers {
+		if index != holderIndex {
+			h.restartInEpoch(index, 0)
+		}
+	}
+	h.runFor(h.machine.State().Settings().RepairDelay)
+	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "a holder of 1 chunk")
+	assert.Empty(t, h.getVersion().Replicas)
+	h.runFor(10 * time.Second)
+	assert.False(t, h.machine.State().IsRestoring())
+	assert.NotEmpty(t, h.getVersion().Replicas)
+}
+
+func TestRecoveryDoesNotWaitForAChunkThatNoWorkerHas(t *testing.T) {
+	h, _ := startRecoveryOfChunk(t)
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.runFor(12 * time.Second)
+	assert.False(t, h.machine.State().IsRestoring())
 }

@@ -38,7 +38,7 @@ func (l *leader) finishWitnessCheck(now time.Duration) {
 	isAhead := func(witness string) bool { return t.checked[witness] > l.state.Number() }
 	// A faulty gateway can use up only one epoch in each retention, and a minority of the workers none.
 	hasGatewayWitness := isAhead(gatewayWitness) && !l.state.IsFormerHistoryRetained(l.core.getExpiredNumber(now))
-	if !l.fence.hasConflict && (hasGatewayWitness || 2*countNames(l.getRoster(), isAhead) > len(l.getRoster())) {
+	if !l.fence.hasConflict && !l.isArchiveRolledBack() && (hasGatewayWitness || 2*countNames(l.getRoster(), isAhead) > len(l.getRoster())) {
 		l.fence.hasConflict = true
 		if l.core.config.OnLostCommits != nil {
 			l.core.config.OnLostCommits()

@@ -164,6 +164,9 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
 	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
+	if !c.state.IsRestoring() {
+		heartbeat.ArchivedSequence = c.state.ArchivedSequence()
+	}
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {

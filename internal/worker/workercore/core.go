@@ -80,8 +80,10 @@ type Core struct {
 	clusterID string
 	// highestNumber never decreases, even across sessions.
 	highestNumber uint64
-	stream        streamState
-	session       sessionState
+	// archivedSequence is that of pb.WorkerReport.
+	archivedSequence uint64
+	stream           streamState
+	session          sessionState
 	// registerAt is when the next session starts, or Never.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.

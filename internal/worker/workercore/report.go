@@ -108,16 +108,17 @@ func (c *Core) sendReport(now time.Duration) {
 	c.updateBusyTime(now)
 	c.session.sequence++
 	report := &pb.WorkerReport{
-		Session:         c.session.id,
-		Incarnation:     c.session.incarnation,
-		Sequence:        c.session.sequence,
-		Applied:         c.session.applied,
-		ReceivedBytes:   c.session.receivedBytes,
-		BusyNanoseconds: int64(c.session.busyTime),
-		Leaving:         c.leaving,
-		DiskError:       c.diskError,
-		PeerFaults:      c.listPeerFaults(now),
-		SuspectObjects:  c.reporter.listSuspectObjects(now),
+		Session:          c.session.id,
+		Incarnation:      c.session.incarnation,
+		Sequence:         c.session.sequence,
+		Applied:          c.session.applied,
+		ReceivedBytes:    c.session.receivedBytes,
+		BusyNanoseconds:  int64(c.session.busyTime),
+		ArchivedSequence: c.archivedSequence,
+		Leaving:          c.leaving,
+		DiskError:        c.diskError,
+		PeerFaults:       c.listPeerFaults(now),
+		SuspectObjects:   c.reporter.listSuspectObjects(now),
 	}
 	if c.session.incarnation == 0 {
 		report.Spec = c.spec

@@ -1,6 +1,7 @@
 package workercore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -106,7 +107,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
-	c.clusterID, c.highestNumber = clusterID, 0
+	c.clusterID, c.highestNumber, c.archivedSequence = clusterID, 0, 0
 	c.hasCommittedSettings, c.revokedNodes = false, nil
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)
@@ -125,6 +126,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 		return err
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
+	c.archivedSequence = cmp.Or(heartbeat.ArchivedSequence, c.archivedSequence)
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
 		c.setApplied(heartbeat.Number, now)

@@ -1792,9 +1792,11 @@ type CatalogHeader struct {
 	HeldSince                uint64   `protobuf:"varint,9,opt,name=held_since,json=heldSince,proto3" json:"held_since,omitempty"`
 	RevokedNodes             []string `protobuf:"bytes,10,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	// The workers that an administrator has drained, oldest first.
-	DrainedWorkers []string         `protobuf:"bytes,11,rep,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
-	Roster         *Roster          `protobuf:"bytes,150,opt,name=roster,proto3" json:"roster,omitempty"`
-	Archive        *ArchiveLocation `protobuf:"bytes,12,opt,name=archive,proto3" json:"archive,omitempty"`
+	DrainedWorkers []string `protobuf:"bytes,11,rep,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
+	Roster         *Roster  `protobuf:"bytes,150,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The sequence from which the epoch began, unless it began from a backup.
+	RecoveredSequence uint64           `protobuf:"varint,151,opt,name=recovered_sequence,json=recoveredSequence,proto3" json:"recovered_sequence,omitempty"`
+	Archive           *ArchiveLocation `protobuf:"bytes,12,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The first number of the current epoch, or zero.
 	EpochStart    uint64         `protobuf:"varint,13,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
 	LostHistories []*LostHistory `protobuf:"bytes,14,rep,name=lost_histories,json=lostHistories,proto3" json:"lost_histories,omitempty"`
@@ -1914,6 +1916,13 @@ func (x *CatalogHeader) GetRoster() *Roster {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *CatalogHeader) GetRecoveredSequence() uint64 {
+	if x != nil {
+		return x.RecoveredSequence
+	}
+	return 0
 }
 
 func (x *CatalogHeader) GetArchive() *ArchiveLocation {
@@ -3146,7 +3155,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11collected_uploads\x18\n" +
 	" \x01(\fH\x00R\x10collectedUploads\x12%\n" +
 	"\rfrozen_hashes\x18\v \x01(\fH\x00R\ffrozenHashesB\b\n" +
-	"\x06record\"\x80\x05\n" +
+	"\x06record\"\xb0\x05\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3164,7 +3173,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0fdrained_workers\x18\v \x03(\tR\x0edrainedWorkers\x12.\n" +
-	"\x06roster\x18\x96\x01 \x01(\v2\x15.chunksched.v1.RosterR\x06roster\x128\n" +
+	"\x06roster\x18\x96\x01 \x01(\v2\x15.chunksched.v1.RosterR\x06roster\x12.\n" +
+	"\x12recovered_sequence\x18\x97\x01 \x01(\x04R\x11recoveredSequence\x128\n" +
 	"\aarchive\x18\f \x01(\v2\x1e.chunksched.v1.ArchiveLocationR\aarchive\x12\x1f\n" +
 	"\vepoch_start\x18\r \x01(\x04R\n" +
 	"epochStart\x12A\n" +

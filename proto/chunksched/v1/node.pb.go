@@ -350,6 +350,8 @@ type Heartbeat struct {
 	AcknowledgedSequence uint64 `protobuf:"varint,2,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// A new leader asks for a report without delay.
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
+	// The catalog sequence that the archive has reached. Zero during a recovery.
+	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// For workers of 43b8777: a recovery is in progress, so gateways get no heartbeats.
 	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Gateways only: as in Barrier. A gateway probes those that it has not tried recently.
@@ -409,6 +411,13 @@ func (x *Heartbeat) GetReportNow() bool {
 		return x.ReportNow
 	}
 	return false
+}
+
+func (x *Heartbeat) GetArchivedSequence() uint64 {
+	if x != nil {
+		return x.ArchivedSequence
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetRestoring() bool {
@@ -1098,6 +1107,8 @@ type WorkerReport struct {
 	// Increases with every report of a session.
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Applied  uint64 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The last nonzero one of a Heartbeat. It shows a recovery that the archive was rolled back.
+	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// Set while incarnation is zero.
 	Spec *WorkerSpec `protobuf:"bytes,7,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Complete copies whose entry is ASSIGNED or CANCELLING.
@@ -1201,6 +1212,13 @@ func (x *WorkerReport) GetSequence() uint64 {
 func (x *WorkerReport) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *WorkerReport) GetArchivedSequence() uint64 {
+	if x != nil {
+		return x.ArchivedSequence
 	}
 	return 0
 }
@@ -2065,6 +2083,8 @@ type GatewayReport struct {
 	Applied  uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The gateway is starting or stale, and asks for a barrier without delay.
 	BarrierRequested bool `protobuf:"varint,4,opt,name=barrier_requested,json=barrierRequested,proto3" json:"barrier_requested,omitempty"`
+	// As in WorkerReport.
+	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// The most read versions. Set, with the window, about every second heartbeat.
 	HotVersions []*VersionReads      `protobuf:"bytes,5,rep,name=hot_versions,json=hotVersions,proto3" json:"hot_versions,omitempty"`
 	HotWindow   *durationpb.Duration `protobuf:"bytes,6,opt,name=hot_window,json=hotWindow,proto3" json:"hot_window,omitempty"`
@@ -2148,6 +2168,13 @@ func (x *GatewayReport) GetBarrierRequested() bool {
 		return x.BarrierRequested
 	}
 	return false
+}
+
+func (x *GatewayReport) GetArchivedSequence() uint64 {
+	if x != nil {
+		return x.ArchivedSequence
+	}
+	return 0
 }
 
 func (x *GatewayReport) GetHotVersions() []*VersionReads {
@@ -3531,12 +3558,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xf7\x01\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xa5\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
-	"report_now\x18\x03 \x01(\bR\treportNow\x12\x1c\n" +
+	"report_now\x18\x03 \x01(\bR\treportNow\x12,\n" +
+	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12\x1c\n" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12)\n" +
 	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12/\n" +
 	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReadsJ\x04\b\x1f\x10 \"\x7f\n" +
@@ -3594,14 +3622,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\x82\x06\n" +
+	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\xb0\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12-\n" +
+	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12,\n" +
+	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12-\n" +
 	"\x04spec\x18\a \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\x12\x1a\n" +
 	"\bcomplete\x18\b \x03(\x04R\bcomplete\x12\x16\n" +
 	"\x06absent\x18\t \x03(\x04R\x06absent\x124\n" +
@@ -3667,12 +3696,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\x9d\x06\n" +
+	"\x06update\"\xcb\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12+\n" +
-	"\x11barrier_requested\x18\x04 \x01(\bR\x10barrierRequested\x12>\n" +
+	"\x11barrier_requested\x18\x04 \x01(\bR\x10barrierRequested\x12,\n" +
+	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12>\n" +
 	"\fhot_versions\x18\x05 \x03(\v2\x1b.chunksched.v1.VersionReadsR\vhotVersions\x128\n" +
 	"\n" +
 	"hot_window\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\thotWindow\x12/\n" +
