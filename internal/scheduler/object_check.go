@@ -169,7 +169,7 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 	spec, hash := check.Spec, sha256.New()
 	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
 	// Workers have validated bytes with this hash against a known root and format.
-	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified && !check.ValidatesFormat
+	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified
 	outputs := []io.Writer{hash, tree}
 	object.Progress = progress
 	if !isDescribed {
@@ -192,7 +192,7 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 		return nil
 	}
 	result, err := validator.Finish(object)
-	report.Root, report.Format, report.FormatValidated = root[:], result.Format, true
+	report.Root, report.Format = root[:], result.Format
 	if err == nil && check.NeedsRows && result.IsEmpty && result.Format != format.Opaque {
 		return fmt.Errorf("%w: it has no rows; to publish an empty chunk, set AllowEmpty (--allow-empty)", errOtherContents)
 	}

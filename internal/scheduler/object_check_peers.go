@@ -37,7 +37,7 @@ func (s *server) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Objec
 		return s.checkObject(s.ctx, check)
 	}
 	request := &pb.HashObjectRequest{
-		Object: check.Spec, KeyField: check.KeyField, ValidatesFormat: check.ValidatesFormat, NeedsRows: check.NeedsRows, Published: check.IsPublished,
+		Object: check.Spec, KeyField: check.KeyField, NeedsRows: check.NeedsRows, Published: check.IsPublished,
 	}
 	names, addresses := slices.Sorted(slices.Values(s.memberNames)), s.node.GetAdvertisedAddresses()
 	delay := minCheckHedgeDelay + time.Duration(check.Spec.GetSize()/expectedCheckBytesPerSecond)*time.Second
@@ -77,7 +77,7 @@ func (s peerService) HashObject(ctx context.Context, request *pb.HashObjectReque
 	report := &pb.ObjectReport{}
 	err := s.readObject(ctx, schedulercore.ObjectCheck{
 		StoredChunk:   schedulercore.StoredChunk{Spec: request.GetObject(), KeyField: request.GetKeyField()},
-		ReadsContents: true, ValidatesFormat: request.GetValidatesFormat(), NeedsRows: request.GetNeedsRows(), IsPublished: request.GetPublished(),
+		ReadsContents: true, NeedsRows: request.GetNeedsRows(), IsPublished: request.GetPublished(),
 	}, report)
 	if err != nil && isContentsError(err) {
 		return &pb.ObjectReport{State: catalog.ObjectWrong, Error: err.Error(), ContentsWrong: true}, nil

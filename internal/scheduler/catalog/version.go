@@ -31,12 +31,11 @@ func (p Phase) String() string {
 
 // Short names of the object states; see pb.ObjectState.
 const (
-	ObjectVerified    = pb.ObjectState_OBJECT_STATE_UNSPECIFIED
-	ObjectUnchecked   = pb.ObjectState_OBJECT_STATE_UNCHECKED
-	ObjectPresent     = pb.ObjectState_OBJECT_STATE_PRESENT
-	ObjectWrong       = pb.ObjectState_OBJECT_STATE_WRONG
-	ObjectAdopted     = pb.ObjectState_OBJECT_STATE_ADOPTED
-	ObjectUnvalidated = pb.ObjectState_OBJECT_STATE_UNVALIDATED
+	ObjectVerified  = pb.ObjectState_OBJECT_STATE_UNSPECIFIED
+	ObjectUnchecked = pb.ObjectState_OBJECT_STATE_UNCHECKED
+	ObjectPresent   = pb.ObjectState_OBJECT_STATE_PRESENT
+	ObjectWrong     = pb.ObjectState_OBJECT_STATE_WRONG
+	ObjectAdopted   = pb.ObjectState_OBJECT_STATE_ADOPTED
 )
 
 const (

@@ -47,8 +47,10 @@ func (s *State) wasObjectVerified(version *Version) bool {
 // needsObjectRead reports whether only a worker's download can show that the object exists.
 // A copy with the same bytes does not show it, and may have become a former version after requireObjectCheck.
 func (s *State) needsObjectRead(version *Version) bool {
+	// A revert inherits its root.
+	wasHashed := version.RootSource == pb.RootSource_ROOT_SOURCE_ORIGIN && !version.HasPublishedBytes()
 	return version.Phase == catalog.Pending && !version.Change.IsDecided() && version.Object == catalog.ObjectVerified &&
-		!version.hasSchedulerCheck && !s.wasObjectVerified(version)
+		!version.hasSchedulerCheck && !wasHashed && !s.wasObjectVerified(version)
 }
 
 func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
@@ -65,7 +67,7 @@ func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
 
 // NeedsObjectHash reports whether a scheduler's check must cover the object's bytes, and not only its size.
 func (s *State) NeedsObjectHash(version *Version) bool {
-	return version.Object == catalog.ObjectUnvalidated || version.Object == catalog.ObjectUnchecked && !s.wasObjectVerified(version)
+	return version.Object == catalog.ObjectUnchecked && !s.wasObjectVerified(version)
 }
 
 func (s *State) wasObjectFoundWrong(version *Version) bool {

@@ -45,8 +45,8 @@ type ObjectCheck struct {
 	// ComparesSchema, without ReadsContents, requires the schema of one of SchemaReferences.
 	ComparesSchema   bool
 	SchemaReferences []*pb.ChunkSpec
-	// ValidatesFormat requests every check that a worker makes. NeedsRows is as in its order.
-	ValidatesFormat, NeedsRows bool
+	// NeedsRows is as in pb.DownloadOrder.
+	NeedsRows bool
 	// IsBackground means that the version is visible, so that no change waits for the check.
 	IsBackground bool
 	// IsAwaited exempts a background check from the bandwidth limit, because a caller waits for it.

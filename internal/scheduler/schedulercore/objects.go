@@ -236,8 +236,6 @@ func (l *leader) addObjectResult(step *planner.Step, version *placement.Version,
 	case !version.IsLive() || result == version.Object || result == catalog.ObjectUnchecked:
 	case result == catalog.ObjectPresent && (!version.AwaitsObjectCheck() || l.state.NeedsObjectHash(version)):
 		// Another scheduler has already checked the contents, or the size is not enough.
-	case result == catalog.ObjectVerified && version.Object == catalog.ObjectUnvalidated && !report.GetFormatValidated():
-		// The check began before an outdated worker confirmed the version.
 	case result == catalog.ObjectWrong && version.Phase == catalog.Pending && !version.Change.IsDecided():
 		message := fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, report.GetError())
 		step.Add(&pb.Operation{Kind: placement.OpFailChange, Change: version.Change.ID, Message: message})
@@ -275,8 +273,8 @@ func (l *leader) startObjectChecks() {
 			running.counts[kind]++
 			check := ObjectCheck{
 				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, DetectsFormat: task.version.NeedsRoot(),
-				IsBackground:    task.version.Phase == catalog.Visible,
-				ValidatesFormat: task.version.Object == catalog.ObjectUnvalidated, NeedsRows: task.version.NeedsRows(), IsAwaited: task.isAwaited,
+				IsBackground: task.version.Phase == catalog.Visible,
+				NeedsRows:    task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			}
 			if version := task.version; version.AwaitsSchemaCheck() {

@@ -61,7 +61,7 @@ func (h *harness) answerCheck(result pb.ObjectState, message string) schedulerco
 	check := h.checks[0]
 	h.checks = nil
 	h.core.ObjectChecked(&pb.ObjectReport{Version: check.Version, State: result, Error: message, Root: trueRoot, Format: jsonLines,
-		ContentsWrong: message == wrongHashMessage, FormatValidated: check.ValidatesFormat}, h.now)
+		ContentsWrong: message == wrongHashMessage}, h.now)
 	h.runFor(200 * time.Millisecond)
 	return check
 }

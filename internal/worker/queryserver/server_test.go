@@ -129,7 +129,7 @@ func TestErrorStatuses(t *testing.T) {
 
 func TestCorruptionFailsOrAbortsResponse(t *testing.T) {
 	object, reports := generateRows(0, 5000), make(chan uint64, 2)
-	f := newFixture(t, queryserver.Config{OnCorrupt: func(version uint64, _ error) { reports <- version }}, object, object)
+	f := newFixture(t, queryserver.Config{OnCorrupt: func(version uint64, _ error) { reports <- version }}, generateRows(0, 4000), object)
 	f.damageByte(t, 1, 10)
 	response := f.sendRequest(http.MethodGet, "1", "", "Range", "bytes=0-99")
 	assert.Equal(t, workerapi.StatusCorrupt, response.Code)

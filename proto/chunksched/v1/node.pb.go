@@ -7,12 +7,13 @@
 package chunkschedv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 )
 
 const (
@@ -2998,8 +2999,6 @@ type ObjectReport struct {
 	// With WRONG: the whole object was read. Otherwise the origin has refused it, which
 	// may be temporary.
 	ContentsWrong bool `protobuf:"varint,6,opt,name=contents_wrong,json=contentsWrong,proto3" json:"contents_wrong,omitempty"`
-	// The check has included those that a worker makes of the format.
-	FormatValidated bool `protobuf:"varint,10,opt,name=format_validated,json=formatValidated,proto3" json:"format_validated,omitempty"`
 	// The object seems to be missing, but no other object shows that its origin works.
 	Inconclusive bool `protobuf:"varint,20,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
 	// Set if a requested comparison of schemas has succeeded.
@@ -3076,13 +3075,6 @@ func (x *ObjectReport) GetFormat() ChunkFormat {
 func (x *ObjectReport) GetContentsWrong() bool {
 	if x != nil {
 		return x.ContentsWrong
-	}
-	return false
-}
-
-func (x *ObjectReport) GetFormatValidated() bool {
-	if x != nil {
-		return x.FormatValidated
 	}
 	return false
 }
@@ -3364,14 +3356,13 @@ func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
 
 // The fields are those of the leader's own check.
 type HashObjectRequest struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Object          *ChunkSpec             `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	KeyField        string                 `protobuf:"bytes,2,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
-	ValidatesFormat bool                   `protobuf:"varint,3,opt,name=validates_format,json=validatesFormat,proto3" json:"validates_format,omitempty"`
-	NeedsRows       bool                   `protobuf:"varint,4,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
-	Published       bool                   `protobuf:"varint,5,opt,name=published,proto3" json:"published,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        *ChunkSpec             `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	KeyField      string                 `protobuf:"bytes,2,opt,name=key_field,json=keyField,proto3" json:"key_field,omitempty"`
+	NeedsRows     bool                   `protobuf:"varint,4,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	Published     bool                   `protobuf:"varint,5,opt,name=published,proto3" json:"published,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HashObjectRequest) Reset() {
@@ -3416,13 +3407,6 @@ func (x *HashObjectRequest) GetKeyField() string {
 		return x.KeyField
 	}
 	return ""
-}
-
-func (x *HashObjectRequest) GetValidatesFormat() bool {
-	if x != nil {
-		return x.ValidatesFormat
-	}
-	return false
 }
 
 func (x *HashObjectRequest) GetNeedsRows() bool {
@@ -3787,18 +3771,17 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
-	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xf4\x02\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xcf\x02\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x122\n" +
 	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12%\n" +
-	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12)\n" +
-	"\x10format_validated\x18\n" +
-	" \x01(\bR\x0fformatValidated\x12\"\n" +
+	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12\"\n" +
 	"\finconclusive\x18\x14 \x01(\bR\finconclusive\x12D\n" +
-	"\x0faccepted_schema\x18\x15 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x0eacceptedSchema\"\xba\x04\n" +
+	"\x0faccepted_schema\x18\x15 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x0eacceptedSchemaJ\x04\b\n" +
+	"\x10\v\"\xba\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -3822,14 +3805,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\varchive_url\x18\x8c\x01 \x01(\tH\x00R\n" +
 	"archiveUrl\x88\x01\x01B\x0e\n" +
 	"\f_archive_url\"\x15\n" +
-	"\x13ProbeOriginResponse\"\xca\x01\n" +
+	"\x13ProbeOriginResponse\"\xa5\x01\n" +
 	"\x11HashObjectRequest\x120\n" +
 	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12\x1b\n" +
-	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12)\n" +
-	"\x10validates_format\x18\x03 \x01(\bR\x0fvalidatesFormat\x12\x1d\n" +
+	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\x04 \x01(\bR\tneedsRows\x12\x1c\n" +
-	"\tpublished\x18\x05 \x01(\bR\tpublished\"y\n" +
+	"\tpublished\x18\x05 \x01(\bR\tpublishedJ\x04\b\x03\x10\x04\"y\n" +
 	"\x14InspectWorkerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +

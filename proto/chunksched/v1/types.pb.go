@@ -7,11 +7,12 @@
 package chunkschedv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -94,9 +95,6 @@ const (
 	// A worker may have adopted its copy, so the version cannot become visible before
 	// the object is PRESENT.
 	ObjectState_OBJECT_STATE_ADOPTED ObjectState = 4
-	// As UNCHECKED, and the check must cover the format too, because the first holder's
-	// release lacks a check of this one.
-	ObjectState_OBJECT_STATE_UNVALIDATED ObjectState = 5
 )
 
 // Enum value maps for ObjectState.
@@ -107,7 +105,6 @@ var (
 		2: "OBJECT_STATE_PRESENT",
 		3: "OBJECT_STATE_WRONG",
 		4: "OBJECT_STATE_ADOPTED",
-		5: "OBJECT_STATE_UNVALIDATED",
 	}
 	ObjectState_value = map[string]int32{
 		"OBJECT_STATE_UNSPECIFIED": 0,
@@ -115,7 +112,6 @@ var (
 		"OBJECT_STATE_PRESENT":     2,
 		"OBJECT_STATE_WRONG":       3,
 		"OBJECT_STATE_ADOPTED":     4,
-		"OBJECT_STATE_UNVALIDATED": 5,
 	}
 )
 
@@ -2025,14 +2021,13 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
 	"\x13CHUNK_FORMAT_OPAQUE\x10\x02\x12\x18\n" +
-	"\x14CHUNK_FORMAT_PARQUET\x10\x03*\xb1\x01\n" +
+	"\x14CHUNK_FORMAT_PARQUET\x10\x03*\x99\x01\n" +
 	"\vObjectState\x12\x1c\n" +
 	"\x18OBJECT_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OBJECT_STATE_UNCHECKED\x10\x01\x12\x18\n" +
 	"\x14OBJECT_STATE_PRESENT\x10\x02\x12\x16\n" +
 	"\x12OBJECT_STATE_WRONG\x10\x03\x12\x18\n" +
-	"\x14OBJECT_STATE_ADOPTED\x10\x04\x12\x1c\n" +
-	"\x18OBJECT_STATE_UNVALIDATED\x10\x05*\x9d\x01\n" +
+	"\x14OBJECT_STATE_ADOPTED\x10\x04\"\x04\b\x05\x10\x05*\x9d\x01\n" +
 	"\x0eTransferSource\x12\x1f\n" +
 	"\x1bTRANSFER_SOURCE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16TRANSFER_SOURCE_ORIGIN\x10\x01\x12\x18\n" +
