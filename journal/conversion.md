@@ -23,6 +23,7 @@ An upgraded follower votes and replays, serves nothing, and compares a digest of
 
 | old state | decision | rejected |
 | --- | --- | --- |
+| chain of pending changes | one change with a new ID | the ID of its last member, as first built: that author's revert would have undone the other members too |
 | held change | fails | publishing it, which could undo an acknowledged cancellation that a restore lost |
 | publication stopped for lost commits | refused, with the remedy | a recovery, which would accept the loss that the administrator had not decided on |
 | restore in progress | continues as a recovery's rebuild; the vote on lost revocations is gone, so a warning is logged | refusing, since the directory would not open |
