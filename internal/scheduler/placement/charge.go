@@ -1,8 +1,12 @@
 package placement
 
 import (
-	"crypto/sha256"
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
+
+	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -43,13 +47,6 @@ func (w *Worker) GetCharge(version *Version) int64 {
 	return nodeprotocol.GetCopyCharge(w.Spec, version.Size)
 }
 
-type contentKey struct {
-	digest [sha256.Size]byte
-	size   int64
-}
-
-func (v *Version) getContentKey() contentKey { return contentKey{v.SHA256, v.Size} }
-
 // sharedContents exists only for bytes that have had two versions at once.
 type sharedContents struct {
 	versionCount int
@@ -59,18 +56,39 @@ type sharedContents struct {
 
 // contentIndex holds the first version of each distinct contents, until all with those bytes
 // are removed. It lacks the versions without a dataset, whose hash is unknown.
-type contentIndex map[contentKey]*Version
+type contentIndex struct{ entries *btree.BTreeG[contentEntry] }
+
+// contentEntry has the first bytes of the hash, so that a search rarely reads a version.
+type contentEntry struct {
+	prefix  uint64
+	version *Version
+}
+
+func newContentEntry(version *Version) contentEntry {
+	return contentEntry{binary.BigEndian.Uint64(version.SHA256[:]), version}
+}
+
+func newContentIndex() contentIndex {
+	isLess := func(a, b contentEntry) bool {
+		if a.prefix != b.prefix {
+			return a.prefix < b.prefix
+		}
+		return cmp.Or(bytes.Compare(a.version.SHA256[:], b.version.SHA256[:]), cmp.Compare(a.version.Size, b.version.Size)) < 0
+	}
+	return contentIndex{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+}
 
 // addVersion takes a version without records.
 func (c contentIndex) addVersion(version *Version) {
 	if version.Dataset == nil {
 		return
 	}
-	first := c[version.getContentKey()]
-	if first == nil {
-		c[version.getContentKey()] = version
+	entry, found := c.entries.Get(newContentEntry(version))
+	if !found {
+		c.entries.Set(newContentEntry(version))
 		return
 	}
+	first := entry.version
 	if first.shared == nil {
 		first.shared = &sharedContents{versionCount: 1, referenceCounts: map[*Worker]int64{}}
 		for _, replica := range first.Replicas {
@@ -86,7 +104,7 @@ func (c contentIndex) removeVersion(version *Version) {
 		version.shared.versionCount--
 	}
 	if version.Dataset != nil && (version.shared == nil || version.shared.versionCount == 0) {
-		delete(c, version.getContentKey())
+		c.entries.Delete(newContentEntry(version))
 	}
 }
 

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +14,13 @@ import (
 func (s *State) CheckInvariants() error {
 	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkChanges(), s.catalog.CheckInvariants())
 }
+
+type contentKey struct {
+	digest [sha256.Size]byte
+	size   int64
+}
+
+func (v *Version) getContentKey() contentKey { return contentKey{v.SHA256, v.Size} }
 
 func (s *State) checkWorkers() error {
 	var totals Usage

@@ -20,7 +20,7 @@ func NewFromCatalog(stored *catalog.Catalog) *State {
 func (s *State) loadCatalog(stored *catalog.Catalog) {
 	*s = State{
 		catalog: stored, number: stored.LastNumber(),
-		suspects: map[*Worker]bool{}, former: newFormerIndex(), contents: contentIndex{}, workersByName: map[string]*Worker{},
+		suspects: map[*Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(), workersByName: map[string]*Worker{},
 	}
 	stored.SetObserver(catalogObserver{State: s})
 	for version := range stored.Versions() {
