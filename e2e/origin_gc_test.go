@@ -118,6 +118,8 @@ func TestOriginGCOnS3(t *testing.T) {
 func TestMissingObjectOfAVisibleChunkIsReported(t *testing.T) {
 	for name, loseChunk := range map[string]func(workspace, *devCluster){
 		"restore after origin gc": func(w workspace, dev *devCluster) {
+			// A new cluster waits that long for a holder of the chunk.
+			w.runCommand("config set repair_delay=10s")
 			w.runCommand("backup cluster.backup")
 			w.putRows(100, 1)
 			waitUntil(w.t, "the first object is deleted", func() bool {

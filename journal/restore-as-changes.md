@@ -20,7 +20,9 @@ Only the last was built. The backup's cluster ID selects the path, and no flag d
 ## Details
 
 - **The base is the snapshot at the start of the command,** so a delayed restore undoes no later change. Only the objects that it must add are checked, which keeps that interval short.
-- **A pending change of those keys refuses the restore.** Cancelling it would end an acknowledged change that nobody named. Every dataset is resolved once before the first is submitted.
+- **A pending change that followed the backup refuses the restore.** Cancelling it would end an acknowledged change that nobody named.
+  The first version checked only the keys that differ, so a pending correction was published after a restore that had exited with 0.
+  Every dataset is resolved once before the first is submitted.
   Datasets are not atomic with each other: a change between the two passes stops the restore half way, and a rerun joins the pending changes.
 - **A dataset that the backup lacks is emptied,** because its deletion could not be reverted.
 - **A missing object leaves its keys as they are** under `--force`. Adding it would fail the whole dataset's change, and removing the current chunk would destroy a good copy.

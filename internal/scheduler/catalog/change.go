@@ -97,6 +97,10 @@ func (c *Change) summarizeVersions() {
 		c.AddedBytes += version.Size
 	}
 	ranges := newKeySet(nil, c.Adds, c.Removes)
+	if c.isUnchanged() {
+		// Its stamps are its only effect.
+		ranges = c.requestedKeys.subtractSet(c.unstampedKeys)
+	}
 	for group := range slices.Chunk(ranges, max((len(ranges)+maxSummaryRanges-1)/maxSummaryRanges, 1)) {
 		c.summary = append(c.summary, keyRange{group[0].start, group[len(group)-1].end})
 	}

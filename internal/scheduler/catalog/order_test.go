@@ -87,6 +87,8 @@ var orderScripts = map[string]string{
 		twin = A@0:10 B@10:20 based -> joined; publish grown; c -> decided`,
 	"supersede": `a = A@0:10 B@10:20 -> pending; c = C@0:10 supersede=a -> pending; c -> joined; publish c
 		c -> unchanged; a -> decided; rest = B@10:20 -> decided; shows C@0:10`,
+	"cancellation by a change that then fails stands": `a = A@0:10 -> pending; c = C@0:10 supersede=a -> pending; fail c
+		a -> decided; c -> decided; again = C@0:10 based -> visible`,
 	"supersede still needs a base": `a = A@0:10 -> visible; b = B@0:10 based -> pending; c = C@0:10 supersede=b -> decided
 		publish b; shows B@0:10`,
 	"supersede of a change that became visible": `a = A@0:10 -> pending; c = C@0:10 based supersede=a; decide a; c -> locked

@@ -231,3 +231,10 @@ func TestRevertKeepsARootUnlessItMayComeFromVotes(t *testing.T) {
 		assert.True(t, restored.HasPublishedBytes())
 	}
 }
+
+func TestUnchangedRequestReportsTheKeysThatItStamped(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	assert.EqualExportedValues(t, []*pb.KeyRange{{Start: 10, End: 1000}}, f.mustSubmit(newDeletion(10, 1000)).GetRanges())
+	assert.Empty(t, f.mustSubmit(newDeletion(10, 1000)).GetRanges())
+}

@@ -77,13 +77,30 @@ func (c *Catalog) ResolveRollbackDataset(rollback Rollback, name string) (*pb.Ca
 }
 
 // ResolveRollback returns the change of one dataset. The resolution is empty if the dataset does not exist or needs none.
-func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64) (Resolution, error) {
+func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64) (resolution Resolution, err error) {
 	dataset := c.Dataset(name)
 	if dataset == nil || dataset.deletedBy != 0 {
 		return Resolution{}, nil
 	}
-	whole := contents{adds: c.ListRestoredVersions(rollback, name)}
-	for _, version := range slices.Concat(whole.adds, listDifferingVersions(dataset, rollback.Backup.Dataset(name))) {
+	request := &pb.ChangeRequest{Dataset: name, AllowEmpty: true, AllowShrink: true, NewObjects: true}
+	r := &resolver{catalog: c, dataset: dataset, request: request, number: number}
+	if restorable := c.listRestorableContents(rollback, dataset); len(restorable.replace) > 0 {
+		if resolution, err = r.resolveEffect(restorable, min(rollback.Base, number), rollback.Author); err != nil {
+			return resolution, err
+		}
+	}
+	// A later change that is still pending would survive the rollback, although its keys do not differ yet.
+	for pending := range iterateOverlapping(&dataset.pendingRanges, allKeys) {
+		if id := pending.change.ID; id != resolution.Change.GetId() && rollback.Backup.findPendingChange(id) == nil {
+			return Resolution{}, r.newPendingConflict(pending)
+		}
+	}
+	return resolution, nil
+}
+
+func (c *Catalog) listRestorableContents(rollback Rollback, dataset *Dataset) contents {
+	whole := contents{adds: c.ListRestoredVersions(rollback, dataset.Name)}
+	for _, version := range slices.Concat(whole.adds, listDifferingVersions(dataset, rollback.Backup.Dataset(dataset.Name))) {
 		whole.replace = append(whole.replace, version.getKeys())
 	}
 	whole.replace = mergeOverlapping(whole.replace)
@@ -93,13 +110,8 @@ func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64)
 			restorable.appendGroup(group)
 		}
 	}
-	if len(restorable.replace) == 0 {
-		return Resolution{}, nil
-	}
 	for index, version := range restorable.adds {
 		restorable.adds[index] = version.buildRestoredVersion(dataset)
 	}
-	request := &pb.ChangeRequest{Dataset: name, AllowEmpty: true, AllowShrink: true, AllowSchemaChange: true, NewObjects: true}
-	r := &resolver{catalog: c, dataset: dataset, request: request, number: number}
-	return r.resolveEffect(restorable, min(rollback.Base, number), rollback.Author)
+	return restorable
 }

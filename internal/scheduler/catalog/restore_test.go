@@ -75,3 +75,15 @@ func TestRollbackKeepsTheKeysOfAMissingObject(t *testing.T) {
 	f.publishRollback(Rollback{Backup: backup, Base: f.number, MissingVersions: map[uint64]bool{missing: true}})
 	assert.Equal(t, "D@0:20 C@20:30", f.describeVisible())
 }
+
+func TestRollbackRefusesAPendingChangeThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.mustSubmit(newAddition(newChunk("A", 0, 10)))
+	rollback := Rollback{Backup: f.copyCatalog(), Base: f.number}
+	_, err := f.ResolveRollback(rollback, datasetName, f.number)
+	require.NoError(t, err)
+	later := f.mustSubmit(newAddition(newChunk("B", 10, 20)))
+	_, err = f.ResolveRollback(rollback, datasetName, f.number)
+	assert.Equal(t, later.GetId(), EncodeRefusal(err).GetConflict().GetChange())
+}
