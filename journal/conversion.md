@@ -27,8 +27,8 @@ An upgraded follower votes and replays, serves nothing, and compares a digest of
 | held change | fails | publishing it, which could undo an acknowledged cancellation that a restore lost |
 | publication stopped for lost commits | refused, with the remedy | a recovery, which would accept the loss that the administrator had not decided on |
 | restore in progress | continues as a recovery's rebuild; the vote on lost revocations is gone, so a warning is logged | refusing, since the directory would not open |
-| recorded deletion | stamped with the conversion's number; its revert needs a base | its own snapshot: a deletion that found no chunk took no number |
-| tombstone | a frozen hash only if its change is in effect | all of them: the rerun of a failed append would be refused |
+| deletion, or removal in the history | stamped with its own snapshot; with the conversion's number if it is pending or altered no chunk | the conversion's number for all, as first built: a review found that each revert of an earlier deletion was then a conflict, and that the reverts of 673dc45 had no record |
+| tombstone | a frozen hash only if its change is in effect or was cancelled | all of them: the rerun of a failed append would be refused |
 | retained version of a dataset re-created below version 3 | opaque, because its key field is unknown | validating it by the new key field, which was row 29 |
 
 ## Cost

@@ -20,6 +20,9 @@ type history struct {
 	details [][]byte
 	// records holds the deletions, tombstones, receipts and uploads.
 	records []*frozenpb.CheckpointRecord
+	// publications has the snapshot of each change that is known to have altered a chunk. Any other took no number.
+	publications  map[uint64]uint64
+	deletedRanges []*pb.DeletedRange
 }
 
 // collectRecord ignores versions, and the staged parts of unacknowledged requests.
@@ -41,7 +44,6 @@ func (h *history) collectRecord(record *frozenpb.CheckpointRecord) {
 func (c *converter) addHistory() {
 	c.addEndedChanges()
 	var frozenHashes, collectedUploads []byte
-	deletedRanges := map[uint64][]*pb.KeyRange{}
 	for _, record := range c.history.records {
 		switch contents := record.GetRecord().(type) {
 		case *frozenpb.CheckpointRecord_Receipt:
@@ -54,24 +56,18 @@ func (c *converter) addHistory() {
 			c.addCatalogRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Upload{Upload: c.convertUpload(contents.Upload)}})
 		case *frozenpb.CheckpointRecord_Tombstone:
 			// A key is a hash, so its kind is unknown. One of another kind matches nothing in either set.
-			if tombstone := contents.Tombstone; c.isInEffect(tombstone.GetChange()) {
+			if tombstone := contents.Tombstone; c.isInEffect(tombstone.GetChange()) || c.isCancelled(tombstone.GetChange()) {
 				frozenHashes = append(frozenHashes, tombstone.GetKey()...)
 			} else if tombstone.GetChange()|tombstone.GetVersion()|tombstone.GetSequence() == 0 && tombstone.GetUnixMicroseconds() == 0 {
 				collectedUploads = append(collectedUploads, tombstone.GetKey()...)
 			}
 		case *frozenpb.CheckpointRecord_Deletion:
-			id := c.getCurrentDataset(contents.Deletion.GetDataset()).GetId()
-			deletedRanges[id] = append(deletedRanges[id], c.listDeletedRanges(contents.Deletion)...)
+			c.collectDeletion(contents.Deletion)
 		}
 	}
 	c.addCatalogRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_FrozenHashes{FrozenHashes: frozenHashes}})
 	c.addCatalogRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_CollectedUploads{CollectedUploads: collectedUploads}})
-	for _, id := range slices.Sorted(maps.Keys(deletedRanges)) {
-		for _, keys := range joinRanges(deletedRanges[id]) {
-			deleted := &pb.DeletedRange{Dataset: id, Start: keys.GetStart(), End: keys.GetEnd(), Stamp: c.number}
-			c.addCatalogRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_DeletedRange{DeletedRange: deleted}})
-		}
-	}
+	c.addDeletedRanges()
 }
 
 // isInEffect reports whether the change, or its last successor, is pending or visible, and its dataset has not been deleted since.
@@ -83,23 +79,18 @@ func (c *converter) isInEffect(id uint64) bool {
 	if outcome.GetState() != frozenpb.ChangeState_CHANGE_STATE_VISIBLE {
 		return c.pending.findChainRoot(id) != 0
 	}
-	dataset := c.getCurrentDataset(outcome.GetDataset())
-	return !dataset.GetDefinition().GetDeleted() && id > dataset.GetPreviousDeletion()
+	return c.isOfCurrentDataset(outcome)
 }
 
-// listDeletedRanges returns nothing for a deletion that is no longer in effect.
-func (c *converter) listDeletedRanges(deletion *frozenpb.DeletionRecord) (ranges []*pb.KeyRange) {
-	isInEffect := c.isInEffect(deletion.GetChange())
-	if dataset := c.getCurrentDataset(deletion.GetDataset()); deletion.GetBeginning() != nil {
-		// It found no chunk, and so made no change.
-		isInEffect = !dataset.GetDefinition().GetDeleted() && deletion.GetBeginning().GetChange() >= dataset.GetPreviousDeletion()
-	}
-	for _, keys := range deletion.GetRanges() {
-		if isInEffect {
-			ranges = append(ranges, &pb.KeyRange{Start: keys.GetStart(), End: keys.GetEnd()})
-		}
-	}
-	return ranges
+// isCancelled reports whether the retry of the change's job must be refused, as after a cancellation by this release.
+func (c *converter) isCancelled(id uint64) bool {
+	outcome := c.history.outcomes[id]
+	return outcome.GetState() == frozenpb.ChangeState_CHANGE_STATE_CANCELLED && c.isOfCurrentDataset(outcome)
+}
+
+func (c *converter) isOfCurrentDataset(outcome *frozenpb.Change) bool {
+	dataset := c.getCurrentDataset(outcome.GetDataset())
+	return !dataset.GetDefinition().GetDeleted() && outcome.GetId() > dataset.GetPreviousDeletion()
 }
 
 func (c *converter) convertUpload(upload *frozenpb.UploadRecord) *pb.CatalogUpload {
@@ -111,6 +102,7 @@ func (c *converter) convertUpload(upload *frozenpb.UploadRecord) *pb.CatalogUplo
 
 func (c *converter) addEndedChanges() {
 	details := map[uint64]*frozenpb.ChangeDetails{}
+	c.history.publications = map[uint64]uint64{}
 	for _, encoded := range c.history.details {
 		decoded := &frozenpb.ChangeDetails{}
 		c.recordError(proto.Unmarshal(encoded, decoded))
@@ -119,7 +111,14 @@ func (c *converter) addEndedChanges() {
 	for _, id := range slices.Sorted(maps.Keys(c.history.outcomes)) {
 		status := copyMessage(c, cmp.Or(details[id].GetStatus(), c.history.outcomes[id]), &pb.Change{})
 		status.Unchanged = details[id] != nil && status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE && status.GetAddedCount()+status.GetRemovedCount() == 0
-		c.addEndedChange(status, c.convertContents(id, details[id].GetContents()))
+		if status.GetAddedCount()+status.GetRemovedCount() > 0 {
+			c.history.publications[id] = status.GetSnapshot()
+		}
+		contents := c.convertContents(id, details[id].GetContents())
+		c.collectRemovals(status, contents)
+		encoded, err := proto.Marshal(contents)
+		c.recordError(err)
+		c.addEndedChange(status, encoded)
 	}
 	for _, change := range c.pending.held {
 		c.addEndedChange(&pb.Change{
@@ -136,8 +135,8 @@ func (c *converter) addEndedChange(status *pb.Change, contents []byte) {
 	c.addCatalogRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_EndedChange{EndedChange: encoded}})
 }
 
-// convertContents turns an encoded frozenpb.ChangeContents into an encoded pb.RevertContents.
-func (c *converter) convertContents(changeID uint64, encoded []byte) []byte {
+// convertContents takes an encoded frozenpb.ChangeContents.
+func (c *converter) convertContents(changeID uint64, encoded []byte) *pb.RevertContents {
 	stored, contents := &frozenpb.ChangeContents{}, &pb.RevertContents{}
 	c.recordError(proto.Unmarshal(encoded, stored))
 	for _, added := range stored.GetAdded() {
@@ -151,7 +150,5 @@ func (c *converter) convertContents(changeID uint64, encoded []byte) []byte {
 		}
 		contents.Removed = append(contents.Removed, version)
 	}
-	encoded, err := proto.Marshal(contents)
-	c.recordError(err)
-	return encoded
+	return contents
 }

@@ -113,10 +113,11 @@ func TestRerunsOfEarlierJobsUndoNothing(t *testing.T) {
 		c.publishRequest(formatAddition(0, 10, 2))
 		corrected := c.state.Number()
 		c.publishRequest(formatAddition(10, 20, 3))
-		// Below command version 3, a command without records_deletions leaves only a hash.
+		// Below command version 3, a command without records_deletions leaves no DeletionRecord.
 		c.publishRequest("replace {start: 10 end: 20}")
 		c.submitRequest("force: true replace {start: 30 end: 40}")
 		c.applyCommand("cancel_change {id: %d}", c.submitRequest(formatAddition(20, 30, 4)).ID)
+		c.applyOperation("FAIL_CHANGE change: %d", c.submitRequest(formatAddition(40, 50, 8)).ID)
 		state := convertCopy(t, c.Machine)
 
 		assertConflict(t, state, true, formatAddition(0, 10, 1), 0)
@@ -124,9 +125,10 @@ func TestRerunsOfEarlierJobsUndoNothing(t *testing.T) {
 		assertConflict(t, state, false, formatAddition(0, 10, 5), corrected)
 		assertConflict(t, state, false, formatAddition(0, 10, 2), 0)
 		assertConflict(t, state, true, formatAddition(10, 20, 3), 0)
-		assertConflict(t, state, commandVersion == 3, formatAddition(10, 20, 6), 0)
+		assertConflict(t, state, commandVersion >= 2, formatAddition(10, 20, 6), 0)
 		assertConflict(t, state, false, formatAddition(10, 20, 3), state.Number())
-		assertConflict(t, state, false, formatAddition(20, 30, 4), 0)
+		assertConflict(t, state, true, formatAddition(20, 30, 4), 0)
+		assertConflict(t, state, false, formatAddition(40, 50, 8), 0)
 		assertConflict(t, state, commandVersion == 3, formatAddition(30, 40, 7), 0)
 		repeated, err := resolveRequest(t, state, `%s idempotency_key: "job"`, formatAddition(0, 10, 1))
 		require.NoError(t, err)
@@ -136,14 +138,21 @@ func TestRerunsOfEarlierJobsUndoNothing(t *testing.T) {
 	}
 }
 
-func TestDeletionOfAnEarlierReleaseCanBeReverted(t *testing.T) {
+func TestDeletionKeepsItsOwnSnapshotAsItsStamp(t *testing.T) {
 	c := newEarlierCluster(t, 3)
 	c.publishRequest(formatAddition(0, 10, 1))
-	c.publishRequest("replace {start: 0 end: 10}")
+	c.publishRequest("replace {start: 0 end: 100}")
+	firstDeletion := c.state.Number()
+	c.publishRequest(formatAddition(40, 50, 2))
+	c.publishRequest("replace {start: 30 end: 60}")
 	state := convertCopy(t, c.Machine)
-	revert, err := resolveRequest(t, state, "revert_change: 2 based_on: %d", state.Number())
+	revert, err := resolveRequest(t, state, "revert_change: 2")
 	require.NoError(t, err)
 	assert.EqualValues(t, 1, revert.GetAddedCount())
+	for start := 0; start <= 100; start += 10 {
+		assertConflict(t, state, start < 100, formatAddition(start, start+10, 3), firstDeletion-1)
+		assertConflict(t, state, start >= 30 && start < 60, formatAddition(start, start+10, 3), firstDeletion)
+	}
 }
 
 func TestChainBecomesOneChangeWhoseIDsShareItsOutcome(t *testing.T) {
