@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -244,12 +245,21 @@ func (p *publisher) proposeEntries(leader *schedulerProcess, entries []*logEntry
 func (p *publisher) finishCall(outcomes map[*trackedChange]catalog.Outcome) {
 	var stale []*trackedChange
 	for _, change := range p.call.changes {
-		if refusal, isRefusal := errors.AsType[*catalog.Error](outcomes[change].Err); isRefusal && refusal.Code == catalog.Stale {
+		refusal, isRefusal := errors.AsType[*catalog.Error](outcomes[change].Err)
+		switch {
+		case isRefusal && refusal.Code == catalog.Stale:
 			stale = append(stale, change)
-		} else {
+		case isRefusal && !change.isAcknowledged && isRecoveryNumber(refusal.Conflict.GetSnapshot()):
+			// A recovery stamps a change anew if the archive has only its decision, so the job starts again.
+			stale, change.base = append(stale, change), 0
+		default:
 			p.acknowledgeChange(change, outcomes[change])
 		}
 	}
 	p.call, p.queued = nil, append(stale, p.queued...)
 	p.submitQueued()
+}
+
+func isRecoveryNumber(number uint64) bool {
+	return number > 0 && nodeprotocol.GetEpoch(number-1) < nodeprotocol.GetEpoch(number)
 }

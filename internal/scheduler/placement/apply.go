@@ -47,8 +47,10 @@ func (s *State) Apply(term uint64, command *pb.Command) *Result {
 	s.term = term
 	result := s.beginTransaction()
 	s.transaction.unixMilliseconds = command.GetUnixMilliseconds()
-	s.raiseArchivedSequence(command.GetArchivedSequence())
-	result.Err = s.dispatchCommand(command)
+	if result.Err = s.checkFence(command.GetCycle()); result.Err == nil {
+		s.raiseArchivedSequence(command.GetArchivedSequence())
+		result.Err = s.dispatchCommand(command)
+	}
 	s.commitTransaction()
 	return result
 }
@@ -62,7 +64,8 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 	}
 	switch command := command.GetCommand().(type) {
 	case *pb.Command_Cycle:
-		return s.applyCycle(command.Cycle)
+		s.applyCycle(command.Cycle)
+		return nil
 	case *pb.Command_Barrier:
 		s.applyBarrier(command.Barrier)
 		return nil

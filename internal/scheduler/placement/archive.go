@@ -17,9 +17,9 @@ func (s *State) UnarchivedRecords() []*pb.CatalogRecord { return slices.Clip(s.u
 // HasDecidedChanges reports whether a change is decided and not yet visible.
 func (s *State) HasDecidedChanges() bool { return s.decidedChanges.Len() > 0 }
 
-// HasUnroutedDataset reports whether a command with archivedSequence would add a dataset to the snapshot.
-func (s *State) HasUnroutedDataset(archivedSequence uint64) bool {
-	return slices.ContainsFunc(s.listRecordsUpTo(archivedSequence), func(record *pb.CatalogRecord) bool { return record.GetEffect().GetCreateDataset() != nil })
+// HasUnroutedRecords reports whether a command with archivedSequence would change the snapshot.
+func (s *State) HasUnroutedRecords(archivedSequence uint64) bool {
+	return s.releasesSettings(archivedSequence) || slices.ContainsFunc(s.listRecordsUpTo(archivedSequence), func(record *pb.CatalogRecord) bool { return record.GetEffect().GetCreateDataset() != nil })
 }
 
 func (s *State) listRecordsUpTo(sequence uint64) []*pb.CatalogRecord {
@@ -28,6 +28,10 @@ func (s *State) listRecordsUpTo(sequence uint64) []*pb.CatalogRecord {
 }
 
 func (s *State) raiseArchivedSequence(sequence uint64) {
+	if s.releasesSettings(sequence) {
+		s.routedSettings = s.Settings()
+		s.touchSettings()
+	}
 	archived := s.listRecordsUpTo(sequence)
 	if s.unarchived = s.unarchived[len(archived):]; len(s.unarchived) == 0 {
 		s.unarchived = nil // The array still refers to the archived records.
@@ -39,4 +43,23 @@ func (s *State) raiseArchivedSequence(sequence uint64) {
 			}
 		}
 	}
+}
+
+// updateRoutedSettings keeps a higher grace window or query duration from the gateways until it is
+// archived. A recovery would otherwise end a retention that their queries still rely on.
+func (s *State) updateRoutedSettings() {
+	const heartbeatsPerGraceWindow = 3
+	routed := s.Settings()
+	if s.number > 0 {
+		routed.GraceWindow = min(routed.GraceWindow, s.routedSettings.GraceWindow)
+		routed.MaxQueryDuration = min(routed.MaxQueryDuration, s.routedSettings.MaxQueryDuration)
+		routed.HeartbeatInterval = min(routed.HeartbeatInterval, routed.GraceWindow/heartbeatsPerGraceWindow)
+	}
+	s.routedSettings = routed
+}
+
+// releasesSettings reports whether gateways lack a setting, and every update of the settings is up to archivedSequence.
+func (s *State) releasesSettings(archivedSequence uint64) bool {
+	isUpdate := func(record *pb.CatalogRecord) bool { return record.GetEffect().GetUpdateSettings() != nil }
+	return s.routedSettings != s.Settings() && !slices.ContainsFunc(s.unarchived[len(s.listRecordsUpTo(archivedSequence)):], isUpdate)
 }

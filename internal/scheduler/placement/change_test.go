@@ -83,7 +83,7 @@ func TestDatasetIsRoutedOnceItsCreationIsArchived(t *testing.T) {
 	f.IsArchiveDown = true
 	f.CreateDataset(&pb.Dataset{Name: "blocks"})
 	assert.NotContains(t, routedNames, "blocks")
-	require.True(t, f.HasUnroutedDataset(f.Catalog().Sequence()))
+	require.True(t, f.HasUnroutedRecords(f.Catalog().Sequence()))
 	f.MustRun(&pb.Command{ArchivedSequence: f.Catalog().Sequence()})
 	assert.Contains(t, routedNames, "blocks")
 	assert.Empty(t, f.UnarchivedRecords())
@@ -115,4 +115,19 @@ func TestLargeChangeIsStagedInBoundedEntries(t *testing.T) {
 		f.Term++
 		f.MustRun(commands[0])
 	}).Change.GetAddedCount())
+}
+
+func TestLongerRetentionIsRoutedOnceItIsArchived(t *testing.T) {
+	var routed map[string]string
+	f := placementtest.New(t, func(_ *pb.Command, result *placement.Result) {
+		if result.SettingsChanged {
+			routed = result.Delta.GetSettings().GetValues()
+		}
+	})
+	f.SetSetting("max_query_duration", "2h")
+	reloadCheckpoint(f)
+	f.SetSetting("grace_window", "1m")
+	assert.Equal(t, []string{"30m0s", "1m0s"}, []string{routed["max_query_duration"], routed["grace_window"]})
+	f.MustRun(&pb.Command{ArchivedSequence: f.Catalog().Sequence()})
+	assert.Equal(t, "2h0m0s", routed["max_query_duration"])
 }

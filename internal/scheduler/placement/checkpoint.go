@@ -46,6 +46,9 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		},
 		versions: s.versions.ordered.Copy(), preserved: map[*Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),
 	}
+	if s.routedSettings != s.Settings() {
+		checkpoint.header.RoutedSettings = s.routedSettings.ToProto()
+	}
 	for worker := range s.Workers() {
 		checkpoint.workers = append(checkpoint.workers, worker.toRecord())
 	}

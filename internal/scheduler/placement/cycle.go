@@ -40,12 +40,20 @@ const (
 	OpSetQuarantine    = pb.OperationKind_OPERATION_KIND_SET_QUARANTINE
 )
 
-func (s *State) applyCycle(cycle *pb.Cycle) error {
+// checkFence takes a nil cycle for any other command.
+func (s *State) checkFence(cycle *pb.Cycle) error {
+	if cycle == nil {
+		return nil
+	}
 	s.contradictsLeader = cycle.GetBase() > s.number
 	if cycle.GetTerm() != s.term || cycle.GetBase() != s.number {
 		return catalog.Errorf(catalog.Conflict, "cycle of term %d on number %d is fenced: the term is %d and the number is %d",
 			cycle.GetTerm(), cycle.GetBase(), s.term, s.number)
 	}
+	return nil
+}
+
+func (s *State) applyCycle(cycle *pb.Cycle) {
 	expiredNumber := min(cycle.GetExpiredNumber(), s.number)
 	for _, operation := range cycle.GetOperations() {
 		if s.applyOperation(operation, expiredNumber) {
@@ -54,7 +62,6 @@ func (s *State) applyCycle(cycle *pb.Cycle) error {
 			s.transaction.result.Skipped = append(s.transaction.result.Skipped, operation)
 		}
 	}
-	return nil
 }
 
 // applyOperation returns false, having changed nothing, if a precondition fails.

@@ -99,7 +99,10 @@ func (s catalogObserver) OnChangeUpdated(stored *catalog.Change) {
 
 func (s catalogObserver) OnDatasetUpdated(dataset *catalog.Dataset) { s.touchDataset(dataset) }
 
-func (s catalogObserver) OnSettingsUpdated() { s.touchSettings() }
+func (s catalogObserver) OnSettingsUpdated() {
+	s.updateRoutedSettings()
+	s.touchSettings()
+}
 
 func (s catalogObserver) OnNodeRevoked(name string) {
 	s.forgetSilentGateways(name)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -19,7 +20,7 @@ func NewFromCatalog(stored *catalog.Catalog) *State {
 // loadCatalog replaces the whole state. It leaves the index of irregular versions empty.
 func (s *State) loadCatalog(stored *catalog.Catalog) {
 	*s = State{
-		catalog: stored, number: stored.LastNumber(),
+		catalog: stored, number: stored.LastNumber(), routedSettings: stored.Settings(),
 		suspects: map[*Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(), workersByName: map[string]*Worker{},
 	}
 	stored.SetObserver(catalogObserver{State: s})
@@ -76,7 +77,7 @@ func (l *Loader) Finish() (*State, error) {
 	return s, nil
 }
 
-func (s *State) loadHeader(header *pb.CheckpointHeader) error {
+func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.number, s.term, s.watermark = header.GetNumber(), header.GetTerm(), header.GetWatermark()
 	s.lastWorker, s.historyStart, s.restoring = header.GetLastWorker(), header.GetHistoryStart(), header.GetRestoring()
 	s.gateways, s.silentGateways = header.GetGateways(), header.GetSilentGateways()
@@ -88,7 +89,10 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) error {
 		}
 		change.Started = true
 	}
-	return nil
+	if header.GetRoutedSettings() != nil {
+		s.routedSettings, err = settings.FromProto(header.GetRoutedSettings())
+	}
+	return err
 }
 
 func (s *State) loadPlacement(record *pb.PlacementRecord) error {

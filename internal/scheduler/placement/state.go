@@ -29,6 +29,8 @@ type State struct {
 	catalog *catalog.Catalog
 	// unarchived holds the catalog's last records. Its elements are never modified.
 	unarchived []*pb.CatalogRecord
+	// routedSettings are those of the snapshot; see updateRoutedSettings.
+	routedSettings settings.Settings
 
 	number uint64
 	// term is the Raft term of the last command.

@@ -55,7 +55,7 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	result := s.transaction.result
 	delta := &pb.SnapshotDelta{Base: base, Number: s.number, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
 	if result.SettingsChanged {
-		delta.Settings, delta.RevokedNodes = s.Settings().ToProto(), s.RevokedNodes()
+		delta.Settings, delta.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 	}
 	for _, dataset := range result.Datasets {
 		if s.catalog.RoutedDataset(dataset.Name, s.ArchivedSequence()) == dataset {
@@ -92,7 +92,7 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
 		}
 		page := newPage()
-		page.Settings, page.RevokedNodes = s.Settings().ToProto(), s.RevokedNodes()
+		page.Settings, page.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 		for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
 			page.Datasets = append(page.Datasets, dataset.ToProto())
 		}

@@ -192,7 +192,7 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 	progress.unarchivedBytes = sumRecordBytes(l.listUnarchivedRecords())
 	progress.confirmedAt, progress.isConfirmed = progress.requestedAt, true
 	// Otherwise the next barrier commits the sequence.
-	if len(request.Records) > 0 && (c.state.HasDecidedChanges() || c.state.HasUnroutedDataset(progress.sequence)) {
+	if len(request.Records) > 0 && (c.state.HasDecidedChanges() || c.state.HasUnroutedRecords(progress.sequence)) {
 		l.requestCycle(now)
 	}
 }

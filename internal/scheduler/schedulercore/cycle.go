@@ -41,7 +41,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 		// Gateways get no commit of a recovery, so its rate of cycles needs no limit.
 		l.extraCycleAt, l.burstRefilledAt = now, now
 	}
-	if len(step.Operations) > 0 || l.state.HasUnroutedDataset(step.ArchivedSequence) {
+	if len(step.Operations) > 0 || l.state.HasUnroutedRecords(step.ArchivedSequence) {
 		l.isCycleInFlight = true
 		cycle := &pb.Cycle{Term: l.term, Base: l.state.Number(), ExpiredNumber: step.ExpiredNumber, Operations: step.Operations}
 		l.core.output.Propose(&pb.Command{ArchivedSequence: step.ArchivedSequence, Command: &pb.Command_Cycle{Cycle: cycle}})

@@ -201,8 +201,10 @@ type CheckpointHeader struct {
 	ElapsedNanoseconds int64         `protobuf:"varint,18,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	CommitTimes        []*CommitTime `protobuf:"bytes,19,rep,name=commit_times,json=commitTimes,proto3" json:"commit_times,omitempty"`
 	StartedChanges     []uint64      `protobuf:"varint,21,rep,packed,name=started_changes,json=startedChanges,proto3" json:"started_changes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Those of the snapshot, if they differ from the catalog's.
+	RoutedSettings *Settings `protobuf:"bytes,22,opt,name=routed_settings,json=routedSettings,proto3" json:"routed_settings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -308,6 +310,13 @@ func (x *CheckpointHeader) GetCommitTimes() []*CommitTime {
 func (x *CheckpointHeader) GetStartedChanges() []uint64 {
 	if x != nil {
 		return x.StartedChanges
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetRoutedSettings() *Settings {
+	if x != nil {
+		return x.RoutedSettings
 	}
 	return nil
 }
@@ -723,7 +732,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06staged\x18\x12 \x01(\v2\x1b.chunksched.v1.StagedEffectH\x00R\x06staged\x12\x12\n" +
 	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
 	"\x06recordJ\x04\b\x03\x10\tJ\x04\b\n" +
-	"\x10\x0eJ\x04\b\x0f\x10\x10\"\xd3\x03\n" +
+	"\x10\x0eJ\x04\b\x0f\x10\x10\"\x95\x04\n" +
 	"\x10CheckpointHeader\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1c\n" +
@@ -736,7 +745,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x0fsilent_gateways\x18\x10 \x03(\tR\x0esilentGateways\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
 	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12'\n" +
-	"\x0fstarted_changes\x18\x15 \x03(\x04R\x0estartedChangesJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
+	"\x0fstarted_changes\x18\x15 \x03(\x04R\x0estartedChanges\x12@\n" +
+	"\x0frouted_settings\x18\x16 \x01(\v2\x17.chunksched.v1.SettingsR\x0eroutedSettingsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
@@ -794,11 +804,12 @@ var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*StagedEffect)(nil),            // 6: chunksched.v1.StagedEffect
 	(*CatalogCheckpointRecord)(nil), // 7: chunksched.v1.CatalogCheckpointRecord
 	(*CatalogRecord)(nil),           // 8: chunksched.v1.CatalogRecord
-	(*Registration)(nil),            // 9: chunksched.v1.Registration
-	(*WorkerStatus)(nil),            // 10: chunksched.v1.WorkerStatus
-	(*CatalogVersion)(nil),          // 11: chunksched.v1.CatalogVersion
-	(ReplicaState)(0),               // 12: chunksched.v1.ReplicaState
-	(Reason)(0),                     // 13: chunksched.v1.Reason
+	(*Settings)(nil),                // 9: chunksched.v1.Settings
+	(*Registration)(nil),            // 10: chunksched.v1.Registration
+	(*WorkerStatus)(nil),            // 11: chunksched.v1.WorkerStatus
+	(*CatalogVersion)(nil),          // 12: chunksched.v1.CatalogVersion
+	(ReplicaState)(0),               // 13: chunksched.v1.ReplicaState
+	(Reason)(0),                     // 14: chunksched.v1.Reason
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	7,  // 0: chunksched.v1.CheckpointRecord.catalog:type_name -> chunksched.v1.CatalogCheckpointRecord
@@ -808,17 +819,18 @@ var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	8,  // 4: chunksched.v1.CheckpointRecord.unarchived:type_name -> chunksched.v1.CatalogRecord
 	6,  // 5: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StagedEffect
 	2,  // 6: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
-	9,  // 7: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	10, // 8: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	11, // 9: chunksched.v1.PlacementRecord.expired:type_name -> chunksched.v1.CatalogVersion
-	5,  // 10: chunksched.v1.PlacementRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	12, // 11: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	13, // 12: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 7: chunksched.v1.CheckpointHeader.routed_settings:type_name -> chunksched.v1.Settings
+	10, // 8: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	11, // 9: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	12, // 10: chunksched.v1.PlacementRecord.expired:type_name -> chunksched.v1.CatalogVersion
+	5,  // 11: chunksched.v1.PlacementRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	13, // 12: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	14, // 13: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }

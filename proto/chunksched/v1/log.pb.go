@@ -197,7 +197,7 @@ type Command struct {
 	CommandVersion uint32 `protobuf:"varint,14,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
 	// The leader's wall clock, for display. No rule reads it.
 	UnixMilliseconds int64 `protobuf:"varint,15,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
-	// The archive has the catalog's records up to this one. That takes effect first, even if the command is refused.
+	// The archive has the catalog's records up to this one. That takes effect first, unless the command is a fenced cycle.
 	ArchivedSequence uint64 `protobuf:"varint,24,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
