@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -59,6 +60,32 @@ func rollBackSchedulers(count int) func(*cluster, *rand.Rand, []*node) {
 		c.publishCorrection()
 		c.startNodes(members[count:]...)
 	}
+}
+
+// injectRandomSteps breaks the three schedulers independently of each other, without waiting for any recovery.
+func injectRandomSteps(c *cluster, random *rand.Rand, members []*node) {
+	var group sync.WaitGroup
+	end := c.getTime() + 12*time.Second
+	for _, n := range members {
+		random := rand.New(rand.NewPCG(random.Uint64(), 0))
+		group.Go(func() {
+			for c.sleepUpTo(random, time.Second); c.getTime() < end && c.ctx.Err() == nil; c.sleepUpTo(random, 4*time.Second) {
+				duration := time.Duration(random.Int64N(int64(5 * time.Second)))
+				switch random.IntN(6) {
+				case 0:
+					c.pauseNode(n, duration)
+				case 1:
+					c.holdPartition(chooseElement(random, []partition{isolateNodes(n.name), isolateFromSchedulers(n.name), separateNodes(n.name, originName)}), duration)
+				case 2:
+					c.injectNodeFault(n, faultRolledBack)
+				default:
+					chooseElement(random, []func(...*node){c.killNodes, c.powerOffNodes, c.emptyDisks})(n)
+					c.startNodes(n)
+				}
+			}
+		})
+	}
+	group.Wait()
 }
 
 var schedulerFaults = []schedulerFault{
@@ -115,6 +142,15 @@ var schedulerFaults = []schedulerFault{
 			c.startNodes(crashed...)
 		}
 	}},
+	{"two-recoveries", func(c *cluster, random *rand.Rand, members []*node) {
+		// Two majorities overlap in members[2], and reach the archive at the same moment.
+		defer c.startPartition(separateNodes(members[0].name, members[1].name))()
+		emptySchedulers(3)(c, random, members)
+		c.sleepUpTo(random, 4*time.Second)
+		c.holdPartition(isolateFromSchedulers(originName), 2*time.Second)
+		c.sleepUpTo(random, 4*time.Second)
+	}},
+	{"random-steps", injectRandomSteps},
 	{"archive-outage", func(c *cluster, _ *rand.Rand, _ []*node) {
 		c.holdPartition(isolateNodes(originName), graceWindow+2*time.Second)
 	}},

@@ -33,6 +33,12 @@ func isolateNodes(names ...string) partition {
 	}
 }
 
+func separateNodes(first, second string) partition {
+	return func(sender, receiver string) bool {
+		return sender == first && receiver == second || sender == second && receiver == first
+	}
+}
+
 func isolateFromSchedulers(name string) partition {
 	return func(sender, receiver string) bool {
 		return sender == name && strings.HasPrefix(receiver, roleScheduler) || receiver == name && strings.HasPrefix(sender, roleScheduler)
