@@ -74,7 +74,7 @@ func (c *checker) checkAttempts() {
 		}
 		if a.isRefused() {
 			isIdentical := j.Kind != jobRevert && !slices.Contains(c.compareContent(j, period), false)
-			isJustified := c.hasPendingConflict(j, period) || !isIdentical && c.hasLaterStamp(j, a)
+			isJustified := c.hasPendingConflict(j, period) || c.maySplitChunk(j, period) || !isIdentical && c.hasLaterStamp(j, a)
 			c.checkRule(ruleFalseConflict, isJustified, "job %d (%s; base %d) was refused at %+v: %s", j.ID, j.Arguments, j.Base, a.interval, a.Stderr)
 		}
 		if a.ExitStatus != 0 {
@@ -109,15 +109,20 @@ func (c *checker) isWithdrawn(id uint64) bool {
 		slices.ContainsFunc(c.Jobs, func(j *job) bool { return j.Supersedes == id })
 }
 
-// compareContent reports, for each state that the slots of j may have had during period, whether j requests that state.
-func (c *checker) compareContent(j *job, period interval) (isEqual []bool) {
+// listSnapshots returns a snapshot for each state that the dataset may have had during period.
+func (c *checker) listSnapshots(period interval) []uint64 {
 	snapshots, last := []uint64{c.findSnapshotBefore(period.Start)}, c.findSnapshotAfter(period.End)
 	for _, other := range c.changes {
 		if other.visibleFrom > snapshots[0] && other.visibleFrom <= last {
 			snapshots = append(snapshots, other.visibleFrom)
 		}
 	}
-	for _, snapshot := range snapshots {
+	return snapshots
+}
+
+// compareContent reports, for each state of listSnapshots, whether j requests that state.
+func (c *checker) compareContent(j *job, period interval) (isEqual []bool) {
+	for _, snapshot := range c.listSnapshots(period) {
 		matches := true
 		for slot := j.Slots.From; slot < j.Slots.To; slot++ {
 			matches = matches && c.findWrite(slot, snapshot).content == c.getRequestedContent(j, slot)
@@ -125,6 +130,14 @@ func (c *checker) compareContent(j *job, period interval) (isEqual []bool) {
 		isEqual = append(isEqual, matches)
 	}
 	return isEqual
+}
+
+// maySplitChunk reports whether j names single slots, while a chunk may have covered their whole group.
+func (c *checker) maySplitChunk(j *job, period interval) bool {
+	return (j.Kind == jobImport || j.Slots.To-j.Slots.From == 1) && slices.ContainsFunc(c.listSnapshots(period), func(snapshot uint64) bool {
+		covered := c.findWrite(j.Slots.From, snapshot).content.Slots
+		return covered.To-covered.From > 1
+	})
 }
 
 // hasPendingConflict reports whether another job's change of the same keys may have been pending during period.

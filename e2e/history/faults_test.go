@@ -157,7 +157,9 @@ var schedulerFaults = []schedulerFault{
 	{"emptied-during-archive-outage", func(c *cluster, random *rand.Rand, members []*node) {
 		// Writes of the former leader reach the archive after its end, possibly during the recovery.
 		defer c.startPartition(isolateFromSchedulers(originName))()
-		sleepFor(c.ctx, time.Second)
+		// A deletion needs no upload, so only the archive delays it.
+		listing := c.queryGateway(c.gateways[gatewayCount-1], slotRange{0, 1}, true, true)
+		c.runJob(c.prepareJob(&job{Kind: jobDelete, Slots: listing.Slots, Base: listing.Snapshot, Arguments: c.formatBase(listing.Snapshot)}), 1500*time.Millisecond)
 		emptySchedulers(3)(c, random, members)
 		c.sleepUpTo(random, 3*time.Second)
 	}},

@@ -168,8 +168,11 @@ func (c *cluster) runPublisher(ctx context.Context, random *rand.Rand) {
 		case 1:
 			c.withdrawChange(random, listing)
 			continue
-		case 2, 3:
+		case 2:
 			j.Arguments += " --wait"
+		case 3, 4:
+			c.probeStamp(random, j)
+			continue
 		}
 		c.prepareJob(j)
 		// A second run with --force would be a new decision. Other jobs get a duplicate or a late rerun.
@@ -183,6 +186,20 @@ func (c *cluster) runPublisher(ctx context.Context, random *rand.Rand) {
 		}
 		c.runJob(j, drawTimeout(random))
 	}
+}
+
+// probeStamp runs j, and then a put of its keys with the highest base that must fail, or the lowest that must pass.
+func (c *cluster) probeStamp(random *rand.Rand, j *job) {
+	j.Arguments += " --wait"
+	for _, report := range c.parseChanges(c.runJob(c.prepareJob(j), drawTimeout(random)).result) {
+		if report.State == stateVisible {
+			c.runJob(c.prepareJob(c.buildPut(j.Slots, report.Snapshot-uint64(min(1, random.IntN(3))))), drawTimeout(random))
+		}
+	}
+}
+
+func (c *cluster) buildPut(slots slotRange, base uint64) *job {
+	return &job{Kind: jobPut, Slots: slots, Chunks: []chunk{{Slots: slots}}, Base: base, Arguments: c.formatBase(base)}
 }
 
 // drawRevert returns nil if no recent change has altered a chunk.
@@ -204,10 +221,9 @@ func (c *cluster) withdrawChange(random *rand.Rand, listing read) {
 			appendRecord(c, &c.history.Cancellations, cancellation{c.runCommand("change cancel %d", id), id})
 			continue
 		}
-		c.runJob(c.prepareJob(&job{
-			Kind: jobPut, Slots: slow.Slots, Chunks: []chunk{{Slots: slow.Slots}}, Base: listing.Snapshot,
-			Supersedes: id, Arguments: fmt.Sprint(c.formatBase(listing.Snapshot), " --supersede ", id),
-		}), drawTimeout(random))
+		successor := c.buildPut(slow.Slots, listing.Snapshot)
+		successor.Supersedes, successor.Arguments = id, fmt.Sprint(successor.Arguments, " --supersede ", id)
+		c.runJob(c.prepareJob(successor), drawTimeout(random))
 	}
 	if !slow.IsForced {
 		c.runJob(slow, drawTimeout(random))
@@ -224,7 +240,7 @@ func (c *cluster) publishCorrection() {
 			return answer.Failure == ""
 		}
 		if base := answer.Snapshot; last.Job == 0 || last.ExitStatus != 0 && c.getTime() > last.End+time.Second/2 {
-			j := c.prepareJob(&job{Kind: jobPut, Slots: slots, Chunks: []chunk{{Slots: slots}}, Base: base, Arguments: c.formatBase(base)})
+			j := c.prepareJob(c.buildPut(slots, base))
 			isSubmitted[hashBytes(j.Chunks[0].buildRows(slots))] = true
 			last = c.runJob(j, waitTimeout)
 		}
