@@ -843,59 +843,6 @@ func (x *Assignment) GetRestoring() bool {
 	return false
 }
 
-// CommitAge says that number was committed at least age_nanoseconds ago.
-type CommitAge struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Number         uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	AgeNanoseconds int64                  `protobuf:"varint,2,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *CommitAge) Reset() {
-	*x = CommitAge{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitAge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitAge) ProtoMessage() {}
-
-func (x *CommitAge) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitAge.ProtoReflect.Descriptor instead.
-func (*CommitAge) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *CommitAge) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *CommitAge) GetAgeNanoseconds() int64 {
-	if x != nil {
-		return x.AgeNanoseconds
-	}
-	return 0
-}
-
 type AssignmentEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -910,7 +857,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +869,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +882,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -993,7 +940,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +952,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +965,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -1146,7 +1093,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1105,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1118,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1334,7 +1281,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1293,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1306,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1395,7 +1342,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1354,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1367,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1455,7 +1402,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1414,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1427,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1521,7 +1468,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1480,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1493,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1602,7 +1549,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1561,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1574,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1660,7 +1607,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1619,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1632,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1728,7 +1675,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1687,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1700,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -1781,7 +1728,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1740,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1753,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -1834,7 +1781,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1793,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1806,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -1889,7 +1836,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1848,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1861,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -1973,7 +1920,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +1932,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +1945,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2114,7 +2061,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2073,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2086,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2264,7 +2211,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2223,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2236,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2309,7 +2256,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2268,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2281,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2392,7 +2339,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2351,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2364,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2568,7 +2515,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2527,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2540,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2691,7 +2638,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2650,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2663,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2799,7 +2746,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2758,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2771,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2920,7 +2867,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +2879,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +2892,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3008,7 +2955,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +2967,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +2980,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3111,7 +3058,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3070,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3083,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3185,7 +3132,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3144,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3157,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3235,7 +3182,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3194,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3207,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 type ProbeOriginRequest struct {
@@ -3275,7 +3222,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3234,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3247,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3325,7 +3272,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3284,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3297,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 // The fields are those of the leader's own check.
@@ -3366,7 +3313,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3325,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3338,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3434,7 +3381,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3393,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3406,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3491,7 +3438,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3450,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3463,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3584,10 +3531,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
-	"\trestoring\x18\f \x01(\bR\trestoringJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"L\n" +
-	"\tCommitAge\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12'\n" +
-	"\x0fage_nanoseconds\x18\x02 \x01(\x03R\x0eageNanoseconds\"\xba\x01\n" +
+	"\trestoring\x18\f \x01(\bR\trestoringJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"\xba\x01\n" +
 	"\x0fAssignmentEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
@@ -3850,7 +3794,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3862,132 +3806,131 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*WorkerUpdate)(nil),            // 7: chunksched.v1.WorkerUpdate
 	(*Unregistered)(nil),            // 8: chunksched.v1.Unregistered
 	(*Assignment)(nil),              // 9: chunksched.v1.Assignment
-	(*CommitAge)(nil),               // 10: chunksched.v1.CommitAge
-	(*AssignmentEntry)(nil),         // 11: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 12: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),            // 13: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),             // 14: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 15: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 16: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 17: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 18: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 19: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 20: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 21: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 22: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 23: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 24: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 25: chunksched.v1.GatewayReport
-	(*ServingWorkers)(nil),          // 26: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 27: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 28: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 29: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 30: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 31: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 32: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 33: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 34: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 35: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 36: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 37: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 38: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 39: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 40: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 41: chunksched.v1.InspectWorkerResponse
-	nil,                             // 42: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 43: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 44: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 45: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 46: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 47: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 48: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 49: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 50: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 51: google.protobuf.Duration
-	(*Dataset)(nil),                 // 52: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 53: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 54: chunksched.v1.Liveness
-	(ObjectState)(0),                // 55: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 56: chunksched.v1.AcceptSchema
+	(*AssignmentEntry)(nil),         // 10: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 11: chunksched.v1.DownloadOrder
+	(*WorkerReport)(nil),            // 12: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),             // 13: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 14: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 15: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 16: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 17: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 18: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 19: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 20: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 21: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 22: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 23: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 24: chunksched.v1.GatewayReport
+	(*ServingWorkers)(nil),          // 25: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 26: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 27: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 28: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 29: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 30: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 31: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 32: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 33: chunksched.v1.LeaderTimers
+	(*BatchID)(nil),                 // 34: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 35: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 36: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 37: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 38: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 39: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 40: chunksched.v1.InspectWorkerResponse
+	nil,                             // 41: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 42: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 43: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 44: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 45: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 46: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 47: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 48: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 49: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 50: google.protobuf.Duration
+	(*Dataset)(nil),                 // 51: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 52: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 53: chunksched.v1.Liveness
+	(ObjectState)(0),                // 54: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 55: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	44, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	43, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	13, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
 	9,  // 4: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
 	5,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	11, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	45, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	44, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	46, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	12, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	47, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	48, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	30, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	19, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	49, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	15, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	16, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	17, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	14, // 21: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	44, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	43, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	45, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	46, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	47, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	18, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	48, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	14, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	15, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	16, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	13, // 21: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
 	0,  // 22: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 23: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	50, // 24: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	30, // 25: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	22, // 26: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	12, // 27: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	49, // 24: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	29, // 25: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	21, // 26: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	11, // 27: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,  // 28: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	25, // 29: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	24, // 29: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
 	3,  // 30: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	28, // 31: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	27, // 31: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	5,  // 32: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 33: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	27, // 34: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	51, // 35: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	14, // 36: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	14, // 37: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	14, // 38: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	26, // 39: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	14, // 40: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	44, // 41: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	52, // 42: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	30, // 43: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	31, // 44: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	29, // 45: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	53, // 46: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	54, // 47: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	53, // 48: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	35, // 49: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	13, // 50: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	25, // 51: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	33, // 52: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	55, // 53: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	53, // 54: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	56, // 55: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	42, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	43, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	47, // 58: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	47, // 59: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	22, // 60: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	26, // 34: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	50, // 35: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	13, // 36: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	13, // 37: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	13, // 38: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	25, // 39: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	13, // 40: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	43, // 41: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	51, // 42: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	29, // 43: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	30, // 44: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	28, // 45: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	52, // 46: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	53, // 47: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	52, // 48: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	34, // 49: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	12, // 50: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	24, // 51: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	32, // 52: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	54, // 53: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	52, // 54: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	55, // 55: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	41, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	42, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	46, // 58: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	46, // 59: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	21, // 60: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
 	6,  // 61: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	23, // 62: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	18, // 63: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	20, // 64: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	32, // 65: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	37, // 66: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	39, // 67: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	40, // 68: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	22, // 62: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	17, // 63: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	19, // 64: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 65: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	36, // 66: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	38, // 67: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	39, // 68: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
 	7,  // 69: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	24, // 70: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	19, // 71: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	21, // 72: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	36, // 73: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	38, // 74: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	33, // 75: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	41, // 76: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	23, // 70: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	18, // 71: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	20, // 72: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	35, // 73: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	37, // 74: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	32, // 75: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	40, // 76: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
 	69, // [69:77] is the sub-list for method output_type
 	61, // [61:69] is the sub-list for method input_type
 	61, // [61:61] is the sub-list for extension type_name
@@ -4012,25 +3955,25 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[21].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[20].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[21].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1030,9 +1030,6 @@ type WorkerSpec struct {
 	UploadLimit float64 `protobuf:"fixed64,8,opt,name=upload_limit,json=uploadLimit,proto3" json:"upload_limit,omitempty"`
 	// nodeprotocol.FeatureLevel of its release.
 	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	// Under any load, it serves some reads of the gateways that it refuses. With a limit on
-	// its reads or their bytes, other gateways can prevent that.
-	AdmitsStarvedGateways bool `protobuf:"varint,10,opt,name=admits_starved_gateways,json=admitsStarvedGateways,proto3" json:"admits_starved_gateways,omitempty"`
 	// The allocation unit of its file system in bytes; see nodeprotocol.GetCopyCharge.
 	BlockSize     uint32 `protobuf:"varint,11,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1130,13 +1127,6 @@ func (x *WorkerSpec) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
-}
-
-func (x *WorkerSpec) GetAdmitsStarvedGateways() bool {
-	if x != nil {
-		return x.AdmitsStarvedGateways
-	}
-	return false
 }
 
 func (x *WorkerSpec) GetBlockSize() uint32 {
@@ -1919,7 +1909,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x88\x03\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xd6\x02\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -1930,11 +1920,10 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x06adopts\x18\x06 \x01(\bR\x06adopts\x12\x12\n" +
 	"\x04site\x18\a \x01(\tR\x04site\x12!\n" +
 	"\fupload_limit\x18\b \x01(\x01R\vuploadLimit\x12#\n" +
-	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x126\n" +
-	"\x17admits_starved_gateways\x18\n" +
-	" \x01(\bR\x15admitsStarvedGateways\x12\x1d\n" +
+	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12\x1d\n" +
 	"\n" +
-	"block_size\x18\v \x01(\rR\tblockSize\"\x99\x02\n" +
+	"block_size\x18\v \x01(\rR\tblockSizeJ\x04\b\n" +
+	"\x10\v\"\x99\x02\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
 	"\n" +
