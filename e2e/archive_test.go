@@ -21,6 +21,26 @@ func (w workspace) getArchiveStatus() archiveStatus {
 	return runJSONCommand[struct{ Archive archiveStatus }](w, "status").Archive
 }
 
+func listArchiveObjects(t *testing.T, dev *devCluster, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(dev.getNode("origin").DataDirectory, "objects", origin.ArchiveDirectory, "*", directory, "0*"))
+	require.NoError(t, err)
+	return paths
+}
+
+func TestLeaderReplacesTheOldestObjectsOfTheArchiveIfTheyExpire(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	require.NoError(t, os.Remove(listArchiveObjects(t, dev, "log")[0]))
+	require.NoError(t, os.Remove(listArchiveObjects(t, dev, "checkpoints")[0]))
+	oldestSegment := listArchiveObjects(t, dev, "log")[0]
+	w.putRows(100, 1)
+	waitUntil(t, "a new checkpoint has replaced the log", func() bool { return !slices.Contains(listArchiveObjects(t, dev, "log"), oldestSegment) })
+	expected := w.listChunks()[0].SHA256
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitUntilSchedulersRecover()
+	assert.Equal(t, expected, w.listChunks()[0].SHA256)
+}
+
 func TestQueriesRepairsAndDrainsContinueWithoutTheArchive(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(4, 2, "heartbeat_interval=1s")
@@ -60,13 +80,8 @@ func TestQueriesRepairsAndDrainsContinueWithoutTheArchive(t *testing.T) {
 func TestTruncatedArchiveIsRefusedUntilItIsReplaced(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
-	listSegments := func() []string {
-		paths, err := filepath.Glob(filepath.Join(dev.getNode("origin").DataDirectory, "objects", origin.ArchiveDirectory, "*", "log", "0*"))
-		require.NoError(t, err)
-		return paths
-	}
 	waitUntil(t, "the archive has every record", func() bool { return w.getArchiveStatus().UnarchivedRecords == 0 })
-	for _, path := range listSegments()[2:] {
+	for _, path := range listArchiveObjects(t, dev, "log")[2:] {
 		require.NoError(t, os.Remove(path))
 	}
 	w.waitUntilStatusNames("it is truncated")
@@ -81,5 +96,5 @@ func TestTruncatedArchiveIsRefusedUntilItIsReplaced(t *testing.T) {
 	w.putRows(100, 1)
 	requireRevision(t, dev.getNode("gateway-1"), 1)
 	assert.Contains(t, w.getArchiveStatus().URL, "replacement")
-	assert.Len(t, listSegments(), 2)
+	assert.Len(t, listArchiveObjects(t, dev, "log"), 2)
 }

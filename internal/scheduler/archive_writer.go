@@ -21,6 +21,9 @@ import (
 // archiveMaintenanceRetryDelay spaces the attempts, and the warnings, of a maintenance that fails.
 const archiveMaintenanceRetryDelay = 30 * time.Second
 
+// archiveCheckPeriod is the number of heartbeats between two checks that no object of the archive is missing.
+const archiveCheckPeriod = 10
+
 // archiveSession executes the archive requests of one term. Only a poll overlaps another request.
 type archiveSession struct {
 	*server
@@ -31,6 +34,8 @@ type archiveSession struct {
 	// writer is nil until the archive is located. It is set under the mutex.
 	writer    *archive.Writer
 	isFailing bool
+	// maintenanceCount belongs to runMaintenance.
+	maintenanceCount int
 }
 
 // WriteArchive implements schedulercore.Output.
@@ -134,7 +139,14 @@ func (s *archiveSession) maintainArchive(ctx context.Context) error {
 		return nil
 	}
 	err := writer.MarkHead(ctx)
-	if writer.IsCheckpointDue() {
+	isDue := writer.IsCheckpointDue()
+	if s.maintenanceCount++; s.maintenanceCount%archiveCheckPeriod == 0 {
+		if damage := writer.FindMissingObject(ctx); errors.Is(damage, archive.ErrDamaged) {
+			s.logger.Error("an object of the archive was deleted, so a new checkpoint replaces it", "error", damage)
+			isDue = true
+		}
+	}
+	if isDue {
 		var snapshot catalogSnapshot
 		err = errors.Join(err, writer.AddCheckpoint(ctx, func() archive.Snapshot {
 			snapshot = s.beginCatalogSnapshot()

@@ -59,6 +59,8 @@ const (
 type Archive struct {
 	store       origin.ArchiveStore
 	credentials *pki.Credentials
+	// locator opens the other end of a move. It is nil for a result of New.
+	locator *Locator
 }
 
 // New does not contact store. credentials must be a scheduler's.

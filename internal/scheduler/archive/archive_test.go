@@ -162,6 +162,9 @@ func TestLocatorSelectsAndFollowsTheArchive(t *testing.T) {
 	assert.Equal(t, records, findArchive(reordered, original.URL()).loadRecords())
 
 	stopFirst()
+	_, err = moved.Find(t.Context(), "")
+	require.ErrorContains(t, err, "interrupted move", "a leader may have continued in the former archive")
+	require.NoError(t, target.NewWriter().Append(t.Context(), newState(generateRecords(3), 2)))
 	assert.Equal(t, target.URL(), findArchive(moved, original.URL()).URL(), "a disk from before the move needs no pointer")
 	_, err = reordered.Find(t.Context(), "")
 	require.ErrorContains(t, err, firstAddress, "an origin that does not answer may have the archive")
@@ -181,4 +184,33 @@ func TestDeniedListingDoesNotProveThatNoArchiveExists(t *testing.T) {
 	require.ErrorContains(t, err, "--archive")
 	assert.NotErrorIs(t, err, archive.ErrUnusable)
 	assert.NotErrorIs(t, err, archive.ErrNotFound)
+}
+
+func TestInterruptedOrForgottenMoveLosesNothing(t *testing.T) {
+	credentials, records := pkitest.New(t).Issue(pki.RoleScheduler, "s1"), generateRecords(3)
+	createArchive := func() (*archive.Locator, fixture) {
+		locator, err := archive.NewLocator("file://"+t.TempDir(), &origin.Set{}, credentials)
+		require.NoError(t, err)
+		found, err := locator.Find(t.Context(), "")
+		require.NoError(t, err)
+		return locator, fixture{Archive: found, t: t}
+	}
+	for _, isCommitted := range []bool{false, true} {
+		sourceLocator, source := createArchive()
+		targetLocator, target := createArchive()
+		source.writeRecords(records[:2])
+		require.NoError(t, targetLocator.MoveArchive(t.Context(), source.URL(), target.NewWriter(), newState(records[:2], 2), listSnapshot(records[:2])))
+		if isCommitted {
+			require.NoError(t, target.NewWriter().Append(t.Context(), newState(records, 2)))
+			reverted := newState(recordList{records[0], records[1], "other"}, 2)
+			assert.ErrorIs(t, source.NewWriter().Append(t.Context(), reverted), archive.ErrDiverged)
+		} else {
+			require.NoError(t, source.NewWriter().Append(t.Context(), newState(records, 2)))
+		}
+		for _, locator := range []*archive.Locator{sourceLocator, targetLocator} {
+			found, err := locator.Find(t.Context(), "")
+			require.NoError(t, err)
+			assert.Equal(t, records, fixture{Archive: found, t: t}.loadRecords(), "isCommitted=%t", isCommitted)
+		}
+	}
 }

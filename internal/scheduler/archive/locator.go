@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
@@ -35,7 +34,7 @@ func NewLocator(baseURL string, origins *origin.Set, credentials *pki.Credential
 	}
 	locator := &Locator{origins: origins, credentials: credentials}
 	for _, store := range stores {
-		locator.candidates = append(locator.candidates, New(store, credentials))
+		locator.candidates = append(locator.candidates, locator.newArchive(store))
 	}
 	return locator, nil
 }
@@ -49,7 +48,11 @@ func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(store, l.credentials), nil
+	return l.newArchive(store), nil
+}
+
+func (l *Locator) newArchive(store origin.ArchiveStore) *Archive {
+	return &Archive{store: store, credentials: l.credentials, locator: l}
 }
 
 func (l *Locator) findCandidate(archiveURL string) *Archive {
@@ -78,24 +81,6 @@ func (l *Locator) Find(ctx context.Context, recordedURL string) (*Archive, error
 		return found, nil
 	}
 	return found, err
-}
-
-// followMoves returns first together with ErrNotFound if first does not exist.
-func (l *Locator) followMoves(ctx context.Context, first *Archive) (*Archive, error) {
-	var visitedURLs []string
-	for current := first; ; {
-		head, err := current.ReadHead(ctx)
-		switch {
-		case errors.Is(err, ErrNotFound) && len(visitedURLs) > 0, slices.Contains(visitedURLs, current.URL()):
-			return nil, current.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
-		case err != nil || head.MovedTo == "":
-			return current, err
-		}
-		visitedURLs = append(visitedURLs, current.URL())
-		if current, err = l.OpenURL(head.MovedTo); err != nil {
-			return nil, err
-		}
-	}
 }
 
 // SelectTarget returns the archive to which a leader writes. That is the one of recordedURL only while
@@ -162,26 +147,4 @@ func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 		return nil, fmt.Errorf("%s: permit s3:ListBucket and s3:GetObject, or %s", deniedRead.Error(), flagAdvice)
 	}
 	return nil, fmt.Errorf("%w for the archive of the catalog: %s (%s)", ErrUnusable, flagAdvice, strings.Join(refusals, "; "))
-}
-
-// MoveArchive makes target adopt snapshot. The archive of formerURL, if there is one and it
-// answers, can fence state, and afterwards points to target.
-func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Writer, state State, snapshot Snapshot) error {
-	former, err := l.OpenURL(formerURL)
-	if err != nil || former.URL() == target.URL() {
-		return target.Adopt(ctx, state, snapshot)
-	}
-	source := former.NewWriter()
-	sourceErr := source.Append(ctx, state)
-	if errors.Is(sourceErr, ErrFenced) || errors.Is(sourceErr, ErrDiverged) {
-		return sourceErr
-	}
-	// A move is also the remedy for an archive that is lost or damaged.
-	if err := target.Adopt(ctx, state, snapshot); err != nil || sourceErr != nil {
-		return err
-	}
-	if err := source.RecordMove(ctx, state, target.URL()); errors.Is(err, ErrFenced) || errors.Is(err, ErrDiverged) || errors.Is(err, ErrConflict) {
-		return err
-	}
-	return nil
 }

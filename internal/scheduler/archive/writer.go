@@ -25,7 +25,7 @@ type Snapshot interface {
 }
 
 // Writer extends an archive during one term of leadership. One goroutine may call
-// Adopt, Append and RecordMove while another calls the methods of maintenance.go.
+// Adopt and Append while another calls the methods of maintenance.go.
 type Writer struct {
 	*Archive
 	// head is the last segment that is known to agree with the state, or nil.
@@ -65,7 +65,12 @@ func (w *Writer) ConfirmHead(ctx context.Context, schedulers map[string]string) 
 func (w *Writer) appendRecords(ctx context.Context, state State) error {
 	isConfirmed := !w.isHeadCurrent
 	if !w.isHeadCurrent {
-		head, err := w.inspectHead(ctx, func(head *Head) error { return w.reconcileHead(ctx, head, state) })
+		head, err := w.inspectHead(ctx, func(head *Head) error {
+			if err := w.reconcileHead(ctx, head, state); err != nil {
+				return err
+			}
+			return w.checkMoveTarget(ctx, head, state)
+		})
 		if errors.Is(err, ErrNotFound) {
 			return fmt.Errorf("%w: it has no segments, expected records up to sequence %d", ErrDamaged, state.ArchivedSequence)
 		} else if err != nil {
@@ -110,48 +115,4 @@ func (w *Writer) buildSegment(head *Head, state State) (*pb.ArchiveSegment, erro
 		return nil, nil
 	}
 	return segment, nil
-}
-
-// Adopt makes snapshot the content of an archive that state does not record as its own. The
-// store must be empty, or hold an earlier part of state's history or an interrupted adoption.
-// snapshot has at least the records of state.
-func (w *Writer) Adopt(ctx context.Context, state State, snapshot Snapshot) error {
-	head, err := w.inspectHead(ctx, func(head *Head) error {
-		if head.LastSequence <= state.ArchivedSequence {
-			return checkOwner(head, state)
-		}
-		return w.reconcileHead(ctx, head, state)
-	})
-	if errors.Is(err, ErrNotFound) {
-		head = &Head{ArchiveSegment: &pb.ArchiveSegment{ClusterId: state.ClusterID}}
-	} else if err != nil {
-		return w.addURL(err)
-	}
-	if err := w.Probe(ctx); err != nil {
-		return err
-	}
-	checkpoint, err := w.WriteCheckpoint(ctx, head, snapshot.Sequence(), snapshot.Encode)
-	if err != nil {
-		return err
-	}
-	segment := head.newSuccessor()
-	segment.Epoch, segment.History, segment.Schedulers = state.Epoch, state.History, state.Schedulers
-	replaceContent(segment, checkpoint)
-	head, err = w.appendSegment(ctx, segment)
-	if w.isHeadCurrent = err == nil; err == nil {
-		w.head.Store(head)
-	}
-	return w.addURL(err)
-}
-
-// RecordMove ends the log with a segment that sends a recovery to targetURL.
-func (w *Writer) RecordMove(ctx context.Context, state State, targetURL string) error {
-	head, err := w.inspectHead(ctx, func(head *Head) error { return w.reconcileHead(ctx, head, state) })
-	if err == nil && head.MovedTo != targetURL {
-		segment := head.newSuccessor()
-		segment.MovedTo = targetURL
-		_, err = w.appendSegment(ctx, segment)
-	}
-	w.isHeadCurrent = false
-	return w.addURL(err)
 }

@@ -109,7 +109,9 @@ type ArchiveSegment struct {
 	// The segment reaches last_sequence through its checkpoint, and not through records.
 	ReplacesContent bool `protobuf:"varint,12,opt,name=replaces_content,json=replacesContent,proto3" json:"replaces_content,omitempty"`
 	// The URL at which the archive continues, if this is the last segment.
-	MovedTo       string `protobuf:"bytes,13,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	MovedTo string `protobuf:"bytes,13,opt,name=moved_to,json=movedTo,proto3" json:"moved_to,omitempty"`
+	// The catalog's former URL. While this is the last segment, the move may not be committed.
+	MovedFrom     string `protobuf:"bytes,14,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *ArchiveSegment) GetMovedTo() string {
 	return ""
 }
 
+func (x *ArchiveSegment) GetMovedFrom() string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return ""
+}
+
 // ArchiveCheckpoint names the objects checkpoints/FIRST_SEGMENT-ID-PART.
 type ArchiveCheckpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -330,7 +339,7 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"\x14SignedArchiveSegment\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12%\n" +
-	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\xaa\x04\n" +
+	"\x0eca_fingerprint\x18\x03 \x01(\fR\rcaFingerprint\"\xc9\x04\n" +
 	"\x0eArchiveSegment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rprevious_hash\x18\x02 \x01(\fR\fpreviousHash\x12\x1d\n" +
@@ -350,7 +359,9 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	" \x01(\x04R\flastSequence\x12\x18\n" +
 	"\arecords\x18\v \x03(\fR\arecords\x12)\n" +
 	"\x10replaces_content\x18\f \x01(\bR\x0freplacesContent\x12\x19\n" +
-	"\bmoved_to\x18\r \x01(\tR\amovedTo\x1a=\n" +
+	"\bmoved_to\x18\r \x01(\tR\amovedTo\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x0e \x01(\tR\tmovedFrom\x1a=\n" +
 	"\x0fSchedulersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +

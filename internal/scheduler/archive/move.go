@@ -1,0 +1,149 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file begins an archive, and moves one to another store.
+
+// MoveArchive makes target adopt snapshot. The archive of formerURL, if there is one and it
+// answers, can fence state, and afterwards points to target.
+func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Writer, state State, snapshot Snapshot) error {
+	former, err := l.OpenURL(formerURL)
+	if err != nil || former.URL() == target.URL() {
+		return target.Adopt(ctx, state, snapshot)
+	}
+	source := former.NewWriter()
+	sourceErr := source.Append(ctx, state)
+	if errors.Is(sourceErr, ErrFenced) || errors.Is(sourceErr, ErrDiverged) {
+		return sourceErr
+	}
+	// A move is also the remedy for an archive that is lost or damaged.
+	if err := target.adoptFrom(ctx, formerURL, state, snapshot); err != nil || sourceErr != nil {
+		return err
+	}
+	if err := source.recordMove(ctx, state, target.URL()); errors.Is(err, ErrFenced) || errors.Is(err, ErrDiverged) || errors.Is(err, ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+// Adopt makes snapshot the content of an archive that state does not record as its own. The
+// store must be empty, or hold an earlier part of state's history or an interrupted adoption.
+// snapshot has at least the records of state.
+func (w *Writer) Adopt(ctx context.Context, state State, snapshot Snapshot) error {
+	return w.adoptFrom(ctx, "", state, snapshot)
+}
+
+func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, snapshot Snapshot) error {
+	head, err := w.inspectHead(ctx, func(head *Head) error { return w.checkAdoptable(ctx, head, state) })
+	if errors.Is(err, ErrNotFound) {
+		head = &Head{ArchiveSegment: &pb.ArchiveSegment{ClusterId: state.ClusterID}}
+	} else if err != nil {
+		return w.addURL(err)
+	}
+	if err := w.Probe(ctx); err != nil {
+		return err
+	}
+	checkpoint, err := w.WriteCheckpoint(ctx, head, snapshot.Sequence(), snapshot.Encode)
+	if err != nil {
+		return err
+	}
+	segment := head.newSuccessor()
+	segment.Epoch, segment.History, segment.Schedulers = state.Epoch, state.History, state.Schedulers
+	segment.MovedFrom = formerURL
+	replaceContent(segment, checkpoint)
+	head, err = w.appendSegment(ctx, segment)
+	if w.isHeadCurrent = err == nil; err == nil {
+		w.head.Store(head)
+	}
+	return w.addURL(err)
+}
+
+// recordMove ends the log with a segment that sends a recovery to targetURL.
+func (w *Writer) recordMove(ctx context.Context, state State, targetURL string) error {
+	head, err := w.inspectHead(ctx, func(head *Head) error { return w.reconcileHead(ctx, head, state) })
+	if err == nil && head.MovedTo != targetURL {
+		segment := head.newSuccessor()
+		segment.MovedTo = targetURL
+		_, err = w.appendSegment(ctx, segment)
+	}
+	w.isHeadCurrent = false
+	return w.addURL(err)
+}
+
+// followMoves returns first together with ErrNotFound if first does not exist.
+func (l *Locator) followMoves(ctx context.Context, first *Archive) (*Archive, error) {
+	var visitedURLs []string
+	for current := first; ; {
+		head, err := current.ReadHead(ctx)
+		switch {
+		case errors.Is(err, ErrNotFound) && len(visitedURLs) > 0, slices.Contains(visitedURLs, current.URL()):
+			return nil, current.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
+		case err == nil && head.MovedFrom != "":
+			return l.selectNewerEnd(ctx, current, head)
+		case err != nil || head.MovedTo == "":
+			return current, err
+		}
+		visitedURLs = append(visitedURLs, current.URL())
+		if current, err = l.OpenURL(head.MovedTo); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// selectNewerEnd returns the source of an uncommitted move if a leader has continued there, and otherwise target.
+func (l *Locator) selectNewerEnd(ctx context.Context, target *Archive, adoption *Head) (*Archive, error) {
+	source, head, err := l.readOtherEnd(ctx, adoption.MovedFrom)
+	switch {
+	case err != nil:
+		return nil, err
+	case head != nil && cmp.Or(cmp.Compare(head.Epoch, adoption.Epoch), cmp.Compare(head.LastSequence, adoption.LastSequence)) > 0:
+		return l.followMoves(ctx, source)
+	}
+	return target, nil
+}
+
+// checkMoveTarget refuses a state that lacks records of the archive to which head points. A
+// state that has them all may continue here, because its move was never committed.
+func (a *Archive) checkMoveTarget(ctx context.Context, head *Head, state State) error {
+	if head.MovedTo == "" {
+		return nil
+	}
+	if a.locator == nil {
+		return fmt.Errorf("it has moved to %s", head.MovedTo)
+	}
+	target, targetHead, err := a.locator.readOtherEnd(ctx, head.MovedTo)
+	if targetHead == nil {
+		return err
+	}
+	return target.checkAdoptable(ctx, targetHead, state)
+}
+
+// readOtherEnd returns neither a head nor an error for an archive from which nothing can be recovered.
+func (l *Locator) readOtherEnd(ctx context.Context, archiveURL string) (*Archive, *Head, error) {
+	other, err := l.OpenURL(archiveURL)
+	var head *Head
+	if err == nil {
+		head, err = other.ReadHead(ctx)
+	}
+	if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrForeign) {
+		return other, head, nil
+	}
+	// The cause is not wrapped, because its kind does not apply to the caller's archive.
+	return nil, nil, fmt.Errorf("read the other end of an interrupted move: %s", err.Error())
+}
+
+// checkAdoptable refuses an archive that has anything that state lacks.
+func (a *Archive) checkAdoptable(ctx context.Context, head *Head, state State) error {
+	if head.LastSequence <= state.ArchivedSequence {
+		return checkOwner(head, state)
+	}
+	return a.reconcileHead(ctx, head, state)
+}
