@@ -93,7 +93,7 @@ func TestObjectThatNoWorkerReadsIsHashedBeforeVisibility(t *testing.T) {
 	c.startWorker(m.address, "worker")
 	request := c.writeRowObject(1)
 	c.waitForEnd(m, request)
-	c.waitForEnd(m, &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{Start: 1, End: 2}}})
+	c.waitForEnd(m, &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{Start: 1, End: 2}}, Force: true})
 
 	// The worker links its retired copy.
 	request.Add[0].Url, request.Force = c.originURL+"/copy.jsonl", true
@@ -144,6 +144,7 @@ func TestRefusedObjectFailsItsChangeAlthoughTheReplacedOneIsRefusedToo(t *testin
 	request := c.writeRowObject(2)
 	c.waitForEnd(m, request)
 	request.Add[0].Url, request.Add[0].Sha256 = c.originURL+"/missing", strings.Repeat("a", 64)
+	request.Force = true
 	c.forbiddenPaths.Store("/2", true)
 	c.forbiddenPaths.Store("/missing", true)
 	assert.Contains(t, c.waitForEnd(m, request).Error, "403")
