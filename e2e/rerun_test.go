@@ -144,7 +144,7 @@ func TestRerunOfAnUnrecordedCommandOnAnotherMachineKeepsLaterChanges(t *testing.
 	w.putChunk(0, 100, 2)
 	w.writeFile("later.csv", w.buildManifest(dev, current, record{200, 2}))
 	w.runCommand("chunk import events later.csv --replace 100:300 --force --wait")
-	assert.Contains(t, w.runCommand("chunk delete events --range 300:400 --wait"), "changes nothing")
+	assert.Regexp(t, "(?s)changes nothing.*keys 300:400.*even an append, needs --based-on", w.runCommand("chunk delete events --range 300:400 --wait"))
 	w.writeFile("later.csv", storeCopy("later-move"))
 	w.runCommand("chunk import events later.csv --force --wait")
 

@@ -191,7 +191,13 @@ func writeSkipped(output table, change *pb.Change) {
 
 // writeNextBase omits a snapshot in which some of the requested keys may show another change.
 func writeNextBase(output table, change *pb.Change) {
-	if change.Snapshot != 0 && change.SkippedCount+change.SharedCount == 0 {
+	switch {
+	case change.SupersededBy != 0 && change.State == pb.ChangeState_CHANGE_STATE_VISIBLE:
+		output.addLine("  it was merged into change %d", change.SupersededBy)
+	case change.Snapshot == 0 || change.SupersededBy != 0 || change.SkippedCount+change.SharedCount > 0:
+	case change.AddedCount == 0 && len(change.Ranges) > 0:
+		output.addLine("  a later change of its requested keys, even an append, needs --based-on %d", change.Snapshot)
+	default:
 		output.addLine("  a change that builds on it needs --based-on %d", change.Snapshot)
 	}
 }

@@ -165,6 +165,10 @@ func (s apiService) getChange(ctx context.Context, clusterID string, id uint64, 
 
 func (s apiService) GetChange(ctx context.Context, request *pb.GetChangeRequest) (*pb.GetChangeResponse, error) {
 	change, err := s.watchChange(ctx, request, min(time.Duration(request.GetWaitMilliseconds())*time.Millisecond, maxChangeWait), isUnserved)
+	if err == nil && change.GetState() == pb.ChangeState_CHANGE_STATE_FAILED {
+		// A recovery could otherwise publish it. A cancellation's own caller learns whether that is durable.
+		err = s.waitForArchive(ctx)
+	}
 	return &pb.GetChangeResponse{Change: change}, err
 }
 
