@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,7 +105,10 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 	batchBytes := maxBatchBytes
 	for group := range slices.Chunk(sorted, min(1+(len(sorted)-1)/targetChangeCount, maxChunksPerChange)) {
 		request := options.buildRequest(dataset, group)
-		if options.IdempotencyKey != "" {
+		if options.IdempotencyKey != "" && len(batches) == 0 {
+			// The validation then refuses any other manifest under this key.
+			request.IdempotencyHash = hashChunks(sorted)
+		} else if options.IdempotencyKey != "" {
 			request.IdempotencyKey = fmt.Sprintf("%s/%d", options.IdempotencyKey, group[0].Start)
 		}
 		size := proto.Size(request)
@@ -119,6 +124,15 @@ func buildBatches(dataset string, chunks []*pb.ChunkSpec, options ChangeOptions)
 
 func sortChunks(chunks []*pb.ChunkSpec) []*pb.ChunkSpec {
 	return slices.SortedFunc(slices.Values(chunks), func(a, b *pb.ChunkSpec) int { return cmp.Compare(a.Start, b.Start) })
+}
+
+// hashChunks identifies a manifest. The schedulers store the hash, so its inputs never change.
+func hashChunks(sorted []*pb.ChunkSpec) uint64 {
+	hash := sha256.New()
+	for _, chunk := range sorted {
+		_, _ = fmt.Fprintf(hash, "%d %d %d %d %q %q\n", chunk.Start, chunk.End, chunk.Size, chunk.Format, chunk.Sha256, chunk.Url) // A hash never fails.
+	}
+	return binary.BigEndian.Uint64(hash.Sum(nil))
 }
 
 // validateBatches is a dry run of the batches, several at a time. Its error is that

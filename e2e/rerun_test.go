@@ -214,7 +214,7 @@ func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
 	const importBoth = "chunk import events job.csv --idempotency-key job"
 	assert.Equal(t, w.runCommand(importBoth), w.runCommand(importBoth))
 	assert.Contains(t, w.runFailingCommand("chunk import events other.csv --idempotency-key job"), "other contents")
-	assert.Contains(t, w.runCommand("chunk import events one.csv --idempotency-key job"), "submitted as change 1")
+	assert.Contains(t, w.runFailingCommand("chunk import events one.csv --idempotency-key job"), "other contents")
 
 	w.runCommand("change cancel 2")
 	assert.Regexp(t, "change 2 was cancelled.*new --idempotency-key", w.runFailingCommand(importBoth))

@@ -23,8 +23,9 @@ same request, so the request needed one more input: the snapshot on which it is 
   `--skip-conflicts` would leave out. Only real conflicts are skipped now.
 - **The next base is printed only for a single, whole change.** The highest snapshot of an import's changes may follow
   someone else's correction of its first chunk.
-- **An idempotency key no longer covers a whole manifest.** It covers each change of it. A manifest that has lost records
-  now returns the changes of the others, and one with other contents for a range is still refused.
+- **An idempotency key still covers a whole manifest.** That binding was first deleted with the hashes that ordered imports.
+  Two old regression scripts then published another manifest under a used key, which the docs rule out. An import's first
+  change now has the key itself, bound to the manifest's hash. The receipts of 43b8777 have the same form.
 - `previous_call` and `previous_change` stay, because an administrative call has no keys and so no base.
   `previous_deletion` went: `previous_call` covers it.
 

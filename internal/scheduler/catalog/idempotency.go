@@ -98,6 +98,9 @@ type hashInputs struct{ includesURLs, includesFormats bool }
 
 // hashRequest returns a hash that is stored, so its inputs never change.
 func hashRequest(request *pb.ChangeRequest, inputs hashInputs) uint64 {
+	if stated := request.GetIdempotencyHash(); stated != 0 {
+		return stated
+	}
 	hash := fnv.New64a()
 	var buffer []byte
 	writeFields := func(text string, numbers ...int64) {

@@ -1245,6 +1245,8 @@ type ChangeRequest struct {
 	Replace []*KeyRange `protobuf:"bytes,3,rep,name=replace,proto3" json:"replace,omitempty"`
 	// A request that repeats a key of the same dataset returns the first change.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// If not zero, the key is bound to this value instead of the request's contents, such as to a hash of a whole manifest.
+	IdempotencyHash uint64 `protobuf:"fixed64,120,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
 	// The snapshot on which the request's work was based. If it is not set, the base is that
 	// of force, expected_versions or revert_change, or else 0, which permits only keys that were never written.
 	BasedOn *uint64 `protobuf:"varint,100,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
@@ -1334,6 +1336,13 @@ func (x *ChangeRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *ChangeRequest) GetIdempotencyHash() uint64 {
+	if x != nil {
+		return x.IdempotencyHash
+	}
+	return 0
 }
 
 func (x *ChangeRequest) GetBasedOn() uint64 {
@@ -1934,12 +1943,13 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xb8\x05\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xe3\x05\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
 	"\areplace\x18\x03 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12\x1e\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12)\n" +
+	"\x10idempotency_hash\x18x \x01(\x06R\x0fidempotencyHash\x12\x1e\n" +
 	"\bbased_on\x18d \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1c\n" +
 	"\tsupersede\x18e \x01(\x04R\tsupersede\x12%\n" +
 	"\x0eskip_conflicts\x18f \x01(\bR\rskipConflicts\x12)\n" +
