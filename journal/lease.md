@@ -27,7 +27,7 @@ Three mechanisms narrowed this: polls of seven workers for their contact with th
 
 - Plain clients fail after ten minutes without a majority of the schedulers.
 - An isolated gateway becomes unready after `grace_window`, and no longer after about 9 s.
-- A gateway that is too short of CPU time to read its control stream for `grace_window` refuses queries. That was seen once, with the audit's window of a few seconds and a [rejected gate](queue-timeout.md).
+- A gateway that is too short of CPU time to read its control stream for `grace_window` refuses queries. Two [saturated runs](queue-timeout.md) showed that, with a window of 3 s.
 
 ## Checks
 
