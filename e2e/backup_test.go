@@ -33,6 +33,8 @@ func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
 	w.runCommand("backup cluster.backup")
+	config := strings.TrimSpace(w.runCommand("token create --dir cluster/pki --role publisher --name pipeline --dataset events"))
+	w.runCommand("chunk list events --config %s", config)
 	worker, gateway := dev.getNode("worker-1"), dev.getNode("gateway-1")
 	waitUntil(t, "the gateway has stored its cluster ID", func() bool {
 		_, err := os.Stat(gateway.DataDirectory + "/cluster-id")
@@ -51,7 +53,7 @@ func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
 	w.startNode(&gateway)
 	waitUntil(t, "status names the cause", func() bool { return strings.Contains(w.runCommand("status"), "restore a backup") })
 	assert.Contains(t, w.runFailingCommand("backup newest.backup"), "these schedulers have no chunks")
-	assert.Contains(t, w.runFailingCommand("node revoke gateway-1"), "these schedulers have no chunks")
+	w.runCommand("node revoke pipeline")
 	assert.Contains(t, w.runFailingCommand("chunk put events rows.jsonl --range 0:100"), `node "gateway-1" belongs to cluster`)
 	time.Sleep(time.Second)
 	status, _ := fetchMonitoring(gateway, "/readyz")
@@ -59,7 +61,10 @@ func TestEmptySchedulersDoNotPassForTheLostCluster(t *testing.T) {
 
 	w.runCommand("restore cluster.backup --force")
 	waitUntilNodeIsReady(t, gateway)
-	requireRevision(t, gateway, 0)
+	// The only copy was lost, and a recovery does not wait for downloads.
+	waitUntil(t, "the chunk is downloaded again", func() bool { return len(w.listHolders()) == 1 })
+	assert.Equal(t, buildRows(0, 100, 0), w.runCommand("query events --min-snapshot %d", w.getStatus().Snapshot))
+	assert.Contains(t, w.runFailingCommand("chunk list events --config %s", config), "revoked")
 }
 
 func TestBackupWritesThroughSymbolicLinks(t *testing.T) {
