@@ -49,4 +49,4 @@ It ran beside `43b8777` with swapped cores, at load averages of 50 to 220. Each 
 
 - The 15,054 are `stale_snapshot`: a starved gateway lost its [lease](lease.md) of 3 s, and that audit sends no `allow_stale`. `43b8777` marked 2,624 responses stale in the same run.
 - At that load, both had late answers in the first two runs of `overload`, and uneven goodput in `overload` and `flood`.
-- `downloads` has no valid pair. A full disk ended one run of it, and one of `stalls`, whose partner `43b8777` had 803 avoidable failures. In the second pair, both builds failed before the report.
+- `downloads` has no valid pair. A full disk ended one run of it, and one of `stalls`, whose partner `43b8777` had 803 avoidable failures. In the second pair, neither build completed a download.
