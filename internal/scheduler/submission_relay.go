@@ -134,7 +134,9 @@ func (s commandService) CommitCommand(ctx context.Context, command *pb.Command) 
 		// The peer may not have applied the revocation yet.
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%q %v", author, pki.ErrRevoked)
 	}
-	if peer, own := call.RequestHeader().Get(epochHeader), s.formatEpoch(); peer != own {
+	if peer, own := call.RequestHeader().Get(epochHeader), s.formatEpoch(); peer == "" {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the call has no header %s", epochHeader)
+	} else if peer != own {
 		return nil, connect.Errorf(connect.CodeUnavailable, "the scheduler that received the submission is in %.100q, and the leader in %q", peer, own)
 	}
 	if placement.CheckKnownFields(command) != nil {
