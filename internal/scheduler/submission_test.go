@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -212,4 +213,32 @@ func TestSchedulerOfAnotherEpochGetsNoAcknowledgement(t *testing.T) {
 	}
 	require.NoError(t, waitForArchive(0))
 	assertCode(t, connect.CodeUnavailable, waitForArchive(1), "epoch 1")
+}
+
+func TestRequestOfANewerClientIsRefused(t *testing.T) {
+	f := newCallFixture(t)
+	unknownField := protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1)
+	change, dataset := f.buildChange("blocks", 0, 1), &pb.Dataset{Name: "other"}
+	change.Add[0].ProtoReflect().SetUnknown(unknownField)
+	dataset.ProtoReflect().SetUnknown(unknownField)
+	_, err := f.follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{Change: change})
+	assertCode(t, connect.CodeInvalidArgument, err, ".add[0]", "upgrade the schedulers")
+	_, err = f.follower.admin.CreateDataset(t.Context(), &pb.CreateDatasetRequest{Dataset: dataset})
+	assertCode(t, connect.CodeInvalidArgument, err, "upgrade the schedulers")
+}
+
+// Their texts exceed the limit of a batch.
+func TestLargeCallKeepsAllItsRefusals(t *testing.T) {
+	f := newCallFixture(t)
+	call := &pb.SubmitChangesRequest{CallId: "large", Changes: []*pb.ChangeRequest{f.buildChange("later", 0, 1)}}
+	outside := f.buildChange("blocks", 0, 1)
+	outside.Add[0].Url = "https://origin.invalid/" + strings.Repeat("x", 1100)
+	call.Changes = append(call.Changes, slices.Repeat([]*pb.ChangeRequest{outside}, 3000)...)
+	for range 2 {
+		response, err := f.follower.admin.SubmitChanges(t.Context(), call)
+		require.NoError(t, err)
+		require.Len(t, response.Results, len(call.Changes))
+		assert.False(t, slices.ContainsFunc(response.Results, func(result *pb.SubmitResult) bool { return result.Error == "" }))
+		f.createDatasets(f.follower, "later")
+	}
 }
