@@ -39,5 +39,7 @@ The worker removes the ambiguity: **it never refuses a gateway's only short read
 - A worker that refuses or ignores reads counts toward floors for `repair_delay`. An audit used to end that within seconds, if the worker treated schedulers likewise. Its reads fail over meanwhile.
 - Without client reads, half of the gateways need about as many heartbeats as there are workers to draw a given one.
 - A worker that answers short reads, but stalls long or engine reads, or that serves half of the gateways, still counts.
+- A retest repeats its version, so a worker that serves only repeated reads passes half of the tests, and still counts.
+- Test reads ignore a worker's capacity, which snapshots lack. With 12 idle gateways, a sole worker got 5.5 reads/s.
 - At a saturated worker, a gateway's first read waits for one read of each other gateway, where it was refused at once. The simulator models that wait for test reads only, and no run on real processes has measured it with hundreds of gateways.
 - A worker of `43b8777` has no shares, so overload can make it fail tests. Workers are upgraded before gateways.
