@@ -27,6 +27,7 @@ func (f fixture) fetchProof(t *testing.T, format string, values ...any) io.Reade
 func TestProofsVerify(t *testing.T) {
 	const rowCount = 5000
 	objects := []string{generateRows(0, rowCount), strings.ReplaceAll(generateRows(0, rowCount), "\n", "\r\n\r\n")}
+	objects = append(objects, "\ufeff"+strings.TrimSpace(objects[1]))
 	f := newFixture(t, queryserver.Config{}, objects...)
 	for index, object := range objects {
 		root, size := proof.Root(blake3.Sum256([]byte(object))), int64(len(object))
