@@ -231,3 +231,38 @@ func TestOnlyALostHistoryMakesUploadsInherited(t *testing.T) {
 	assert.True(t, f.IsInheritedUpload(object))
 	assert.NotEqual(t, object.GetUrl(), f.uploadChunk("A", 0, 10).GetUrl(), "the lost history may have collected it")
 }
+
+func TestCancellationOfAnEndedChangeStampsNothing(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	visible, cancelled := f.publishRequest(newAddition(newChunk("A", 0, 10))), f.mustSubmit(newAddition(newChunk("B", 10, 20)))
+	assert.ErrorContains(t, f.applyEffect(NewCancelEffect(visible.GetId(), "admin")).Err, "has already ended")
+	assert.True(t, f.mustApply(NewCancelEffect(cancelled.GetId(), "admin")).TakesNumber)
+	assert.False(t, f.mustApply(NewCancelEffect(cancelled.GetId(), "admin")).TakesNumber)
+}
+
+func TestDeletedDatasetIsCreatedAgainOnlyByALaterCallWithAnID(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	creation, err := f.ResolveCreateDataset(&pb.Dataset{Name: datasetName})
+	require.NoError(t, err)
+	creation.Call = &pb.Call{ReceiptKey: []byte("create")}
+	f.mustApply(newDeleteDatasetEffect())
+	assert.Equal(t, Unavailable, getErrorCode(f.applyEffect(creation).Err))
+	f.deleteDataset()
+	assert.ErrorContains(t, f.applyEffect(&pb.CatalogEffect{Effect: creation.GetEffect(), Call: &pb.Call{}}).Err, "needs a call_id")
+	f.mustApply(creation)
+}
+
+func TestRootCompletesAVisibleVersionOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	original := newFixture(t)
+	id := original.publishRequest(newAddition(newChunk("A", 0, 10))).GetFirstVersion()
+	f := &fixture{Catalog: original.copyCatalog(), t: t, number: original.number}
+	f.Version(id).Root, f.Version(id).Format, f.Dataset(datasetName).Format = [32]byte{}, formatUnknown, formatUnknown
+	f.Catalog = f.copyCatalog()
+	require.EqualValues(t, 1, f.Dataset(datasetName).ChunksWithoutRoot)
+	f.mustApply(NewRootEffect(id, original.Version(id).Root[:], formatLines))
+	assert.Zero(t, f.Dataset(datasetName).ChunksWithoutRoot)
+	assert.Equal(t, formatLines, f.Dataset(datasetName).Format)
+}

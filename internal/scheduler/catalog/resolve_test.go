@@ -238,3 +238,16 @@ func TestUnchangedRequestReportsTheKeysThatItStamped(t *testing.T) {
 	assert.EqualExportedValues(t, []*pb.KeyRange{{Start: 10, End: 1000}}, f.mustSubmit(newDeletion(10, 1000)).GetRanges())
 	assert.Empty(t, f.mustSubmit(newDeletion(10, 1000)).GetRanges())
 }
+
+func TestMoveInheritsTheRootAndTheFormat(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.publishRequest(newAddition(newChunk("A", 0, 10)))
+	chunk := newChunk("B", 10, 20)
+	chunk.Format = formatOpaque
+	original := f.Version(f.publishRequest(newAddition(chunk)).GetFirstVersion())
+	chunk.Url, chunk.Root, chunk.Format = "s3://other/B", "", formatUnknown
+	moved := f.Version(f.publishRequest(newAddition(chunk)).GetFirstVersion())
+	assert.Equal(t, original.Root, moved.Root)
+	assert.Equal(t, formatOpaque, moved.Format)
+}

@@ -134,3 +134,34 @@ func BenchmarkAppend(b *testing.B) {
 		f.records = nil
 	}
 }
+
+func TestKeysOfOnePendingChangeAreBounded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.limits.idempotencyReceipts = 4
+	request := newAddition(newChunk("A", 0, 10))
+	for index := range 20 {
+		request.IdempotencyKey = fmt.Sprint(index)
+		assert.EqualValues(t, 1, f.mustSubmit(request).GetId())
+	}
+	assert.Equal(t, 4, f.history.receiptsByKey.Len())
+}
+
+func TestPagesListEachCollectableUploadOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var expected, listed []string
+	for index := range 600 {
+		expected = append(expected, f.uploadChunk(fmt.Sprint(index), 0, 1).GetUrl())
+	}
+	pageCount := 0
+	for cursor := ""; pageCount == 0 || cursor != ""; pageCount++ {
+		var objects []*pb.OriginObject
+		objects, cursor = f.ListCollectableUploads(f.Retention(), 0, cursor)
+		for _, object := range objects {
+			listed = append(listed, object.GetUrl())
+		}
+	}
+	assert.ElementsMatch(t, expected, listed)
+	assert.Equal(t, 3, pageCount)
+}
