@@ -34,7 +34,7 @@ func (s *State) checkWorkers() error {
 				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.Name, version.ID)
 			}
 			if version.Dataset == nil || !isCharged[version.getContentKey()] {
-				isCharged[version.getContentKey()] = true
+				isCharged[version.getContentKey()] = isCharged[version.getContentKey()] || version.Dataset != nil
 				usage.UsedBytes += version.getCopyCharge(replica)
 				totals.UsedBytes += version.getCopyCharge(replica)
 			}
