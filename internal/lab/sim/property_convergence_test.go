@@ -47,7 +47,7 @@ func (c *testCluster) waitForConvergence() error {
 			deadline, hasAddedWorkers = c.now+maxStallTime, true
 		}
 		// A full fleet frees the space for only a few changes in each retention.
-		if count := c.getState().PendingChangeCount(); count < leastPendingCount {
+		if count := c.getState().PendingChangeCount() + len(c.publisher.queued); count < leastPendingCount {
 			deadline, leastPendingCount = c.now+maxStallTime, count
 		}
 		if unfinished == nil && c.getState().Number() != number {
