@@ -24,7 +24,7 @@ Each version now has two structs, two indexes by ID and two checkpoint records. 
 | `Apply` publishes when a command reports the decision as archived | Not built. That command takes a number, which fences the cycle in flight, so a burst of corrections would keep rejecting the planner's work. It also lacks the leader's knowledge of which holders have reported in its term. |
 | The next cycle carries the archived sequence, and publishes | In the code. |
 
-The simulator's trace of an edit on three sites shows one more commit, of 0.2 s, beside the write.
+The simulator's trace of an edit on three sites shows one more commit, of 0.2 s, beside the write. In `sim scenarios/fathom-edits.yaml` (seed 23, one run each, with a write of 100 ms), the p50 of a correction rose from 2.60 s in 43b8777 to 2.98 s, and the p99 from 3.73 s to 4.20 s. The repair p99 (208 s) and the bytes moved (35 TB) stayed the same.
 
 The floor is checked at the decision and again at the publication, so P3 holds if a holder dies during the write.
 

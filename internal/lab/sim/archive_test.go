@@ -21,7 +21,7 @@ func TestArchiveAddsOneWriteToABurstOfCorrections(t *testing.T) {
 
 func TestArchiveOutageDelaysPublicationsAndNoRepair(t *testing.T) {
 	spec := buildScenario(t, "archive_outage, duration: 20s", "crash_workers, count: 1", "correct_chunks, count: 2")
-	unmutated, mutated := runMutation(t, spec, Options{NewPlanner: editSteps(func(current *placement.State, step *planner.Step) {
+	unmutated, mutated := runMutation(t, spec, Options{Scale: ScaleLarge, NewPlanner: editSteps(func(current *placement.State, step *planner.Step) {
 		step.ArchivedSequence = current.Catalog().Sequence()
 	})})
 	assert.Greater(t, unmutated.BurstSeconds.Max, 20.0)

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -45,6 +47,8 @@ func TestChecksCanFail(t *testing.T) {
 		}
 		return message
 	}}
+	dropEarly := hideLag
+	dropEarly.NewPlanner = editSteps(func(current *placement.State, step *planner.Step) { step.ExpiredNumber = current.Number() })
 	doubleBudget := Options{ConfigureWorker: func(_ string, config *workercore.Config) { config.Spec.DownloadBudget *= 2 }}
 	forgetReceipts := editCommands(func(command *pb.Command) {
 		for _, effect := range command.GetEffects().GetEffects() {
@@ -54,7 +58,7 @@ func TestChecksCanFail(t *testing.T) {
 		}
 	})
 	for promise, options := range map[string]Options{
-		"P4": inventNumber, "P6": hideLag, "P8": forgetReceipts, "P9": doubleBudget,
+		"P4": inventNumber, "P6": dropEarly, "P13": hideLag, "P8": forgetReceipts, "P9": doubleBudget,
 	} {
 		t.Run(promise, func(t *testing.T) {
 			t.Parallel()
