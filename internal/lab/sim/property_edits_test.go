@@ -65,7 +65,8 @@ func (m *editModel) drawSubmission(random *rand.Rand, current *placement.State) 
 		if spec := drawItem(random, submitted.request.Add...); spec.Size > 0 && random.IntN(2) == 0 {
 			spec.Url += "-missing"
 		} else {
-			spec.Sha256 = zeroDigest
+			// Equal hashes would declare equal contents, which share a charge.
+			spec.Sha256 = "f" + spec.Sha256[1:]
 		}
 		submitted.hasBadObject = true
 	}

@@ -25,3 +25,10 @@ func TestCommandOfANewerReleaseIsRefused(t *testing.T) {
 	_, err = placement.DecodeCommand(append(data, newField...))
 	require.ErrorContains(t, err, "field 900 comes from a newer release")
 }
+
+func TestUnknownCommandVersionStopsAScheduler(t *testing.T) {
+	data, err := proto.Marshal(&pb.Command{CommandVersion: placement.CommandVersion + 1})
+	require.NoError(t, err)
+	_, err = placement.DecodeCommand(data)
+	require.ErrorContains(t, err, "upgrade this scheduler")
+}

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -190,4 +191,25 @@ func TestDrainOutlastsTheRemovalOfADeadWorker(t *testing.T) {
 	setDraining(workers[1].Name, false)
 	assert.False(t, f.Register(workers[1].Name, "operator", 100).Draining)
 	assert.False(t, f.Register(workers[2].Name, "operator", 100).Draining, "a worker repeats its own request to leave")
+}
+
+func TestRetirementKeepsTheOperators(t *testing.T) {
+	f := placementtest.New(t, nil)
+	workers := f.AddWorkers(3, 100)
+	version := f.AddVisible(0, 1, 1, workers...)
+	var siblings []*placement.Worker
+	for index := range 2 {
+		sibling := f.Connect(f.Register(fmt.Sprint("sibling-", index), workers[0].Operator, 100))
+		f.Place(version, sibling)
+		f.RunCycle(f.NewOperation(placement.OpList, version, sibling))
+		siblings = append(siblings, sibling)
+	}
+	tryRetire := func(worker *placement.Worker) bool {
+		return f.TryCycle(f.NewOperation(placement.OpRetire, version, worker))
+	}
+	assert.False(t, tryRetire(workers[1]))
+	f.RunCycle(f.NewOperation(placement.OpDrainWorker, nil, workers[1]), f.NewOperation(placement.OpDrainWorker, nil, workers[2]))
+	assert.True(t, tryRetire(workers[1]), "a drain may leave two operators")
+	assert.False(t, tryRetire(workers[2]), "nothing may leave one")
+	assert.True(t, tryRetire(siblings[0]))
 }

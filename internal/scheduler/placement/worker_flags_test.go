@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,4 +44,23 @@ func TestWorkerEndsOnlyItsOwnDrain(t *testing.T) {
 	assert.False(t, tryOperation(placement.OpDrainWorker))
 	assert.False(t, tryOperation(placement.OpUndrainWorker), "the administrator's drain came first")
 	assert.True(t, f.Worker(id).Draining)
+}
+
+func TestLateAttemptAffectsNoLaterFailureOrDrain(t *testing.T) {
+	f := placementtest.New(t, nil)
+	worker := f.AddWorkers(1, 100)[0]
+	newCall := func(key byte) *pb.Call { return &pb.Call{ReceiptKey: bytes.Repeat([]byte{key}, catalog.CallKeyBytes)} }
+	drain := catalog.NewDrainEffect(worker.Name, true)
+	drain.Call = newCall(1)
+	runAttempts := func() {
+		f.MustRun(&pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{Call: newCall(2)}}})
+		f.MustRunEffect(drain)
+	}
+	runAttempts()
+	f.MustRunEffect(catalog.NewDrainEffect(worker.Name, false))
+	f.SetLiveness(worker, placement.Suspect)
+	reloadCheckpoint(f)
+	runAttempts()
+	assert.Equal(t, placement.Suspect, f.Worker(worker.ID).Liveness)
+	assert.False(t, f.Worker(worker.ID).Draining)
 }
