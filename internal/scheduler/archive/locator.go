@@ -92,11 +92,18 @@ func (l *Locator) SelectTarget(ctx context.Context, recordedURL string) (*Archiv
 	return l.findConfigured(ctx)
 }
 
-// CheckStore returns an error that names --archive, unless the configured store is usable.
+// CheckStore returns an error that names --archive, unless the configured store is usable and
+// has no archive. A state that predates the archive cannot tell whether an existing one is its past or its future.
 func (l *Locator) CheckStore(ctx context.Context) error {
 	found, err := l.findConfigured(ctx)
 	if err != nil {
 		return err
+	}
+	if _, err := found.ReadHead(ctx); err == nil {
+		return found.addURL(errors.New("it exists, although these data directories have never had an archive: if it is from an abandoned upgrade, delete it or " +
+			"choose another --archive; if the directories are outdated, empty them"))
+	} else if !errors.Is(err, ErrNotFound) {
+		return fmt.Errorf("%w: %s", err, flagAdvice)
 	}
 	if err := found.Probe(ctx); err != nil {
 		return fmt.Errorf("%w: %s", err, flagAdvice)
