@@ -15,6 +15,8 @@ const exitConflict = 3
 // unknownOutcome matches the errors after which a command may still take effect.
 var unknownOutcome = regexp.MustCompile(`(?i)unavailable|deadline exceeded|timeout|timed out|EOF|connection re|broken pipe`)
 
+var splitChunk = regexp.MustCompile(`overlaps chunk|covers only part of chunk`)
+
 func (a attempt) isRefused() bool {
 	return a.ExitStatus == exitConflict || a.ExitStatus > 0 && !unknownOutcome.MatchString(a.Stderr)
 }
@@ -73,9 +75,7 @@ func (c *checker) checkAttempts() {
 			period.Start = j.CreatedAt
 		}
 		if a.isRefused() {
-			isIdentical := j.Kind != jobRevert && !slices.Contains(c.compareContent(j, period), false)
-			isJustified := c.hasPendingConflict(j, period) || c.maySplitChunk(j, period) || !isIdentical && c.hasLaterStamp(j, a)
-			c.checkRule(ruleFalseConflict, isJustified, "job %d (%s; base %d) was refused at %+v: %s", j.ID, j.Arguments, j.Base, a.interval, a.Stderr)
+			c.checkRule(ruleFalseConflict, c.isRefusalJustified(j, a, period), "job %d (%s; base %d) was refused at %+v: %s", j.ID, j.Arguments, j.Base, a.interval, a.Stderr)
 		}
 		if a.ExitStatus != 0 {
 			continue
@@ -102,6 +102,19 @@ func (c *checker) checkAttempts() {
 			}
 		}
 	}
+}
+
+func (c *checker) isRefusalJustified(j *job, a attempt, period interval) bool {
+	if a.ExitStatus == exitConflict {
+		isIdentical := j.Kind != jobRevert && !slices.Contains(c.compareContent(j, period), false)
+		return c.hasPendingConflict(j, period) || !isIdentical && c.hasLaterStamp(j, a)
+	}
+	for _, own := range c.changes {
+		if own.job == j && own.State != stateVisible && c.isWithdrawn(own.ID) {
+			return true
+		}
+	}
+	return splitChunk.MatchString(a.Stderr) && c.maySplitChunk(j, period)
 }
 
 func (c *checker) isWithdrawn(id uint64) bool {

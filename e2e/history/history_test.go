@@ -53,10 +53,12 @@ func TestHistoryKeepsPromises(t *testing.T) {
 	program, pattern := buildProgram(t), regexp.MustCompile(*faultPattern)
 	selected := slices.DeleteFunc(slices.Clone(schedulerFaults), func(f schedulerFault) bool { return !pattern.MatchString(f.name) })
 	require.NotEmpty(t, selected, "faults that match -faults")
-	stores := []string{storeFile, storeS3, storeFile, storeFile, storeFile, storeS3}
+	stores := []string{storeFile, storeS3, storeFile, storeS3, storeFile, storeFile}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		faults := shuffleElements(rand.New(rand.NewPCG(seed, 0)), slices.Repeat(selected, *roundCount))
-		for index, share := range slices.Collect(slices.Chunk(faults, (len(faults)+len(stores)-1)/len(stores))) {
+		clusterCount := min(len(faults), len(stores))
+		for index := range clusterCount {
+			share := faults[index*len(faults)/clusterCount : (index+1)*len(faults)/clusterCount]
 			t.Run(fmt.Sprintf("seed-%d-%d-%s", seed, index, stores[index]), func(t *testing.T) {
 				t.Parallel()
 				c := startCluster(t, program, stores[index])

@@ -82,6 +82,7 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.addJob(55, 40, stateVisible)
 		}},
 		{"refusal with a current base", ruleFalseConflict, func(h *history) { h.Jobs[2].Base = 20 }},
+		{"conflict without its exit status", ruleFalseConflict, func(h *history) { h.Attempts[2].ExitStatus = 1 }},
 		{"refusal of visible content", ruleFalseConflict, func(h *history) { h.Jobs[2].Chunks = h.Jobs[1].Chunks }},
 		{"success instead of a refusal", ruleFalseSuccess, func(h *history) { h.Attempts[2].ExitStatus = 0 }},
 		{"refused change is visible", ruleRefusedChange, func(h *history) { h.Attempts[1].ExitStatus = exitConflict }},
