@@ -44,6 +44,10 @@ Reading that path again showed one loss. A follower that is paused after its las
 the archive, would have taken the new leader's "everything is archived" as its own acknowledgement. Relayed entries now
 carry their epoch.
 
+`CreateUpload` at first did not wait for the archive, on the guess that a lost registration only leaks an object. The
+history test then had puts that spanned a recovery refused as uploads of another cluster. It now waits, which adds one write to
+a put. The times below precede that.
+
 ## Measurements
 
 Seconds on `dev` with one worker and paused downloads. The releases ran alternately, on 32 cores with a load average of

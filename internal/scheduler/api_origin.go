@@ -35,13 +35,13 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	if err != nil {
 		return nil, s.handleUploadFailure(err)
 	}
-	return response, nil
+	// After a recovery without the registration, the URL would count as another cluster's.
+	return response, s.waitForArchive(ctx)
 }
 
 // registerUpload implements origin.RegisterFunc.
 func (s apiService) registerUpload(ctx context.Context, contentURL string, request *pb.CreateUploadRequest) (objectURL string, isNew bool, err error) {
 	registration := &pb.AddUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
-	// It does not wait for the archive: the submission does, and a lost registration only leaks an object.
 	outcome, err := s.proposeEffect(ctx, &pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: registration}})
 	if err != nil {
 		return "", false, err
