@@ -83,5 +83,5 @@ func TestInvalidSizesAreRefused(t *testing.T) {
 	_, err := controlbench.Run(t.Context(), parseSmokeScenario(t), controlbench.Options{Duration: -time.Second})
 	require.ErrorContains(t, err, "duration -1s")
 	_, err = controlbench.Run(t.Context(), parseSmokeScenario(t), controlbench.Options{RepeatCount: 501})
-	require.ErrorContains(t, err, "at least 501 chunks")
+	require.ErrorContains(t, err, "over 501 chunks")
 }

@@ -220,6 +220,7 @@ func (h *harness) reportFromGateway(stream schedulercore.StreamID, name string, 
 	hello.FeatureLevel = nodeprotocol.FeatureLevel
 	require.NoError(h.t, h.core.OpenGatewayStream(stream, name, hello, h.now))
 	h.core.ReceiveGatewayReport(stream, &pb.GatewayReport{Sequence: 1, Applied: applied}, h.now)
+	h.runFor(3 * time.Second)
 }
 
 func TestNodesBelowTheMinimumFeatureLevelAreRefused(t *testing.T) {

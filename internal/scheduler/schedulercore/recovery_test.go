@@ -120,8 +120,7 @@ func TestInventoryTimeoutSurvivesLeaderChanges(t *testing.T) {
 }
 
 func TestInventoryTimeoutWaitsForASilentFleet(t *testing.T) {
-	h := newHarness(t, 10)
-	h.recoverFromArchive()
+	h, _ := startRecoveryOfChunk(t)
 	for _, worker := range h.workers {
 		worker.isSilent = true
 	}
