@@ -336,3 +336,30 @@ func TestDevRecoversOnOtherPortsAfterAReboot(t *testing.T) {
 	w.environment = []string{"RUNTIME_DIRECTORY=" + t.TempDir()}
 	requireRevision(t, w.startDev("--workers", "1", "--gateways", "1").getNode("gateway-1"), 0)
 }
+
+func TestBackupThatFillsAClusterRepeatsNoEpochOfStoppedNodes(t *testing.T) {
+	t.Parallel()
+	for lostEpoch := uint64(1); lostEpoch <= 2; lostEpoch++ {
+		t.Run(fmt.Sprint(lostEpoch), func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+			worker, gateway := dev.getNode("worker-1"), dev.getNode("gateway-1")
+			w.runCommand("backup cluster.backup")
+			for epoch := range lostEpoch {
+				w.rebootSchedulers(dev.getSchedulers(), keepDisk)
+				w.waitForEpoch(epoch + 1)
+			}
+			w.putRows(100, 1)
+			killNode(t, worker)
+			killNode(t, gateway)
+			w.loseSchedulerDisksAndArchive(dev)
+			w.runCommand("restore cluster.backup")
+			w.startNode(&worker)
+			w.startNode(&gateway)
+			w.waitForEpoch(lostEpoch + 1)
+			w.putRows(100, 2)
+			waitUntilNodeIsReady(t, gateway)
+			requireRevision(t, gateway, 2)
+		})
+	}
+}

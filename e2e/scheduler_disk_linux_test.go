@@ -127,7 +127,9 @@ func TestTwoSchedulersContinueThroughRestartsAndAReboot(t *testing.T) {
 		assert.Regexp(t, first.Name+" .* process only", w.runCommand("status"))
 	}
 
-	// An empty runtime directory is what a reboot leaves.
+	// An empty runtime directory is what a reboot leaves. Without the archive, only a vouch helps.
+	origin := dev.getNode("origin")
+	killNode(t, origin)
 	killNode(t, first)
 	w.environment = []string{"RUNTIME_DIRECTORY=" + w.getPath("run")}
 	w.startNode(&first)
@@ -142,6 +144,8 @@ func TestTwoSchedulersContinueThroughRestartsAndAReboot(t *testing.T) {
 	assert.Contains(t, outage.Remedy, vouchCommand)
 	t.Log(stderr)
 	w.runCommand("%s", vouchCommand)
+	waitUntilNodeIsReady(t, first)
+	w.startNode(&origin)
 	w.putRows(100, 3)
 	assert.Contains(t, w.runFailingCommand("%s", vouchCommand), "no scheduler is waiting")
 }

@@ -59,7 +59,10 @@ func (s *server) recoverFromArchive(ctx context.Context, recovery *consensus.Rec
 		s.logger.Warn("recovering from the archive alone", "reason", diskErr)
 		state = placement.NewFromCatalog(archived)
 	}
-	if err := state.BeginRecovery(head.Epoch+1, 0); err != nil {
+	s.mutex.Lock()
+	lostEpoch := s.core.GetLostEpoch()
+	s.mutex.Unlock()
+	if err := state.BeginRecovery(max(head.Epoch, lostEpoch)+1, 0); err != nil {
 		return err
 	}
 	var seal archive.Seal

@@ -59,6 +59,9 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 			name, hello.GetClusterId(), clusterID)
 	}
 	if epoch, own := nodeprotocol.GetEpoch(hello.GetApplied()), nodeprotocol.GetEpoch(c.state.Number()); epoch > own && !c.namesOtherCluster(hello) {
+		if c.leader != nil {
+			c.leader.observeLostNumber(hello.GetApplied(), now)
+		}
 		return nil, catalog.Errorf(catalog.Unavailable, "node %q has epoch %d, and this scheduler has epoch %d", name, epoch, own)
 	}
 	return &pb.Welcome{ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: clusterID, Settings: c.state.Settings().ToProto()}, nil

@@ -235,6 +235,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 			l.witnesses.recordNumber(gatewayWitness, report.GetApplied())
 		}
 		l.observeArchivedSequence(gatewayWitness, report.GetArchivedSequence())
+		l.observeLostNumber(report.GetApplied(), now)
 		l.receiveGatewayReport(report, now)
 	}
 	for _, report := range batch.GetObjects() {

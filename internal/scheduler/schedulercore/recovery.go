@@ -31,6 +31,10 @@ type recoveryProgress struct {
 	// rollbackWitnesses have known the archive at a higher sequence than this recovery found.
 	rollbackWitnesses  map[string]bool
 	isRollbackAccepted bool
+	// nodeEpoch is the highest epoch that a node has from a lost history, if that is not below this one's.
+	nodeEpoch   uint64
+	nodeEpochAt time.Duration
+	isWaived    bool
 }
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
@@ -59,18 +63,8 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 		return false, nil
 	}
 	recovery.hasMajority, recovery.majorityAt, recovery.isRollbackAccepted = true, now, c.leader.isArchiveRolledBack()
+	recovery.isWaived = true
 	return true, nil
-}
-
-func (l *leader) observeArchivedSequence(witness string, sequence uint64) {
-	if recovered := l.state.Catalog().RecoveredSequence(); l.state.IsRestoring() && recovered != 0 && sequence > recovered {
-		l.recovery.rollbackWitnesses[witness] = true
-	}
-}
-
-func (l *leader) isArchiveRolledBack() bool {
-	isWitness := func(name string) bool { return l.recovery.rollbackWitnesses[name] }
-	return !l.recovery.isRollbackAccepted && (isWitness(gatewayWitness) || 2*countNames(l.getRoster(), isWitness) > len(l.getRoster()))
 }
 
 // awaitsInventories reports whether a worker of the roster may still report the copies that versions lack.
@@ -98,9 +92,8 @@ func (l *leader) advanceRecovery(step *planner.Step) {
 
 // findRecoveryObstacle returns what the first snapshot waits for, or "".
 func (l *leader) findRecoveryObstacle(step *planner.Step) string {
-	if l.isArchiveRolledBack() {
-		return "an administrator, because nodes have seen a longer archive: put that one back and empty the schedulers' data directories, " +
-			"or accept the loss of acknowledged changes with 'chunksched recover'"
+	if reason := l.findLostHistory(step.Now); reason != "" {
+		return reason
 	}
 	if !l.recovery.hasMajority {
 		roster := l.getRoster()

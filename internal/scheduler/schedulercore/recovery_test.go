@@ -221,3 +221,26 @@ func TestRecoveryDoesNotWaitForAChunkThatNoWorkerHas(t *testing.T) {
 	h.runFor(12 * time.Second)
 	assert.False(t, h.machine.State().IsRestoring())
 }
+
+func TestOneWorkerCannotExhaustTheEpochs(t *testing.T) {
+	const lastEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
+	h := newHarness(t, 10)
+	hello := newForeignHello(false)
+	hello.Applied = (lastEpoch - 1) << nodeprotocol.EpochShift
+	require.Error(t, h.core.OpenWorkerStream(99, "liar", "liar", hello, h.now))
+	backup := catalog.New()
+	require.NoError(t, backup.Apply(catalog.NewInitializeEffect(hello.ClusterId, h.machine.State().Settings().ToProto()), catalog.Commit{Number: 1}).Err)
+	assert.Zero(t, h.core.FindRefusedEpoch(placement.NewFromCatalog(backup)))
+
+	h.recoverFromArchive()
+	require.Error(t, h.core.OpenWorkerStream(99, "liar", "liar", newHello(hello.Applied), h.now))
+	assert.Zero(t, h.core.GetLostEpoch())
+	require.Error(t, h.core.OpenWorkerStream(99, "liar", "liar", newHello(50<<nodeprotocol.EpochShift), h.now))
+	for index := range h.workers {
+		h.restartInEpoch(index, 0)
+	}
+	h.runFor(time.Minute)
+	assert.False(t, h.machine.State().IsRestoring())
+	assert.Zero(t, h.lostCommitsCount)
+	assert.Zero(t, h.core.GetLostEpoch())
+}

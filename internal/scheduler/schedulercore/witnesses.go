@@ -39,10 +39,13 @@ func (l *leader) finishWitnessCheck(now time.Duration) {
 	// A faulty gateway can use up only one epoch in each retention, and a minority of the workers none.
 	hasGatewayWitness := isAhead(gatewayWitness) && !l.state.IsFormerHistoryRetained(l.core.getExpiredNumber(now))
 	if !l.fence.hasConflict && !l.isArchiveRolledBack() && (hasGatewayWitness || 2*countNames(l.getRoster(), isAhead) > len(l.getRoster())) {
-		l.fence.hasConflict = true
-		if l.core.config.OnLostCommits != nil {
-			l.core.config.OnLostCommits()
-		}
+		l.reportLostCommits()
 	}
 	t.checked = nil
+}
+
+func (l *leader) reportLostCommits() {
+	if l.fence.hasConflict = true; l.core.config.OnLostCommits != nil {
+		l.core.config.OnLostCommits()
+	}
 }

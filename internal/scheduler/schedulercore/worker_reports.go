@@ -24,6 +24,9 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	if tracker == nil || tracker.session != report.GetSession() {
 		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
 			t.registrations = append(t.registrations, report)
+			if tracker == nil || tracker.session == 0 {
+				l.observeLostNumber(report.GetApplied(), now)
+			}
 		}
 		return
 	}

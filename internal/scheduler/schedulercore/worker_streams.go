@@ -65,6 +65,10 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		return
 	}
 	report.Name, report.Operator = stream.name, stream.operator
+	if report.GetIncarnation() == 0 {
+		// Only the Hello has the number of the earlier sessions.
+		report.Applied = stream.applied
+	}
 	if report.GetSession() != stream.session {
 		stream.session, stream.incarnation = report.GetSession(), report.GetIncarnation()
 		stream.isSynchronized, stream.isUnregistered = false, false
