@@ -179,19 +179,21 @@ func (m *member) acceptConnections(source net.Listener, isPaused func() bool) {
 }
 
 func (c *cluster) launchMember(m *member) {
-	openListener := func() (net.Listener, error) {
+	openListener := func() net.Listener {
 		if listener := m.listener.Load(); listener != nil && listener.ctx.Err() == nil {
-			return listener, nil
+			return listener
 		}
 		listener := &memberListener{address: net.TCPAddrFromAddrPort(netip.MustParseAddrPort(m.address)), connections: make(chan net.Conn)}
 		listener.ctx, listener.cancel = context.WithCancel(context.Background())
 		m.listener.Store(listener)
-		return listener, nil
+		return listener
 	}
-	_, _ = openListener() // The first listener exists when this function returns.
+	openListener() // The first listener exists when this function returns.
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { assert.NoError(c.t, scheduler.Serve(ctx, openListener, m.config)) })
+	running.Go(func() {
+		assert.NoError(c.t, scheduler.Serve(ctx, func() (net.Listener, error) { return openListener(), nil }, m.config))
+	})
 	m.stop = func() { m.isPaused.Store(false); cancel(); running.Wait() }
 }
 

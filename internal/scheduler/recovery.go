@@ -55,6 +55,10 @@ func (s *server) recoverFromArchive(ctx context.Context, recovery *consensus.Rec
 			return diskErr
 		}
 	}
+	if errors.Is(diskErr, errUnconvertedDisk) && !recovery.IsAuthorized {
+		// An old copy looks like a cluster that has undone its upgrade, and run on since.
+		return fmt.Errorf("%w, and may be newer than the archive: choose another --archive, or discard it with 'chunksched recover'", diskErr)
+	}
 	if diskErr != nil {
 		s.logger.Warn("recovering from the archive alone", "reason", diskErr)
 		state = placement.NewFromCatalog(archived)
@@ -175,9 +179,19 @@ func (s *server) handleArchiveConflict(cause error) {
 	if s.hasConflict.Swap(true) {
 		return
 	}
-	s.logger.Error("publication has stopped, and the schedulers recover from the archive", "cause", cause)
 	s.tasks.Go(func() {
-		s.runEvent(func(time.Duration) { s.core.ObserveConflict() })
+		var hasArchive bool
+		s.runEvent(func(time.Duration) {
+			if hasArchive = s.machine.State().Catalog().ArchiveURL() != ""; hasArchive {
+				s.core.ObserveConflict()
+			}
+		})
+		if !hasArchive {
+			// An archive that this log did not begin may be the outdated one. The status shows the conflict.
+			s.hasConflict.Store(false)
+			return
+		}
+		s.logger.Error("publication has stopped, and the schedulers recover from the archive", "cause", cause)
 		for {
 			err := s.node.Recover(s.ctx, s.recoverFromArchive)
 			if err == nil || s.ctx.Err() != nil {

@@ -99,5 +99,6 @@ func (s *server) readSeal(ctx context.Context) (*consensus.Seal, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &consensus.Seal{HistoryID: head.History, FounderIDs: decodeSealPayload(head).FounderIDs}, nil
+	reference, err := s.readArchiveReference()
+	return &consensus.Seal{HistoryID: head.History, FounderIDs: decodeSealPayload(head).FounderIDs, IsUnknown: reference.URL == ""}, err
 }

@@ -56,7 +56,9 @@ type fenceState struct {
 // fenceModel has a former leader that keeps its majority of schedulers, one recovery, and a changing roster.
 type fenceModel struct{ omission omission }
 
-func (fenceModel) buildInitialState() fenceState { return fenceState{responseAge: fenceTicks} }
+func (m fenceModel) checkStates() result {
+	return searchStates(fenceState{responseAge: fenceTicks}, m.visitSuccessors, m.findViolation)
+}
 
 func (m fenceModel) findViolation(s fenceState) violation {
 	var heard workerSet

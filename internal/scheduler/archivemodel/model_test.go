@@ -11,10 +11,10 @@ func checkSegments(omitted omission) result {
 	if omitted == omitPredecessorRules {
 		slotCount--
 	}
-	return searchStates(segmentModel{slotCount: slotCount, maxFaultCount: 1, omission: omitted})
+	return segmentModel{slotCount: slotCount, maxFaultCount: 1, omission: omitted}.checkStates()
 }
 
-func checkFence(omitted omission) result { return searchStates(fenceModel{omitted}) }
+func checkFence(omitted omission) result { return fenceModel{omitted}.checkStates() }
 
 func TestProtocolIsSafe(t *testing.T) {
 	t.Parallel()

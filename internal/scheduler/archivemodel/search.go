@@ -16,13 +16,6 @@ type violation string
 // omission names the part of the protocol that a model leaves out.
 type omission int
 
-// model is a transition system whose states have the type S.
-type model[S comparable] interface {
-	buildInitialState() S
-	visitSuccessors(current S, visit func(action string, next S))
-	findViolation(current S) violation
-}
-
 // result has a shortest trace to its violation, if there is one.
 type result struct {
 	stateCount int
@@ -33,16 +26,16 @@ type result struct {
 }
 
 // searchStates explores every reachable state, breadth first.
-func searchStates[S comparable](m model[S]) result {
+func searchStates[S comparable](initial S, visitSuccessors func(current S, visit func(action string, next S)), findViolation func(S) violation) result {
 	type entry struct {
 		state       S
 		parentIndex int
 		action      string
 	}
-	queue := []entry{{state: m.buildInitialState()}}
+	queue := []entry{{state: initial}}
 	isKnown, actions := map[S]bool{queue[0].state: true}, map[string]bool{}
 	for index := 0; index < len(queue); index++ {
-		if found := m.findViolation(queue[index].state); found != "" {
+		if found := findViolation(queue[index].state); found != "" {
 			var trace []string
 			for ; index > 0; index = queue[index].parentIndex {
 				trace = append(trace, queue[index].action)
@@ -50,7 +43,7 @@ func searchStates[S comparable](m model[S]) result {
 			slices.Reverse(trace)
 			return result{stateCount: len(queue), violation: found, trace: strings.Join(trace, "\n")}
 		}
-		m.visitSuccessors(queue[index].state, func(action string, next S) {
+		visitSuccessors(queue[index].state, func(action string, next S) {
 			if actions[action] = true; !isKnown[next] {
 				isKnown[next], queue = true, append(queue, entry{next, index, action})
 			}

@@ -105,6 +105,10 @@ type segmentModel struct {
 	omission                 omission
 }
 
+func (m segmentModel) checkStates() result {
+	return searchStates(m.buildInitialState(), m.visitSuccessors, m.findViolation)
+}
+
 func (segmentModel) buildInitialState() (s segmentState) {
 	s.slots[0], s.histories[0], s.servedEpochs = segment{isPresent: true}, history{phase: synchronized, isServing: true}, 1
 	return s

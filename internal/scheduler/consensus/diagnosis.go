@@ -18,6 +18,8 @@ func (n *Node) DescribeProblem() string {
 		return "its state differs from another scheduler's, and none confirms it: " + n.describeRemedy()
 	case latency > n.getTimeouts().minDisk:
 		return "its disk is slow or failing: " + diskDescription
+	case n.archive.getProblem() != "" && !isClosed(n.recovery.answered):
+		return archiveProblemPrefix + n.archive.getProblem() + ", and " + string(n.recovery.getEvidence())
 	case n.archive.getProblem() != "":
 		return archiveProblemPrefix + n.archive.getProblem()
 	case n.hasPeersOfTwoHistories():

@@ -75,6 +75,9 @@ func (n *Node) checkGreeting(sender *peer, hello *greeting) error {
 		return fmt.Errorf("scheduler %q has the members %v, but %q has %v", sender.name, hello.Members, n.config.Name, n.members)
 	}
 	if own := n.applier.getHistoryID(); own != "" && hello.HistoryID != "" && own != hello.HistoryID {
+		if getHistoryEpoch(own) != getHistoryEpoch(hello.HistoryID) {
+			return fmt.Errorf("%q and %q are in different epochs, until both have read the archive's last seal", sender.name, n.config.Name)
+		}
 		return fmt.Errorf("the data directories of %q and %q belong to different clusters (history IDs %s and %s): empty the outdated one", sender.name, n.config.Name, hello.HistoryID, own)
 	}
 	return cmp.Or(n.checkPeerVersion(sender, hello.CommandVersion), sender.checkDuplicate(hello.Address))

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,8 @@ type Seal struct {
 	HistoryID string
 	// FounderIDs names the processes that ran before the history existed, and so have forgotten nothing of it.
 	FounderIDs []string
+	// IsUnknown means that this disk has no record of the archive.
+	IsUnknown bool
 }
 
 // SealedError stops a node whose history is superseded. The next Open sets its log aside.
@@ -70,6 +73,8 @@ type archiveState struct {
 	// expectsSeal makes a node read the seal although it has a leader.
 	expectsSeal  atomic.Bool
 	isAuthorized atomic.Bool
+	// attemptCount counts this node's recoveries since it last had a leader.
+	attemptCount atomic.Uint32
 	// nominee is the member that should recover, and the others are the last failures. Each may be nil.
 	nominee, readProblem, recoveryProblem atomic.Pointer[string]
 }
@@ -125,7 +130,7 @@ func (n *Node) listWorkingMembers() []*nodeStatus {
 	return slices.DeleteFunc(statuses, func(status *nodeStatus) bool { return status == nil || status.State == StateDiskFailed })
 }
 
-// selectNominee returns the member with the newest disk, or "" if statuses need no recovery or are no majority.
+// selectNominee returns the member that should recover, or "" if statuses need no recovery or are no majority.
 func selectNominee(statuses []*nodeStatus) string {
 	var newest *nodeStatus
 	completeCount, hasElectableLog := 0, false
@@ -136,7 +141,7 @@ func selectNominee(statuses []*nodeStatus) string {
 		if status.isComplete() {
 			completeCount, hasElectableLog = completeCount+1, hasElectableLog || !status.Last.isBefore(getFirstPosition(status.HistoryID))
 		}
-		if newest == nil || newest.Last.isBefore(status.Last) || newest.Last == status.Last && status.Name < newest.Name {
+		if newest == nil || compareNominees(status, newest) < 0 {
 			newest = status
 		}
 	}
@@ -146,6 +151,20 @@ func selectNominee(statuses []*nodeStatus) string {
 	return newest.Name
 }
 
+// compareNominees prefers the lower rank, and then the newer disk.
+func compareNominees(a, b *nodeStatus) int {
+	return cmp.Or(cmp.Compare(a.RecoveryRank, b.RecoveryRank), cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index), cmp.Compare(a.Name, b.Name))
+}
+
+// getRank makes a member give way if it cannot read the archive, and take turns if its recoveries fail.
+func (a *archiveState) getRank() uint32 {
+	const attemptsPerTurn = 3
+	if a.readProblem.Load() != nil {
+		return math.MaxUint32
+	}
+	return a.attemptCount.Load() / attemptsPerTurn
+}
+
 // watchArchive follows seals, and recovers once this node is the nominee of a majority.
 func (n *Node) watchArchive() {
 	neededSince := time.Now()
@@ -153,6 +172,7 @@ func (n *Node) watchArchive() {
 		if leader, _ := n.GetLeader(); leader != "" && !n.archive.expectsSeal.Load() {
 			n.archive.isAuthorized.Store(false)
 			n.archive.nominee.Store(nil)
+			n.archive.attemptCount.Store(0)
 			n.archive.readProblem.Store(nil)
 			n.archive.recoveryProblem.Store(nil)
 			neededSince = time.Now()
@@ -176,6 +196,7 @@ func (n *Node) watchArchive() {
 		hasSupport := func(status *nodeStatus) bool { return status.Name != nominee && status.Nominee == nominee }
 		if nominee == n.config.Name && slices.ContainsFunc(statuses, hasSupport) {
 			n.recordArchiveProblem(&n.archive.recoveryProblem, n.Recover(n.ctx, n.config.Recover))
+			n.archive.attemptCount.Add(1)
 			neededSince = time.Now()
 		}
 	}
@@ -205,11 +226,15 @@ func (n *Node) followSeal() error {
 		n.archive.expectsSeal.Store(false)
 		return nil
 	}
+	isFounder := slices.Contains(seal.FounderIDs, n.processID)
+	if own := n.applier.getHistoryID(); seal.IsUnknown && own != "" && getHistoryEpoch(own) == 0 && !isFounder {
+		return errors.New("the data directory has no record of this archive, and may be newer: choose another --archive, or empty the data directory")
+	}
 	if err := n.store.commitHistory(seal.HistoryID); err != nil {
 		return fmt.Errorf("join the history %s: %w", seal.HistoryID, err)
 	}
 	sealed := &SealedError{HistoryID: seal.HistoryID}
-	if slices.Contains(seal.FounderIDs, n.processID) {
+	if isFounder {
 		sealed.FoundedHistoryID = seal.HistoryID
 	}
 	n.fail(sealed)

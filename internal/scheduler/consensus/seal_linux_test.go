@@ -230,3 +230,37 @@ func TestFoundersWithoutTheFirstCheckpointRecoverAgain(t *testing.T) {
 		c.requireRecovery(2, "first")
 	})
 }
+
+func TestNomineeThatCannotUseTheArchiveGivesWay(t *testing.T) {
+	failure := errors.New("access denied")
+	for name, breakMember := range map[string]func(*Config){
+		"read":  func(config *Config) { config.ReadSeal = func(context.Context) (*Seal, error) { return nil, failure } },
+		"write": func(config *Config) { config.Recover = func(context.Context, *Recovery) error { return failure } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runArchivedCluster(t, func(c *archivedCluster, _, _, _ string) {
+				configure := c.configure
+				c.configure = func(config *Config) {
+					if configure(config); config.Name == "a" {
+						breakMember(config)
+					}
+				}
+				c.restartEmpty(testNames...)
+				c.requireRecovery(1, "first")
+			})
+		})
+	}
+}
+
+func TestDiskThatNeverKnewTheArchiveKeepsItsLog(t *testing.T) {
+	runArchivedCluster(t, func(c *archivedCluster, leader, _, _ string) {
+		c.updateArchive(func() { c.seal = &Seal{HistoryID: "epoch-1-outdated", IsUnknown: true} })
+		c.stop(testNames...)
+		c.start(testNames...)
+		c.commit(c.waitForLeader(testNames...), "second")
+		c.requireCommands("first", "second")
+		c.restartMachines(testNames...)
+		c.requireNoLeader(testNames...)
+		require.Contains(c.t, c.processes[leader].DescribeProblem(), "may be newer")
+	})
+}

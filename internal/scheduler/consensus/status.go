@@ -74,6 +74,7 @@ type nodeStatus struct {
 	// These are for seal.go.
 	HasLeader            bool   `json:"has_leader,omitempty"`
 	Nominee              string `json:"nominee,omitempty"`
+	RecoveryRank         uint32 `json:"recovery_rank,omitempty"`
 	IsRecoveryAuthorized bool   `json:"is_recovery_authorized,omitempty"`
 	// UnreachableLeader names the leader if only the other follower accepts this node's connections.
 	UnreachableLeader string `json:"unreachable_leader,omitempty"`
@@ -102,6 +103,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	}
 	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = n.recovery.isDiskProven() || isClosed(n.recovery.ready)
+	status.RecoveryRank = n.archive.getRank()
 	leader, _ := n.GetLeader()
 	status.HasLeader, status.Nominee, status.IsRecoveryAuthorized = leader != "", loadString(&n.archive.nominee), n.archive.isAuthorized.Load()
 	if leader := n.unreachableLeader.Load(); leader != nil {

@@ -150,7 +150,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}
-		c.pushAssignments(commit, now)
+		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
@@ -158,9 +158,9 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 			c.timers = barrier.GetTimers()
 			c.barrierTimes.Record(c.state.Number(), now)
 			c.barrierTimes.Trim(now - c.state.Settings().SilenceTimeout())
-			c.pushWorkerHeartbeats(barrier, now)
+			c.pushWorkerHeartbeats(barrier)
 		}
-		c.pushGatewayHeartbeats(barrier, now)
+		c.pushGatewayHeartbeats(barrier)
 	}
 	if c.leader != nil {
 		c.leader.observeCommit(commit, now)

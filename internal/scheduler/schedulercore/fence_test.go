@@ -22,7 +22,7 @@ func (h *harness) isLeaseRenewed() bool {
 
 func TestLeaderNeedsTheArchiveOrHalfOfTheRoster(t *testing.T) {
 	h := newHarness(t, 4)
-	h.reportFromGateway(gatewayStream, "gateway", 0)
+	h.reportFromGateway(0)
 	h.archiveErr, h.workers[0].isSilent, h.workers[1].isSilent = errors.New("timeout"), true, true
 	h.runFor(10 * time.Second)
 	assert.True(t, h.isLeaseRenewed())
@@ -43,7 +43,7 @@ func TestLeaderNeedsTheArchiveOrHalfOfTheRoster(t *testing.T) {
 
 func TestUnarchivedWorkersDoNotOpenTheFence(t *testing.T) {
 	h := newHarness(t, 3)
-	h.reportFromGateway(gatewayStream, "gateway", 0)
+	h.reportFromGateway(0)
 	h.archiveErr = errors.New("timeout")
 	h.addWorkers(4)
 	h.addWorkers(4)
@@ -58,7 +58,7 @@ func TestOnlyAGatewayOrMostWorkersRevealLostCommits(t *testing.T) {
 	h.workers[0].findings.Applied = 1000
 	// A follower can apply a commit before the leader.
 	h.isPartitioned = true
-	h.reportFromGateway(gatewayStream, "gateway", h.machine.State().Number()+1)
+	h.reportFromGateway(h.machine.State().Number() + 1)
 	h.runFor(3 * time.Second)
 	h.commitNumber()
 	h.isPartitioned = false
@@ -69,7 +69,7 @@ func TestOnlyAGatewayOrMostWorkersRevealLostCommits(t *testing.T) {
 	assert.Equal(t, 1, h.lostCommitsCount)
 
 	h = newHarness(t, 3)
-	h.reportFromGateway(gatewayStream, "gateway", 1000)
+	h.reportFromGateway(1000)
 	h.runFor(3 * time.Second)
 	assert.Equal(t, 1, h.lostCommitsCount)
 	assert.False(t, h.isLeaseRenewed())

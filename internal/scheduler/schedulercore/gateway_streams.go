@@ -132,7 +132,7 @@ func (c *Core) pushDelta(commit *Commit) {
 // pushGatewayHeartbeats acknowledges the reports that this scheduler had received
 // before it sent the batch that the barrier names. The barrier was proposed after
 // that, so the current number was the newest after those reports were sent.
-func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier, now time.Duration) {
+func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 	var batch uint64
 	for _, id := range barrier.GetBatches() {
 		if id.GetSession() == c.config.Session {

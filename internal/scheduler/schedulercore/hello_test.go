@@ -11,7 +11,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -105,7 +104,7 @@ func TestPublicationDoesNotHideAGatewayOfTheLostCluster(t *testing.T) {
 	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now), "stop the gateway")
 
 	h.runFor(time.Minute)
-	h.reportFromGateway(gatewayStream, "gateway", 0)
+	h.reportFromGateway(0)
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
 	assert.NoError(t, h.core.CheckNotAwaitingRestore(h.now))
 }
@@ -147,7 +146,7 @@ func TestLeftoverGatewayDoesNotStopAClusterWithASilentGateway(t *testing.T) {
 	h := newHarness(t, 3)
 	h.submitChunk(3, nil)
 	h.completeChunk()
-	h.reportFromGateway(gatewayStream, "gateway", 0)
+	h.reportFromGateway(0)
 	h.runFor(time.Minute)
 	require.Empty(t, h.machine.State().Gateways())
 	require.Error(t, h.core.OpenGatewayStream(gatewayStream+1, "former", newForeignHello(false), h.now))
@@ -215,11 +214,11 @@ func TestNewGatewayNeverServesTheEmptyCluster(t *testing.T) {
 	}
 }
 
-func (h *harness) reportFromGateway(stream schedulercore.StreamID, name string, applied uint64) {
+func (h *harness) reportFromGateway(applied uint64) {
 	hello := newHello(applied)
 	hello.FeatureLevel = nodeprotocol.FeatureLevel
-	require.NoError(h.t, h.core.OpenGatewayStream(stream, name, hello, h.now))
-	h.core.ReceiveGatewayReport(stream, &pb.GatewayReport{Sequence: 1, Applied: applied}, h.now)
+	require.NoError(h.t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: applied}, h.now)
 	h.runFor(3 * time.Second)
 }
 

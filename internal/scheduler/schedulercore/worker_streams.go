@@ -74,7 +74,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		stream.isSynchronized, stream.isUnregistered = false, false
 	}
 	if !stream.isSynchronized {
-		c.synchronizeWorker(stream, now)
+		c.synchronizeWorker(stream)
 	}
 	c.queueWorkerReport(report, now)
 }
@@ -109,7 +109,7 @@ func validateWorkerReport(report *pb.WorkerReport) error {
 
 // synchronizeWorker sends the full assignment once the stream's session is
 // registered, or tells the worker that it no longer is.
-func (c *Core) synchronizeWorker(stream *workerStream, now time.Duration) {
+func (c *Core) synchronizeWorker(stream *workerStream) {
 	stream.isSynchronized = false
 	if stream.session == 0 || stream.isUnregistered || c.state.Number() < max(stream.applied, stream.incarnation) {
 		return
@@ -133,7 +133,7 @@ func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
 	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
 }
 
-func (c *Core) pushAssignments(commit *Commit, now time.Duration) {
+func (c *Core) pushAssignments(commit *Commit) {
 	// maxDeltaEntries keeps a delta below the message limit.
 	const maxDeltaEntries = 400
 	for _, delta := range commit.Assignments {
@@ -145,7 +145,7 @@ func (c *Core) pushAssignments(commit *Commit, now time.Duration) {
 		if isRegistered && stream.isSynchronized && len(delta.Assignment.GetEntries()) <= maxDeltaEntries {
 			c.sendAssignment(stream, delta.Assignment)
 		} else {
-			c.synchronizeWorker(stream, now)
+			c.synchronizeWorker(stream)
 		}
 	}
 	if commit.SettingsChanged {
@@ -166,7 +166,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 	}
 }
 
-func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
+func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
 	if !c.state.IsRestoring() {
 		heartbeat.ArchivedSequence = c.state.ArchivedSequence()
@@ -174,7 +174,7 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier, now time.Duration) {
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {
-			c.synchronizeWorker(stream, now)
+			c.synchronizeWorker(stream)
 		}
 		if stream.isSynchronized {
 			c.output.SendToWorker(stream.id, update)

@@ -58,7 +58,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	c.session.commandVersion = max(c.session.commandVersion, message.CommandVersion)
 	c.session.incarnation, c.session.checksum = message.Incarnation, message.Checksum
 	c.session.status = cmp.Or(message.Status, first.Status, c.session.status)
-	c.setApplied(message.Number, now)
+	c.setApplied(message.Number)
 	if message.Full {
 		c.removeOtherEntries(entries, hadAssignment)
 	}

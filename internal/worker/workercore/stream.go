@@ -129,7 +129,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	c.archivedSequence = cmp.Or(heartbeat.ArchivedSequence, c.archivedSequence)
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
-		c.setApplied(heartbeat.Number, now)
+		c.setApplied(heartbeat.Number)
 	}
 	if heartbeat.ReportNow {
 		c.sendReport(now)
@@ -144,7 +144,7 @@ func (c *Core) checkEpoch(number uint64) error {
 	return nil
 }
 
-func (c *Core) setApplied(number uint64, now time.Duration) {
+func (c *Core) setApplied(number uint64) {
 	if nodeprotocol.GetEpoch(number) > nodeprotocol.GetEpoch(c.highestNumber) {
 		c.output.SaveCluster(c.clusterID, number)
 		// A recovery ended the last session, and not another process with this name.
