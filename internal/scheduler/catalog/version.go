@@ -256,3 +256,14 @@ func (c *Catalog) applySetObjectState(effect *pb.SetObjectState) error {
 	}
 	return nil
 }
+
+// NewUnknownVersion returns an expired version of which only a worker's report is known.
+func NewUnknownVersion(id uint64, size int64) *Version {
+	return &Version{ID: id, Size: size, Phase: Expired}
+}
+
+// SHA256Bytes returns the hash as a slice that must not be modified.
+func (v *Version) SHA256Bytes() []byte { return v.SHA256[:] }
+
+// RootBytes returns the root as a slice that must not be modified.
+func (v *Version) RootBytes() []byte { return v.Root[:] }

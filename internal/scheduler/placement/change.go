@@ -28,7 +28,7 @@ func (s *State) linkChange(stored *catalog.Change) *Change {
 		version.Change = change
 	}
 	for _, version := range change.Removes {
-		s.former.Set(version)
+		s.former.addVersion(version)
 	}
 	s.indexDecision(change)
 	return change
@@ -43,7 +43,7 @@ func (s *State) indexDecision(change *Change) {
 func (s *State) unlinkChange(change *Change) {
 	for _, version := range change.Removes {
 		if version.IsLive() {
-			s.former.Delete(version)
+			s.former.removeVersion(version)
 		}
 	}
 	s.pendingChanges.Delete(change.ID)

@@ -65,7 +65,7 @@ type contentEntry struct {
 }
 
 func newContentEntry(version *Version) contentEntry {
-	return contentEntry{binary.BigEndian.Uint64(version.SHA256[:]), version}
+	return contentEntry{binary.BigEndian.Uint64(version.SHA256Bytes()), version}
 }
 
 func newContentIndex() contentIndex {
@@ -73,7 +73,7 @@ func newContentIndex() contentIndex {
 		if a.prefix != b.prefix {
 			return a.prefix < b.prefix
 		}
-		return cmp.Or(bytes.Compare(a.version.SHA256[:], b.version.SHA256[:]), cmp.Compare(a.version.Size, b.version.Size)) < 0
+		return cmp.Or(bytes.Compare(a.version.SHA256Bytes(), b.version.SHA256Bytes()), cmp.Compare(a.version.Size, b.version.Size)) < 0
 	}
 	return contentIndex{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
 }

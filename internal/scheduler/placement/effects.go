@@ -67,7 +67,7 @@ func (s catalogObserver) OnVersionUpdating(stored *catalog.Version) {
 
 func (s catalogObserver) OnVersionUpdated(stored, previous *catalog.Version) {
 	version := s.Version(stored.ID)
-	if previous.HasOtherRoot(version.Root[:]) {
+	if previous.HasOtherRoot(version.RootBytes()) {
 		s.transaction.result.FalseRootVersions = append(s.transaction.result.FalseRootVersions, version.ID)
 	}
 	if version.Root != previous.Root || version.Format != previous.Format {

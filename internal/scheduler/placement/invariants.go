@@ -98,9 +98,9 @@ func (s *State) checkChanges() error {
 			formerCount++
 		}
 	}
-	if s.former.Len() != formerCount || s.pendingChanges.Len() != s.catalog.PendingChangeCount() {
+	if s.former.entries.Len() != formerCount || s.pendingChanges.Len() != s.catalog.PendingChangeCount() {
 		return fmt.Errorf("there are %d former versions and %d pending changes, expected %d and %d",
-			s.former.Len(), s.pendingChanges.Len(), formerCount, s.catalog.PendingChangeCount())
+			s.former.entries.Len(), s.pendingChanges.Len(), formerCount, s.catalog.PendingChangeCount())
 	}
 	return nil
 }

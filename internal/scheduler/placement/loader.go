@@ -101,11 +101,10 @@ func (s *State) loadPlacement(record *pb.PlacementRecord) error {
 		return fmt.Errorf("version %d must be either in the catalog or expired", record.GetVersion())
 	}
 	if version == nil {
-		expired, err := s.decodeExpiredVersion(record.GetExpired())
+		expired, err := s.decodeExpiredVersion(record.GetVersion(), record.GetExpired())
 		if err != nil {
 			return err
 		}
-		expired.ID, expired.Phase = record.GetVersion(), catalog.Expired
 		version = s.addVersion(expired)
 	}
 	version.ExtraReplicas, version.hasSchedulerCheck = uint16(record.GetExtraReplicas()), record.GetSchedulerChecksObject()
@@ -122,14 +121,15 @@ func (s *State) loadPlacement(record *pb.PlacementRecord) error {
 	return nil
 }
 
-func (s *State) decodeExpiredVersion(record *pb.CatalogVersion) (*catalog.Version, error) {
+func (s *State) decodeExpiredVersion(id uint64, record *pb.CatalogVersion) (*catalog.Version, error) {
 	if record.GetDataset() == 0 {
-		return &catalog.Version{Size: record.GetSize()}, nil
+		return catalog.NewUnknownVersion(id, record.GetSize()), nil
 	}
 	dataset := s.catalog.DatasetByID(record.GetDataset())
 	if dataset == nil {
-		return nil, fmt.Errorf("version %d has the unknown dataset %d", record.GetId(), record.GetDataset())
+		return nil, fmt.Errorf("version %d has the unknown dataset %d", id, record.GetDataset())
 	}
+	record.Id, record.Phase = id, uint32(catalog.Expired)
 	return catalog.DecodeVersion(record, dataset)
 }
 

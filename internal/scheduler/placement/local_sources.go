@@ -9,8 +9,6 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
-
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 )
 
 // This file finds the workers that can build a version from copies they already hold:
@@ -20,24 +18,37 @@ import (
 // maxSameContents bounds a search among many versions with equal bytes, such as empty ones.
 const maxSameContents = 8
 
-func newFormerIndex() *btree.BTreeG[*Version] {
-	isLess := func(a, b *Version) bool {
-		return cmp.Or(bytes.Compare(a.SHA256[:], b.SHA256[:]), cmp.Compare(a.ID, b.ID)) < 0
+type formerIndex struct{ entries *btree.BTreeG[formerEntry] }
+
+type formerEntry struct {
+	digest  [sha256.Size]byte
+	id      uint64
+	version *Version
+}
+
+func newFormerIndex() formerIndex {
+	isLess := func(a, b formerEntry) bool {
+		return cmp.Or(bytes.Compare(a.digest[:], b.digest[:]), cmp.Compare(a.id, b.id)) < 0
 	}
-	return btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+	return formerIndex{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+}
+
+func (f formerIndex) addVersion(version *Version) {
+	f.entries.Set(formerEntry{version.SHA256, version.ID, version})
+}
+
+func (f formerIndex) removeVersion(version *Version) {
+	f.entries.Delete(formerEntry{digest: version.SHA256, id: version.ID})
 }
 
 // listFormerVersions returns the newest former versions that have this hash.
 func (s *State) listFormerVersions(digest [sha256.Size]byte) []*Version {
-	if s.former.Len() == 0 {
-		return nil
-	}
 	var versions []*Version
-	s.former.Descend(&Version{Version: &catalog.Version{SHA256: digest, ID: math.MaxUint64}}, func(version *Version) bool {
-		if version.SHA256 != digest {
+	s.former.entries.Descend(formerEntry{digest: digest, id: math.MaxUint64}, func(entry formerEntry) bool {
+		if entry.digest != digest {
 			return false
 		}
-		versions = append(versions, version)
+		versions = append(versions, entry.version)
 		return len(versions) < maxSameContents
 	})
 	return versions

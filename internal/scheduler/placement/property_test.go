@@ -147,10 +147,11 @@ func TestArbitraryCommands(t *testing.T) {
 				var operations []*pb.Operation
 				for range rapid.IntRange(1, 8).Draw(t, "count") {
 					kind := pb.OperationKind(rapid.Int32Range(int32(placement.OpRecordComplete), int32(placement.OpSetExtraReplicas)).Draw(t, "kind"))
-					version := &placement.Version{Version: &catalog.Version{ID: rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), Size: 1}}
-					operations = append(operations, f.NewOperation(kind, version, rapid.SampledFrom(workers).Draw(t, "worker")))
+					operation := f.NewOperation(kind, nil, rapid.SampledFrom(workers).Draw(t, "worker"))
+					operation.Version, operation.Amount = rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), 1
+					operations = append(operations, operation)
 					if kind >= placement.OpExpireVersion {
-						operations[len(operations)-1].Worker = 0
+						operation.Worker = 0
 					}
 				}
 				f.TryCycle(operations...)

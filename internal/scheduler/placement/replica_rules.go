@@ -114,7 +114,7 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 	}
 	version := s.Version(id)
 	if version == nil {
-		version = s.addVersion(&catalog.Version{ID: id, Size: size, Phase: catalog.Expired})
+		version = s.addVersion(catalog.NewUnknownVersion(id, size))
 	} else if version.FindReplica(worker) != nil {
 		return false
 	}

@@ -48,7 +48,7 @@ type State struct {
 	versions     idMap[uint64, *Version]
 	replaced     btree.Map[uint64, *Version]
 	irregular    btree.Map[uint64, *Version] // see unsettled.go
-	former       *btree.BTreeG[*Version]     // see local_sources.go
+	former       formerIndex                 // see local_sources.go
 	contents     contentIndex                // see charge.go
 	historyStart uint64
 

@@ -185,12 +185,12 @@ func (s *State) addVersion(stored *catalog.Version) *Version {
 func (s *State) removeVersion(version *Version) {
 	s.versions.Delete(version.ID)
 	s.contents.removeVersion(version)
-	s.former.Delete(version)
+	s.former.removeVersion(version)
 }
 
 func (s *State) indexPhase(version *Version) {
 	if !version.IsLive() && version.Dataset != nil {
-		s.former.Set(version)
+		s.former.addVersion(version)
 	}
 	if version.Phase == catalog.Replaced {
 		s.replaced.Set(version.ID, version)

@@ -43,10 +43,10 @@ func (v *Version) toRouting() *pb.RoutingChunk {
 	chunk := &pb.RoutingChunk{
 		Version: v.ID, Dataset: v.Dataset.Name, Start: v.Start, End: v.End, Size: v.Size,
 		Replicas: v.listRoutingReplicas(), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt,
-		Sha256: v.SHA256[:], Format: v.Format,
+		Sha256: v.SHA256Bytes(), Format: v.Format,
 	}
 	if v.HasRoot() {
-		chunk.Root = v.Root[:]
+		chunk.Root = v.RootBytes()
 	}
 	return chunk
 }

@@ -253,7 +253,7 @@ func (l *leader) addRoot(step *planner.Step, version *placement.Version, report 
 	}
 	root := report.GetRoot()
 	if report.GetState() == catalog.ObjectPresent {
-		root = slices.Clone(version.Root[:])
+		root = slices.Clone(version.RootBytes())
 	}
 	step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: root, Format: report.GetFormat()})
 	return true

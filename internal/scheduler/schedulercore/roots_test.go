@@ -90,7 +90,7 @@ func TestOnlyTheOriginSuppliesAMissingRoot(t *testing.T) {
 
 		assert.True(t, h.answerCheck(catalog.ObjectVerified, "").ReadsContents)
 		h.runFor(2 * time.Second)
-		assert.Equal(t, trueRoot, h.getVersion().Root[:])
+		assert.Equal(t, trueRoot, h.getVersion().RootBytes())
 		assert.Equal(t, catalog.Visible, h.getVersion().Phase)
 	}
 }
