@@ -177,6 +177,12 @@ func (s *server) commitConversion(ctx context.Context, period *consensus.Leaders
 	if err != nil {
 		return err
 	}
+	// Only a leader knows that no conversion is committed, so this is not among checkPreconditions.
+	checkContext, cancel := context.WithTimeout(ctx, 2*s.getTimeout())
+	defer cancel()
+	if err := s.archiveLocator.CheckStoreIsEmpty(checkContext); err != nil {
+		return err
+	}
 	var future *consensus.Future
 	// No later period, in which the state could differ, begins before filterLeadership has ended this one.
 	s.conversion.leadershipMutex.Lock()

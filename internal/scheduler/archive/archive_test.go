@@ -147,9 +147,9 @@ func TestLocatorSelectsAndFollowsTheArchive(t *testing.T) {
 
 	original := findArchive(newLocator("", readOnly.URL, firstURL, secondURL), "")
 	require.Contains(t, original.URL(), firstURL+"/"+origin.ArchiveDirectory)
-	require.NoError(t, newLocator("", firstURL).CheckStore(t.Context()))
+	require.NoError(t, newLocator("", firstURL).CheckStoreIsEmpty(t.Context()))
 	original.writeRecords(records)
-	assert.ErrorContains(t, newLocator("", firstURL).CheckStore(t.Context()), "abandoned upgrade")
+	assert.ErrorContains(t, newLocator("", firstURL).CheckStoreIsEmpty(t.Context()), "abandoned upgrade")
 	reordered := newLocator("", secondURL, firstURL)
 	assert.Equal(t, original.URL(), findArchive(reordered, "").URL(), "an existing archive precedes the order of the origins")
 	formerURL := strings.Replace(original.URL(), firstURL, readOnly.URL, 1)

@@ -92,23 +92,32 @@ func (l *Locator) SelectTarget(ctx context.Context, recordedURL string) (*Archiv
 	return l.findConfigured(ctx)
 }
 
-// CheckStore returns an error that names --archive, unless the configured store is usable and
-// has no archive. A state that predates the archive cannot tell whether an existing one is its past or its future.
+// CheckStore returns an error that names --archive, unless the configured store is usable.
 func (l *Locator) CheckStore(ctx context.Context) error {
 	found, err := l.findConfigured(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := found.ReadHead(ctx); err == nil {
-		return found.addURL(errors.New("it exists, although these data directories have never had an archive: if it is from an abandoned upgrade, delete it or " +
-			"choose another --archive; if the directories are outdated, empty them"))
-	} else if !errors.Is(err, ErrNotFound) {
-		return fmt.Errorf("%w: %s", err, flagAdvice)
-	}
 	if err := found.Probe(ctx); err != nil {
 		return fmt.Errorf("%w: %s", err, flagAdvice)
 	}
 	return nil
+}
+
+// CheckStoreIsEmpty fails if the configured store has an archive. A state that predates the
+// archive cannot tell whether that one continues it or was abandoned.
+func (l *Locator) CheckStoreIsEmpty(ctx context.Context) error {
+	found, err := l.findConfigured(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err = found.ReadHead(ctx); errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%w: %s", err, flagAdvice)
+	}
+	return found.addURL(errors.New("it exists, although these data directories have never had an archive: if it is from an abandoned upgrade, delete it or " +
+		"choose another --archive; if the directories are outdated, empty them"))
 }
 
 // findConfigured returns the first candidate that has an archive, or else the first usable one.
