@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
+	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -116,7 +118,11 @@ func readBackupHeader(path string) (*pb.CatalogHeader, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return checkpoint.ReadCatalogHeader(file), nil
+	reader := bufio.NewReader(file)
+	if header := migrate.ReadEarlierBackupHeader(reader); header != nil {
+		return header, nil
+	}
+	return checkpoint.ReadCatalogHeader(reader), nil
 }
 
 func newRestoreCommand() *cobra.Command {
