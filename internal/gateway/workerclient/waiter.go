@@ -99,14 +99,6 @@ func (p *Pool) RemoveWaiter(waiter *Waiter) bool {
 	return true
 }
 
-// IsQueuedAtLiveWorker reports whether the waiter is queued at a worker with which
-// a dial or an exchange has succeeded within maxAge.
-func (p *Pool) IsQueuedAtLiveWorker(waiter *Waiter, maxAge time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return waiter.worker != nil && time.Since(waiter.worker.succeededAt) <= maxAge
-}
-
 // offerConnection reports whether a waiter has taken the connection.
 func (w *workerPool) offerConnection(connection *Connection) bool {
 	for len(w.waiters) > 0 {

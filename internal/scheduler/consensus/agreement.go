@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -54,7 +53,6 @@ type agreement struct {
 	disputedAt time.Time
 	// lastSettledDispute is the highest disputed index at which a peer has confirmed this node's state.
 	lastSettledDispute uint64
-	hasMismatch        atomic.Bool
 }
 
 func newAgreement(config *Config) *agreement {
@@ -90,9 +88,6 @@ func (n *Node) compareDigest(comparison *peerComparison, digest stateDigest) {
 		comparison.lastMatch, comparison.firstMismatch = 0, digest.Index
 	}
 }
-
-// HasDifferingPeer reports whether a peer's state differed from this node's at their last comparison.
-func (n *Node) HasDifferingPeer() bool { return n.agreement.hasMismatch.Load() }
 
 // hasIncomparableLeader reports whether the leader runs a release whose digest this node cannot use.
 func (n *Node) hasIncomparableLeader() bool {
@@ -144,7 +139,6 @@ func (n *Node) updateDivergence() {
 			mismatchCount++
 		}
 	}
-	a.hasMismatch.Store(mismatchCount > 0)
 	if leader := a.peers[a.differingLeader]; leader != nil && leader.lastMatch > a.differingIndex {
 		a.differingLeader = ""
 	}

@@ -12,14 +12,10 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// GetLastNumber returns the highest number of an epoch.
-func GetLastNumber(epoch uint64) uint64 { return (epoch+1)<<nodeprotocol.EpochShift - 1 }
 
 // Dataset has no state outside the catalog.
 type Dataset = catalog.Dataset
