@@ -55,7 +55,7 @@ func (s *server) recoverFromArchive(ctx context.Context, recovery *consensus.Rec
 			return diskErr
 		}
 	}
-	if errors.Is(diskErr, errUnconvertedDisk) && !recovery.IsAuthorized {
+	if reference, _ := s.readArchiveReference(); errors.Is(diskErr, errUnconvertedDisk) && reference.URL == "" && !recovery.IsAuthorized {
 		// An old copy looks like a cluster that has undone its upgrade, and run on since.
 		return fmt.Errorf("%w, and may be newer than the archive: choose another --archive, or discard it with 'chunksched recover'", diskErr)
 	}

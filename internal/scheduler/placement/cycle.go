@@ -19,6 +19,7 @@ const (
 	OpRecordComplete   = pb.OperationKind_OPERATION_KIND_RECORD_COMPLETE
 	OpRecordAbsent     = pb.OperationKind_OPERATION_KIND_RECORD_ABSENT
 	OpRecordUnknown    = pb.OperationKind_OPERATION_KIND_RECORD_UNKNOWN
+	OpListInventory    = pb.OperationKind_OPERATION_KIND_LIST_INVENTORY
 	OpAssign           = pb.OperationKind_OPERATION_KIND_ASSIGN
 	OpCancel           = pb.OperationKind_OPERATION_KIND_CANCEL
 	OpList             = pb.OperationKind_OPERATION_KIND_LIST
@@ -80,6 +81,8 @@ func (s *State) applyOperation(operation *pb.Operation, expiredNumber uint64) bo
 	switch {
 	case worker == nil:
 		return false
+	case operation.GetKind() == OpListInventory:
+		return s.listInventory(operation, worker)
 	case operation.GetVersion() == 0:
 		return s.applyWorkerOperation(operation, worker)
 	case operation.GetKind() == OpRecordUnknown:

@@ -3,6 +3,7 @@ package placement
 import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file holds the state's part of a recovery, in which inventories rebuild the replica records.
@@ -38,6 +39,21 @@ func (s *State) BeginRecovery(epoch, lastKnownNumber uint64) error {
 
 // IsRestoring reports whether replica records are still being rebuilt after BeginRecovery.
 func (s *State) IsRestoring() bool { return s.restoring }
+
+// listInventory needs no eligible worker, because the lost history may have listed any of these copies.
+// The planner retires the surplus after the recovery.
+func (s *State) listInventory(operation *pb.Operation, worker *Worker) bool {
+	if !s.restoring || worker.Liveness == Dead || operation.GetIncarnation() != worker.Incarnation || operation.GetApplied() < worker.LastRemoval {
+		return false
+	}
+	for _, id := range operation.GetVersions() {
+		if version := s.Version(id); version != nil && version.Phase == catalog.Visible && version.FindReplica(worker) == nil {
+			s.touchEntry(version, worker)
+			s.addRecord(version, Replica{Worker: worker, State: Listed, Since: s.transaction.number})
+		}
+	}
+	return true
+}
 
 func (s *State) endRestore() {
 	// Gateways get no earlier number of this epoch.

@@ -253,7 +253,10 @@ func (p *Planner) Plan(step *Step) {
 	p.expireStarts()
 	p.expireFlapping()
 	if p.state.IsRestoring() {
-		p.reviewVersions()
+		// Further inventories would mark the reviewed versions again.
+		if !step.IsHalfFull() {
+			p.reviewVersions()
+		}
 		return
 	}
 	p.adjustExtraReplicas()

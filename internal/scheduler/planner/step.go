@@ -9,6 +9,9 @@ import (
 // maxOperations keeps a cycle's log entry below 512 KiB.
 const maxOperations = 12_000
 
+// versionsPerOperation is the length of pb.Operation.Versions that takes the space of one operation.
+const versionsPerOperation = 4
+
 // Step is the input and the output of one cycle.
 type Step struct {
 	Now time.Duration
@@ -27,14 +30,20 @@ type Step struct {
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
 	Operations            []*pb.Operation
+	// versionCount sums the lengths of their Versions.
+	versionCount int
 }
 
 // Add appends an operation.
-func (s *Step) Add(operation *pb.Operation) { s.Operations = append(s.Operations, operation) }
+func (s *Step) Add(operation *pb.Operation) {
+	s.Operations, s.versionCount = append(s.Operations, operation), s.versionCount+len(operation.GetVersions())
+}
+
+func (s *Step) getSize() int { return len(s.Operations) + s.versionCount/versionsPerOperation }
 
 // IsFull reports whether further work must wait for the next cycle. A unit of
 // work that has begun may still add its operations.
-func (s *Step) IsFull() bool { return len(s.Operations) >= maxOperations }
+func (s *Step) IsFull() bool { return s.getSize() >= maxOperations }
 
 // IsHalfFull is like IsFull, for the operations that precede the planner's.
-func (s *Step) IsHalfFull() bool { return len(s.Operations) >= maxOperations/2 }
+func (s *Step) IsHalfFull() bool { return s.getSize() >= maxOperations/2 }

@@ -37,9 +37,9 @@ func (l *leader) runDueCycle(now time.Duration) {
 	}
 	step := l.planStep(now)
 	l.extraCycleAt = timeline.Never
-	if l.state.IsRestoring() && (step.IsHalfFull() || len(step.Operations) > 0 && !l.planner.IsIdle()) {
-		// Gateways get no commit of a recovery, so its rate of cycles needs no limit.
-		l.extraCycleAt, l.burstRefilledAt = now, now
+	if l.state.IsRestoring() && (step.IsHalfFull() || !l.planner.IsIdle()) {
+		// Gateways get no commit of a recovery, so its rate of cycles can be higher.
+		l.extraCycleAt, l.burstRefilledAt = now+l.settings.Cycle/recoveryCyclesPerPeriod, now
 	}
 	if len(step.Operations) > 0 || l.state.HasUnroutedRecords(step.ArchivedSequence) {
 		l.isCycleInFlight = true

@@ -17,8 +17,10 @@ import (
 // This file decides when a recovery publishes its first snapshot. The workers' inventories
 // rebuild the replica records meanwhile. Only the wait for a majority has no timeout.
 
-// minReplicasPerCycle is a quarter of the inventory entries that a cycle can record.
+// minReplicasPerCycle is far below the inventory entries that a cycle can record.
 const minReplicasPerCycle = 1500
+
+const recoveryCyclesPerPeriod = 100
 
 type recoveryProgress struct {
 	// hasMajority means that most workers had stored the epoch at majorityAt, or that an
@@ -148,8 +150,11 @@ func (l *leader) getInventoryTimeout() time.Duration {
 }
 
 func (l *leader) countChunksWithoutHolder() (count int) {
+	isReadable := func(replica placement.Replica) bool {
+		return replica.State == placement.Listed && replica.Worker.IsConnected()
+	}
 	for version := range l.state.UnsettledVersions() {
-		if version.Phase == catalog.Visible && version.CountEligible(placement.Listed) == 0 {
+		if version.Phase == catalog.Visible && !slices.ContainsFunc(version.Replicas, isReadable) {
 			count++
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -170,10 +171,18 @@ func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worke
 	// forget each of its copies as soon as it was recorded.
 	isDead := l.workers.byName[worker.Name].liveness == placement.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
+	var listed []uint64
 	for _, unknown := range l.listRecordableCopies(worker, report.GetUnknown()) {
-		if !isDead && applied >= worker.LastRemoval {
+		switch version := l.state.Version(unknown.GetVersion()); {
+		case isDead || applied < worker.LastRemoval:
+		case l.state.IsRestoring() && version != nil && version.Phase == catalog.Visible:
+			listed = append(listed, version.ID)
+		default:
 			add(placement.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize())
 		}
+	}
+	if len(listed) > 0 {
+		step.Add(&pb.Operation{Kind: placement.OpListInventory, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Versions: listed})
 	}
 	for _, id := range report.GetComplete() {
 		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {

@@ -71,6 +71,8 @@ const (
 	OperationKind_OPERATION_KIND_END_RETENTION_HOLD OperationKind = 22
 	// Inventories have rebuilt the replica records after a recovery.
 	OperationKind_OPERATION_KIND_END_RESTORE OperationKind = 24
+	// During a recovery: records and lists the copies of the visible versions that a worker has reported.
+	OperationKind_OPERATION_KIND_LIST_INVENTORY OperationKind = 150
 	// worker: ends a drain that only the worker has asked for.
 	OperationKind_OPERATION_KIND_UNDRAIN_WORKER OperationKind = 25
 	// version, root, format: what a scheduler has computed from bytes with the version's SHA-256.
@@ -111,6 +113,7 @@ var (
 		21:  "OPERATION_KIND_FAIL_CHANGE",
 		22:  "OPERATION_KIND_END_RETENTION_HOLD",
 		24:  "OPERATION_KIND_END_RESTORE",
+		150: "OPERATION_KIND_LIST_INVENTORY",
 		25:  "OPERATION_KIND_UNDRAIN_WORKER",
 		26:  "OPERATION_KIND_SET_ROOT",
 		170: "OPERATION_KIND_ACCEPT_SCHEMA",
@@ -143,6 +146,7 @@ var (
 		"OPERATION_KIND_FAIL_CHANGE":        21,
 		"OPERATION_KIND_END_RETENTION_HOLD": 22,
 		"OPERATION_KIND_END_RESTORE":        24,
+		"OPERATION_KIND_LIST_INVENTORY":     150,
 		"OPERATION_KIND_UNDRAIN_WORKER":     25,
 		"OPERATION_KIND_SET_ROOT":           26,
 		"OPERATION_KIND_ACCEPT_SCHEMA":      170,
@@ -733,6 +737,7 @@ type Operation struct {
 	Format        ChunkFormat   `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	ObjectState   ObjectState   `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
 	Schema        *AcceptSchema `protobuf:"bytes,170,opt,name=schema,proto3" json:"schema,omitempty"`
+	Versions      []uint64      `protobuf:"varint,150,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +880,13 @@ func (x *Operation) GetObjectState() ObjectState {
 func (x *Operation) GetSchema() *AcceptSchema {
 	if x != nil {
 		return x.Schema
+	}
+	return nil
+}
+
+func (x *Operation) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -1107,7 +1119,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\x88\x05\n" +
+	"operations\"\xa5\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1125,7 +1137,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04root\x18\r \x01(\fR\x04root\x122\n" +
 	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12=\n" +
 	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\x124\n" +
-	"\x06schema\x18\xaa\x01 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x06schemaJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
+	"\x06schema\x18\xaa\x01 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x06schema\x12\x1b\n" +
+	"\bversions\x18\x96\x01 \x03(\x04R\bversionsJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -1137,7 +1150,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xf5\a\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\x99\b\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1164,7 +1177,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x1dOPERATION_KIND_PUBLISH_CHANGE\x10\x14\x12\x1e\n" +
 	"\x1aOPERATION_KIND_FAIL_CHANGE\x10\x15\x12%\n" +
 	"!OPERATION_KIND_END_RETENTION_HOLD\x10\x16\x12\x1e\n" +
-	"\x1aOPERATION_KIND_END_RESTORE\x10\x18\x12!\n" +
+	"\x1aOPERATION_KIND_END_RESTORE\x10\x18\x12\"\n" +
+	"\x1dOPERATION_KIND_LIST_INVENTORY\x10\x96\x01\x12!\n" +
 	"\x1dOPERATION_KIND_UNDRAIN_WORKER\x10\x19\x12\x1b\n" +
 	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x12!\n" +
 	"\x1cOPERATION_KIND_ACCEPT_SCHEMA\x10\xaa\x01\x12#\n" +
