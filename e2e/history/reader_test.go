@@ -104,7 +104,7 @@ func (c *cluster) runVersionReader(ctx context.Context, random *rand.Rand) {
 			continue
 		}
 		selected := chooseElement(random, versions)
-		path := selected.URL[strings.Index(selected.URL, "/v1/"):]
+		path := strings.TrimPrefix(selected.URL, "http://"+selected.gateway.listenAddress)
 		if c.hasPreconditions {
 			path += "?allow_stale=true"
 		}
