@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
@@ -40,6 +41,7 @@ func (arrival *attemptArrival) receive(any) {
 		a.answer(gatewaycore.Broken, 0)
 		return
 	}
+	a.process.receivedAttempts = append(a.process.receivedAttempts, a)
 	s.schedule(s.now, &a.process.process, a, nil)
 }
 
@@ -63,6 +65,7 @@ func (a *attempt) send() {
 func (a *attempt) answer(outcome gatewaycore.Outcome, delay time.Duration) {
 	s := a.query.s
 	a.outcome = outcome
+	a.leaveProcess()
 	s.schedule(s.now+delay+a.drawLatency(), nil, (*attemptAnswer)(a), nil)
 }
 
@@ -70,6 +73,7 @@ func (a *attempt) answer(outcome gatewaycore.Outcome, delay time.Duration) {
 func (a *attempt) receive(any) {
 	q, load := a.query, a.query.s.load
 	if a.isCancelled {
+		a.leaveProcess()
 		return
 	}
 	if a.host.isForging() {
@@ -116,6 +120,7 @@ func (a *attempt) forgeAnswer() {
 
 func (a *attempt) cancel() {
 	a.isCancelled = true
+	a.leaveProcess()
 	a.releaseFile()
 }
 
@@ -124,4 +129,17 @@ func (a *attempt) releaseFile() {
 		a.process.endRead(a.version)
 	}
 	a.holdsFile = false
+}
+
+func (a *attempt) leaveProcess() {
+	if a.process != nil {
+		a.process.receivedAttempts = slices.DeleteFunc(a.process.receivedAttempts, func(other *attempt) bool { return other == a })
+	}
+}
+
+// resetConnections ends the requests that waited for a pause or a hanging disk at the crash, as the kernel does.
+func (p *workerProcess) resetConnections() {
+	for _, a := range slices.Clone(p.receivedAttempts) {
+		a.answer(gatewaycore.Broken, 0)
+	}
 }

@@ -46,6 +46,8 @@ type workerProcess struct {
 	// builds holds the requests to apply a patch or to link a copy. Only the first is running.
 	builds        []workercore.VerifyRequest
 	isProbingDisk bool
+	// receivedAttempts have no answer yet.
+	receivedAttempts []*attempt
 }
 
 func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
@@ -132,6 +134,7 @@ func (h *workerHost) start() {
 
 func (h *workerHost) crash() {
 	h.process.crash()
+	h.process.resetConnections()
 	h.process = nil
 	for version := range h.disk.scratch {
 		h.removeScratch(version)
