@@ -85,6 +85,9 @@ func (r *Read) refreshCandidates() {
 			}
 		}
 	}
+	for _, worker := range r.selector.formerHolders.Load().listWorkers(r.request.Chunk) {
+		r.addCandidate(worker)
+	}
 	for index := range r.candidates {
 		if entry := &r.candidates[index]; entry.state != candidatePending && newest.IsRevoked(entry.worker.Name) {
 			entry.state = candidateExcluded
@@ -116,16 +119,22 @@ func (r *Read) isReplaced() bool {
 func (r *Read) addCandidates(source *snapshot.Snapshot, chunk *snapshot.Chunk) {
 	for _, id := range chunk.Replicas {
 		worker := source.Worker(id)
-		if r.request.Operator != "" && worker.Operator != r.request.Operator {
-			continue
-		}
-		index := slices.IndexFunc(r.candidates, func(entry candidate) bool { return entry.worker.Name == worker.Name })
-		if index < 0 {
-			r.candidates = append(r.candidates, candidate{worker: worker})
-		} else if r.candidates[index].state != candidatePending {
-			r.candidates[index].worker = worker
+		if entry := r.addCandidate(worker); entry != nil && entry.state != candidatePending {
+			entry.worker = worker
 		}
 	}
+}
+
+// addCandidate adds the worker if it may serve the read. If a candidate has its name, it returns that one instead.
+func (r *Read) addCandidate(worker *snapshot.Worker) (existing *candidate) {
+	if r.request.Operator != "" && worker.Operator != r.request.Operator {
+		return nil
+	}
+	if index := slices.IndexFunc(r.candidates, func(entry candidate) bool { return entry.worker.Name == worker.Name }); index >= 0 {
+		return &r.candidates[index]
+	}
+	r.candidates = append(r.candidates, candidate{worker: worker})
+	return nil
 }
 
 // chooseCandidate draws a ready candidate of the lowest tier by weight, or returns nil.

@@ -62,11 +62,12 @@ type workerHealth struct {
 // worker's health, the latency distribution and the retry budget. It is safe for
 // concurrent use.
 type Selector struct {
-	site       string
-	newest     atomic.Pointer[snapshot.Snapshot]
-	latencies  latencyHistogram
-	throughput throughputAverage
-	budget     retryBudget
+	site          string
+	newest        atomic.Pointer[snapshot.Snapshot]
+	formerHolders atomic.Pointer[formerHolders]
+	latencies     latencyHistogram
+	throughput    throughputAverage
+	budget        retryBudget
 
 	mutex   sync.Mutex
 	workers map[uint32]workerHealth
