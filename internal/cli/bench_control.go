@@ -20,7 +20,7 @@ func newBenchControlCommand() *cobra.Command {
 Those speak the real protocol but store no bytes. It times the registration of the
 catalog, and starts again from a checkpoint in which the catalog is placed. Then,
 under the scenario's churn, corrections and appends, it times gateway starts,
-publication, a checkpoint and the loss of the leader. It ignores
+publication, a checkpoint, the loss of the leader and that of all disks. It ignores
 the scenario's queries, events and network latency.`,
 		Example: `  chunksched bench-control scenarios/fathom.yaml
   chunksched bench-control scenarios/control/soak.yaml --duration 45m --json`,
