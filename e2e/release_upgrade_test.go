@@ -108,6 +108,7 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	w.runCommand("restore release.backup")
 	requireWhole()
 	w.loseSchedulerDisksAndArchive(dev)
+	assert.Contains(t, w.runFailingCommand("backup release.backup"), "is a backup of cluster")
 	w.runCommand("restore release.backup")
 	w.waitForEpoch(1)
 	requireWhole()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -190,6 +191,72 @@ func TestStoppedClusterWithoutAnArchiveStoreNeedsTheArchiveFlag(t *testing.T) {
 	}
 	c.publishCorrection(c.workspace)
 	c.requireChainIsPublishedAtomically()
+}
+
+func TestSecondUpgradeRefusesTheArchiveOfAnAbandonedOne(t *testing.T) {
+	c := startReleasedCluster(t)
+	schedulers := c.dev.listNodes("scheduler")
+	released := slices.Clone(schedulers)
+	waitForRefusal := func(started []*process, text string) {
+		waitUntil(t, "a scheduler logs "+text, func() bool {
+			return slices.ContainsFunc(started, func(scheduler *process) bool { return scheduler.hasOutput(text) })
+		})
+	}
+	killSchedulers := func() {
+		for _, scheduler := range schedulers {
+			killNode(t, scheduler)
+		}
+	}
+	upgradeSchedulers := func() (started []*process) {
+		for index := range schedulers {
+			started = append(started, c.upgradeNode(&schedulers[index], "--archive", "file://"+c.directory))
+		}
+		return started
+	}
+	killSchedulers()
+	for _, scheduler := range schedulers {
+		require.NoError(t, exec.Command("cp", "-a", scheduler.DataDirectory, scheduler.DataDirectory+".copy").Run())
+	}
+	// A node that had seen the abandoned commits would stop the publication after the rollback.
+	for _, other := range append(c.dev.listNodes("worker"), c.dev.listNodes("gateway")...) {
+		killNode(t, other)
+	}
+	upgradeSchedulers()
+	c.runCommand("dataset create archived")
+	killSchedulers()
+
+	// As after a reboot, no scheduler has its mark.
+	c.environment = append(c.environment, "RUNTIME_DIRECTORY="+t.TempDir())
+	for _, scheduler := range schedulers {
+		require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
+		require.NoError(t, os.Rename(scheduler.DataDirectory+".copy", scheduler.DataDirectory))
+	}
+	waitForRefusal(upgradeSchedulers(), "may be newer than the archive")
+
+	// In a rolling upgrade, the disks are proven, so a leader is elected.
+	killSchedulers()
+	for index := range schedulers {
+		schedulers[index] = released[index]
+		c.startNode(&schedulers[index])
+	}
+	var started []*process
+	for index := range schedulers {
+		for _, scheduler := range schedulers {
+			waitUntilNodeIsReady(t, scheduler)
+		}
+		started = append(started, c.upgradeNode(&schedulers[index], "--archive", "file://"+c.directory))
+	}
+	waitForRefusal(started, "abandoned upgrade")
+
+	killSchedulers()
+	for _, scheduler := range schedulers {
+		require.NoError(t, os.RemoveAll(scheduler.DataDirectory))
+	}
+	upgradeSchedulers()
+	waitUntil(t, "empty disks recover from the archive", func() bool {
+		output, _, _ := c.tryCommand("dataset list")
+		return strings.Contains(output, "archived")
+	})
 }
 
 func TestNodesOfEarlierReleasesAreRefusedWithTheUpgradeStep(t *testing.T) {
