@@ -17,6 +17,12 @@ The replicated state was one package of 9,179 lines. It resolved requests inside
 
 Each version now has two structs, two indexes by ID and two checkpoint records. The chunks of the second column also have roots. The index of equal contents was a map with keys of 40 bytes; as a B-tree of a prefix and a pointer, the heap is 941 MB (one run). The remaining 144 bytes a chunk are a regression that flat tables have to remove.
 
+## Handles
+
+Callers held pointers to the state's structs, so flat tables would have changed all of them. Versions, changes, datasets, workers and replicas are now comparable handles of one word, with accessors. Each still wraps a pointer. Bare IDs would have cost a hash lookup for each access, before any table gains from it.
+
+A program on `go/types` made the edit. Reports of `sim` were identical, apart from wall times, for `chaos.yaml` and for 20 minutes of `fathom.yaml` without its events. The latter took 35.1 to 35.7 s of CPU time before and 32.8 to 36.4 s afterwards, alternately three times.
+
 ## Who publishes a decided change
 
 | option | |

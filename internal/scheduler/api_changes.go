@@ -222,10 +222,10 @@ func (s *server) listOldestChanges(request *pb.ListChangesRequest, isAllowed fun
 	}
 	response := &pb.ListChangesResponse{}
 	for change := range s.machine.State().PendingChanges() {
-		if dataset := change.Dataset.Name; !isAllowed(dataset) || cmp.Or(request.GetDataset(), dataset) != dataset {
+		if dataset := change.Dataset().Name(); !isAllowed(dataset) || cmp.Or(request.GetDataset(), dataset) != dataset {
 			continue
 		}
-		status, err := s.core.GetChange(change.ID, now)
+		status, err := s.core.GetChange(change.ID(), now)
 		if err != nil {
 			return nil, err
 		}

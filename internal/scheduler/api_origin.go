@@ -67,7 +67,7 @@ func (s apiService) checkUpload(ctx context.Context, dataset string) error {
 	if err := authorizeDataset(ctx, dataset); err != nil {
 		return err
 	}
-	findDataset := func(time.Duration) (*placement.Dataset, error) { return s.getCatalog().RequireDataset(dataset) }
+	findDataset := func(time.Duration) (placement.Dataset, error) { return s.getCatalog().RequireDataset(dataset) }
 	_, err := readAsLeader(s.server, findDataset)
 	if err != nil {
 		_, err = readLinearizable(ctx, s.server, findDataset)
@@ -79,20 +79,20 @@ func (s apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLRequ
 	objectURL, err := readAsLeader(s.server, func(time.Duration) (string, error) {
 		// A version that was never visible may name another publisher's object, whose hash its submitter does not know.
 		version := s.machine.State().Version(request.GetVersion())
-		if version == nil || version.VisibleFrom == 0 || !getCaller(ctx).CanPublish(version.Dataset.Name) {
+		if version.IsZero() || version.VisibleFrom() == 0 || !getCaller(ctx).CanPublish(version.Dataset().Name()) {
 			return "", catalog.Errorf(catalog.NotFound, "version %d is not a published version of the caller's datasets", request.GetVersion())
 		}
-		if version.Object == catalog.ObjectVerified {
-			return version.URL, nil
+		if version.Object() == catalog.ObjectVerified {
+			return version.URL(), nil
 		}
 		// So may one that a patch or an adoption has made visible, if an earlier release admitted it.
-		err := s.authorizeURL(getCaller(ctx), version.URL)
-		isUncheckedImport := version.Phase == catalog.Visible && version.Object == catalog.ObjectPresent && version.Patch == nil
+		err := s.authorizeURL(getCaller(ctx), version.URL())
+		isUncheckedImport := version.Phase() == catalog.Visible && version.Object() == catalog.ObjectPresent && version.Patch() == nil
 		if isUncheckedImport && connect.CodeOf(err) == connect.CodePermissionDenied {
 			s.core.PrioritizeObjectCheck(version)
-			return "", catalog.Errorf(catalog.Unavailable, "the object of version %d is not yet hashed: retry", version.ID)
+			return "", catalog.Errorf(catalog.Unavailable, "the object of version %d is not yet hashed: retry", version.ID())
 		}
-		return version.URL, err
+		return version.URL(), err
 	})
 	if err != nil {
 		return nil, err

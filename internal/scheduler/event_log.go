@@ -48,24 +48,24 @@ func (s *server) logCommit(commit *schedulercore.Commit) {
 		}
 	}
 	for _, delta := range commit.Assignments {
-		if worker := delta.Worker; delta.StatusChanged && s.machine.State().Worker(worker.ID) != nil {
+		if worker := delta.Worker; delta.StatusChanged && !s.machine.State().Worker(worker.ID()).IsZero() {
 			level := slog.LevelInfo
-			if worker.Liveness != placement.Alive || worker.ProbeError != "" || worker.IsQuarantined() {
+			if worker.Liveness() != placement.Alive || worker.ProbeError() != "" || worker.IsQuarantined() {
 				level = slog.LevelWarn
 			}
-			addEvent(level, "worker status changed", "worker", worker.Name, "operator", worker.Operator,
-				"liveness", enumname.Format(worker.Liveness),
-				"connected", worker.IsConnected(), "draining", worker.Draining, "probe_error", worker.ProbeError, "quarantine_reason", worker.QuarantineReason)
+			addEvent(level, "worker status changed", "worker", worker.Name(), "operator", worker.Operator(),
+				"liveness", enumname.Format(worker.Liveness()),
+				"connected", worker.IsConnected(), "draining", worker.IsDraining(), "probe_error", worker.ProbeError(), "quarantine_reason", worker.QuarantineReason())
 		}
 	}
 	for _, id := range commit.FalseRootVersions {
 		addEvent(slog.LevelError, "a false root was replaced: the version's first holders may have served wrong bytes", "version", id)
 	}
 	for _, change := range commit.Changes {
-		if change.State == pb.ChangeState_CHANGE_STATE_FAILED {
-			status, _ := s.machine.State().Catalog().GetChange(change.ID)
+		if change.State() == pb.ChangeState_CHANGE_STATE_FAILED {
+			status, _ := s.machine.State().Catalog().GetChange(change.ID())
 			s.metrics.failedChanges.Inc()
-			addEvent(slog.LevelWarn, "change failed", "change", change.ID, "dataset", change.Dataset.Name, "error", status.GetError())
+			addEvent(slog.LevelWarn, "change failed", "change", change.ID(), "dataset", change.Dataset().Name(), "error", status.GetError())
 		}
 	}
 }

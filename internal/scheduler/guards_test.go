@@ -57,19 +57,19 @@ func TestURLOfAForeignObjectNeedsItsVerifiedHash(t *testing.T) {
 	chunk := f.NewChunk(0, 1, 10)
 	chunk.Url, chunk.Patch = "http://origin.test/other/object", &pb.Patch{BaseSha256: []string{chunk.Sha256}, Url: "http://origin.test/patch", Size: 2}
 	change := f.Put(chunk)
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	getURLAs := func(dataset string) error {
 		ctx := context.WithValue(t.Context(), callerKey{}, pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{dataset}})
-		_, err := newOfflineLeader(f).GetChunkURL(ctx, &pb.GetChunkURLRequest{Version: version.ID})
+		_, err := newOfflineLeader(f).GetChunkURL(ctx, &pb.GetChunkURLRequest{Version: version.ID()})
 		return err
 	}
 	require.ErrorContains(t, getURLAs(placementtest.DatasetName), "not a published version")
 	f.Start(change)
 	f.Place(version, f.AddWorkers(3, 100)...)
-	f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectPresent})
+	f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectPresent})
 	require.True(t, f.TryPublish(change))
 	assert.Equal(t, connect.CodePermissionDenied, connect.CodeOf(getURLAs(placementtest.DatasetName)))
-	f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectVerified})
+	f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectVerified})
 	require.NoError(t, getURLAs(placementtest.DatasetName))
 	require.ErrorContains(t, getURLAs("other"), "not a published version")
 }
@@ -77,11 +77,11 @@ func TestURLOfAForeignObjectNeedsItsVerifiedHash(t *testing.T) {
 func TestURLOfAnImportAwaitsItsHashAfterAnUpgrade(t *testing.T) {
 	f := placementtest.New(t, nil)
 	version := f.AddVisible(0, 1, 10, f.AddWorkers(3, 100)...)
-	f.MustRunEffect(catalog.NewObjectStateEffect(version.ID, catalog.ObjectPresent))
+	f.MustRunEffect(catalog.NewObjectStateEffect(version.ID(), catalog.ObjectPresent))
 	leader := newOfflineLeader(f)
 	leader.core = schedulercore.New(schedulercore.Config{}, leader.machine, leader.server, 0)
 	ctx := context.WithValue(t.Context(), callerKey{}, pki.Identity{Role: pki.RolePublisher, Name: "pipeline", Datasets: []string{placementtest.DatasetName}})
-	_, err := leader.GetChunkURL(ctx, &pb.GetChunkURLRequest{Version: version.ID})
+	_, err := leader.GetChunkURL(ctx, &pb.GetChunkURLRequest{Version: version.ID()})
 	require.ErrorContains(t, err, "not yet hashed: retry")
 }
 

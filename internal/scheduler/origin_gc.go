@@ -63,7 +63,7 @@ func (s *server) checkForeignUploads(ctx context.Context, request *pb.ChangeRequ
 		}
 		checkOwner := func(time.Duration) (any, error) {
 			current, visible := s.getCatalog(), s.machine.Snapshot().Lookup(request.GetDataset(), chunk.GetStart())
-			if current.IsKnownUpload(chunk.GetUrl()) || visible != nil && current.Version(visible.Version).URL == chunk.GetUrl() {
+			if current.IsKnownUpload(chunk.GetUrl()) || visible != nil && current.Version(visible.Version).URL() == chunk.GetUrl() {
 				return nil, nil
 			}
 			return nil, catalog.Errorf(catalog.Conflict, "chunk %d:%d: %s is an upload of another cluster, whose `origin gc` may delete it, or one that a restore has discarded: "+

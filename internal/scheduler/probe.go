@@ -27,7 +27,7 @@ func (s *server) Probe(name, address string, session uint64) {
 	period := s.leadership
 	// The first failure of an incarnation is committed at once, so that the worker learns of a wrong address.
 	worker := s.machine.State().WorkerByName(name)
-	isRepeated := worker.Reachable || worker.ProbeError != ""
+	isRepeated := worker.IsReachable() || worker.ProbeError() != ""
 	s.tasks.Go(func() {
 		if s.probeSlots.Acquire(s.ctx, 1) != nil {
 			return

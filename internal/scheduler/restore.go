@@ -33,9 +33,9 @@ func (c *restoreCall) checkReasons(reasons []string, forcedAction string) error 
 
 func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, error) {
 	backup := c.rollback.Backup
-	var visible []*catalog.Version
+	var visible []catalog.Version
 	for version := range backup.Versions() {
-		if version.Phase == catalog.Visible || version.Phase == catalog.Pending && version.Change.IsDecided() {
+		if version.Phase() == catalog.Visible || version.Phase() == catalog.Pending && version.Change().IsDecided() {
 			visible = append(visible, version)
 		}
 	}
@@ -63,7 +63,7 @@ func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, 
 func (c *restoreCall) rollBackDatasets(ctx context.Context) (*pb.RestoreResponse, error) {
 	c.rollback.Backup.PublishDecidedChanges()
 	names, _ := readLocal(c.server, func(time.Duration) ([]string, error) { return c.getCatalog().ListRollbackDatasets(c.rollback), nil })
-	var restored []*catalog.Version
+	var restored []catalog.Version
 	for _, name := range names {
 		c.mutex.Lock()
 		restored = append(restored, c.getCatalog().ListRestoredVersions(c.rollback, name)...)

@@ -26,7 +26,7 @@ const (
 )
 
 // findMissingObjects returns version IDs, and the reasons to refuse a restore that is not forced.
-func (s *server) findMissingObjects(ctx context.Context, versions []*catalog.Version) (isMissing map[uint64]bool, reasons []string) {
+func (s *server) findMissingObjects(ctx context.Context, versions []catalog.Version) (isMissing map[uint64]bool, reasons []string) {
 	var mutex sync.Mutex
 	var firstFailure string
 	isMissing = map[uint64]bool{}
@@ -40,8 +40,8 @@ func (s *server) findMissingObjects(ctx context.Context, versions []*catalog.Ver
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if isMissing[version.ID] = true; firstFailure == "" {
-				firstFailure = fmt.Sprintf("%s %d:%d: %v", version.Dataset.Name, version.Start, version.End, err)
+			if isMissing[version.ID()] = true; firstFailure == "" {
+				firstFailure = fmt.Sprintf("%s %d:%d: %v", version.Dataset().Name(), version.Start(), version.End(), err)
 			}
 			return nil
 		})
@@ -55,22 +55,22 @@ func (s *server) findMissingObjects(ctx context.Context, versions []*catalog.Ver
 	return isMissing, reasons
 }
 
-func (s *server) checkRestoredObject(ctx context.Context, version *catalog.Version) (isMissing bool, err error) {
+func (s *server) checkRestoredObject(ctx context.Context, version catalog.Version) (isMissing bool, err error) {
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
-	if err := s.origins.CheckURL(version.URL); err != nil {
+	if err := s.origins.CheckURL(version.URL()); err != nil {
 		return true, err
 	}
 	s.mutex.Lock()
-	isCollected := s.getCatalog().IsCollected(version.URL)
+	isCollected := s.getCatalog().IsCollected(version.URL())
 	s.mutex.Unlock()
 	if isCollected {
 		// Its DELETE may be in flight.
 		return true, errors.New("`origin gc` has collected it")
 	}
 	// The size cannot show that an object was repaired after the backup.
-	check := schedulercore.ObjectCheck{ReadsContents: version.Object == catalog.ObjectWrong, IsPublished: true}
+	check := schedulercore.ObjectCheck{ReadsContents: version.Object() == catalog.ObjectWrong, IsPublished: true}
 	check.Spec, check.KeyField = version.ToSpec(), version.GetKeyField()
 	for attempt := 1; ; attempt++ {
 		err := s.readObject(ctx, check, &pb.ObjectReport{})

@@ -35,7 +35,7 @@ func (s apiService) CheckSchema(ctx context.Context, request *pb.CheckSchemaRequ
 	schema := format.Schema(request.GetColumns())
 	references, err := readAsLeader(s.server, func(time.Duration) ([]*pb.ChunkSpec, error) {
 		dataset := s.machine.State().Dataset(request.GetDataset())
-		if dataset == nil || !getCaller(ctx).CanPublish(dataset.Name) {
+		if dataset.IsZero() || !getCaller(ctx).CanPublish(dataset.Name()) {
 			return nil, catalog.Errorf(catalog.NotFound, "dataset %.80q does not exist, or these credentials do not cover it", request.GetDataset())
 		}
 		references := dataset.ListSchemaReferences(request.GetKeys().GetStart(), request.GetKeys().GetEnd())

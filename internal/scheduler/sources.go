@@ -105,7 +105,7 @@ func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsR
 	for batch := range slices.Chunk(s.listVersionIDs(), scanBatchSize) {
 		s.mutex.Lock()
 		for _, id := range batch {
-			if version := s.machine.State().Version(id); version != nil && version.IsLive() && hashes[version.SHA256] {
+			if version := s.machine.State().Version(id); !version.IsZero() && version.IsLive() && hashes[version.SHA256()] {
 				found := &pb.FoundVersion{Version: id, Order: version.ToDownloadOrder(pb.Reason_REASON_UNSPECIFIED, 0)}
 				size += proto.Size(found)
 				if size <= maxFoundBytes {
@@ -124,7 +124,7 @@ func findVersionsByID(current *placement.State, ids []uint64) (*pb.FindVersionsR
 	}
 	response := &pb.FindVersionsResponse{LastVersion: current.LastVersion()}
 	for _, id := range ids {
-		if version := current.Version(id); version != nil && version.Dataset != nil {
+		if version := current.Version(id); !version.IsZero() && !version.Dataset().IsZero() {
 			response.Versions = append(response.Versions, &pb.FoundVersion{Version: id, Order: version.ToDownloadOrder(pb.Reason_REASON_UNSPECIFIED, 0)})
 		}
 	}
@@ -134,11 +134,11 @@ func findVersionsByID(current *placement.State, ids []uint64) (*pb.FindVersionsR
 // listVersionIDs returns the pending and routed versions. It walks only
 // immutable structures, and so needs the mutex just to collect them.
 func (d *driver) listVersionIDs() []uint64 {
-	var additions [][]*placement.Version
+	var additions [][]placement.Version
 	d.mutex.Lock()
 	routing := d.machine.Snapshot()
 	for change := range d.machine.State().PendingChanges() {
-		additions = append(additions, change.Adds)
+		additions = append(additions, change.Adds())
 	}
 	d.mutex.Unlock()
 	ids := make([]uint64, 0, routing.VersionCount())
@@ -146,7 +146,7 @@ func (d *driver) listVersionIDs() []uint64 {
 		ids = append(ids, chunk.Version)
 	}
 	for _, version := range slices.Concat(additions...) {
-		ids = append(ids, version.ID)
+		ids = append(ids, version.ID())
 	}
 	return ids
 }

@@ -45,7 +45,7 @@ func (s *server) beginBatch(ctx context.Context, author string, submissions []*s
 // estimateWork counts the ranges and chunks that resolving request visits, up to about catalog.MaxBatchWork.
 func estimateWork(current *catalog.Catalog, request *pb.ChangeRequest) int {
 	dataset := current.Dataset(request.GetDataset())
-	if dataset == nil {
+	if dataset.IsZero() {
 		return 0
 	}
 	if request.GetRevertChange() != 0 || request.GetSupersede() != 0 {

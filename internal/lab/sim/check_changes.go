@@ -113,7 +113,7 @@ func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.Snapsho
 		wasVisible := isVisible(previous.Version(chunk.Version))
 		switch {
 		case chunk.ReplacedAt == 0 && !wasVisible:
-			c.checkFloor(chunk, c.newestState.Dataset(chunk.Dataset).Replicas)
+			c.checkFloor(chunk, c.newestState.Dataset(chunk.Dataset).Replicas())
 			c.checkRoot(chunk)
 			if chunk.Dataset != c.gappedDataset {
 				touched = c.checkNewVersion(previous, chunk, touched)

@@ -100,13 +100,13 @@ func (c *checker) sampleProgress(since time.Duration) *progressSample {
 	sample.measureRates(s.settings.OriginBudget)
 	sample.isScheduling = s.log.quorumSince <= since && 3*healthyCount > 2*memberCount
 	for _, dataset := range s.scenario.Datasets {
-		sample.highestFloor = max(sample.highestFloor, c.newestState.Dataset(dataset.Name).Replicas)
+		sample.highestFloor = max(sample.highestFloor, c.newestState.Dataset(dataset.Name).Replicas())
 	}
 	for _, version := range s.recorder.ListUnrepairedVersions() {
 		chunk := c.newest.Version(version)
 		sample.addBacklog(chunk.Size, 1)
 		// The recorder knows only the scenario's floor, and no node knows of a copy that nothing has read.
-		hasScenarioFloor := c.newestState.Dataset(chunk.Dataset()).Replicas >= s.scenario.Datasets[s.scenario.FindDataset(chunk.Dataset())].Replicas
+		hasScenarioFloor := c.newestState.Dataset(chunk.Dataset()).Replicas() >= s.scenario.Datasets[s.scenario.FindDataset(chunk.Dataset())].Replicas
 		hasUndetectedLoss := slices.ContainsFunc(chunk.Replicas, func(id uint32) bool { return c.workersByID[id].disk.files[version].isCorrupt })
 		sample.isPossible[workKey{kind: workRepair, id: version}] = hasScenarioFloor && !hasUndetectedLoss
 	}
@@ -118,7 +118,7 @@ func (c *checker) sampleProgress(since time.Duration) *progressSample {
 
 func (c *checker) sampleWorker(sample *progressSample, host *workerHost, isHealthy bool) {
 	record := c.newestState.WorkerByName(host.Name)
-	isDraining := host.isDraining || record != nil && record.Draining
+	isDraining := host.isDraining || !record.IsZero() && record.IsDraining()
 	if isHealthy && !isDraining {
 		sample.healthy = append(sample.healthy, host)
 	} else {

@@ -98,7 +98,7 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 	c.publications[delta.Number].hasChange = c.newest.LastChange() > previous.LastChange()
 	c.observeDelta(delta)
 	for _, changed := range commit.Assignments {
-		c.checkRecords(c.s.workersByName[changed.Worker.Name], changed.Assignment)
+		c.checkRecords(c.s.workersByName[changed.Worker.Name()], changed.Assignment)
 	}
 	c.checkListings(previous, delta)
 	c.checkVisibility(previous, delta)

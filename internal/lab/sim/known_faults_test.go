@@ -57,13 +57,13 @@ func (c *testCluster) requireFloorsOnDisk() {
 	c.commitChecks = append(c.commitChecks, func(*schedulercore.Commit) error {
 		for version := range c.getState().Versions() {
 			intactCount := 0
-			for _, id := range listVisibleReplicas(c.checker.newest, version.ID) {
-				if host := c.checker.workersByID[id]; host.process != nil && host.disk.files[version.ID].isIntact() {
+			for _, id := range listVisibleReplicas(c.checker.newest, version.ID()) {
+				if host := c.checker.workersByID[id]; host.process != nil && host.disk.files[version.ID()].isIntact() {
 					intactCount++
 				}
 			}
-			if version.Phase == catalog.Visible && intactCount < version.Floor() {
-				return fmt.Errorf("version %d has %d listed copies on disk, and its floor is %d", version.ID, intactCount, version.Floor())
+			if version.Phase() == catalog.Visible && intactCount < version.Floor() {
+				return fmt.Errorf("version %d has %d listed copies on disk, and its floor is %d", version.ID(), intactCount, version.Floor())
 			}
 		}
 		return nil
@@ -272,7 +272,7 @@ events:
 			}
 			require.NoError(t, c.runFor(79*time.Second))
 			for change := range c.getState().PendingChanges() {
-				assert.NotEqual(t, editedDataset, change.Dataset.Name)
+				assert.NotEqual(t, editedDataset, change.Dataset().Name())
 			}
 			assert.LessOrEqual(t, c.getState().PendingChangeCount(), 6)
 			// The corrections retire 6 kB/s. The bound allows three seconds beyond the retention.

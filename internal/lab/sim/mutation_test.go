@@ -104,8 +104,8 @@ func (l *downloadLog) observeStep(cluster Inspector) error {
 	if current := cluster.State(); current.Number() != l.number {
 		l.number = current.Number()
 		for worker := range current.Workers() {
-			if queueBytes := worker.Usage.Bytes[placement.Assigned]; queueBytes > 0 {
-				l.peakQueueBytes, l.receivers[worker.ID] = max(l.peakQueueBytes, queueBytes), true
+			if queueBytes := worker.Usage().Bytes[placement.Assigned]; queueBytes > 0 {
+				l.peakQueueBytes, l.receivers[worker.ID()] = max(l.peakQueueBytes, queueBytes), true
 			}
 		}
 	}
@@ -195,10 +195,10 @@ func TestStateMachineRefusesEarlyPublication(t *testing.T) {
 	earlyCount := 0
 	publishAll := editSteps(func(current *placement.State, step *planner.Step) {
 		for change := range current.PendingChanges() {
-			if len(change.Adds[0].Replicas) == 0 {
+			if change.Adds()[0].ReplicaCount() == 0 {
 				earlyCount++
 			}
-			step.Add(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
+			step.Add(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID()})
 		}
 	})
 	result := runScenario(t, buildScenario(t), Options{Scale: ScaleLarge, NewPlanner: publishAll})

@@ -164,9 +164,9 @@ func (p *preloader) registerWorkers() error {
 	}
 	for _, host := range p.s.workers {
 		record := p.state.WorkerByName(host.Name)
-		p.workerIDs = append(p.workerIDs, record.ID)
+		p.workerIDs = append(p.workerIDs, record.ID())
 		for _, kind := range []pb.OperationKind{placement.OpRecordProbe, placement.OpReconcileWorker} {
-			admissions = append(admissions, &pb.Operation{Kind: kind, Worker: record.ID, Incarnation: record.Incarnation})
+			admissions = append(admissions, &pb.Operation{Kind: kind, Worker: record.ID(), Incarnation: record.Incarnation()})
 		}
 	}
 	return p.applyCycle(admissions)
@@ -174,7 +174,7 @@ func (p *preloader) registerWorkers() error {
 
 func (p *preloader) publishBatch(batch preloadBatch) error {
 	floor := len(batch.holders) / int(batch.change.AddedCount)
-	incarnation := p.state.Worker(p.workerIDs[0]).Incarnation
+	incarnation := p.state.Worker(p.workerIDs[0]).Incarnation()
 	operations := []*pb.Operation{{Kind: placement.OpStartChange, Change: batch.change.Id}}
 	for index, host := range batch.holders {
 		version, worker := batch.change.FirstVersion+uint64(index/floor), p.workerIDs[host.Index]

@@ -76,8 +76,8 @@ func (c *testCluster) isRosterLost() bool {
 func (c *testCluster) describeState() string {
 	var text strings.Builder
 	for worker := range c.getState().Workers() {
-		fmt.Fprintf(&text, "worker %d (%s) of %s, %v: %d of %d bytes used, %d listed\n", worker.ID, worker.Name, worker.Operator,
-			worker.ToStatus(), worker.Usage.UsedBytes, worker.Spec.GetCapacity(), worker.Usage.Bytes[placement.Listed])
+		fmt.Fprintf(&text, "worker %d (%s) of %s, %v: %d of %d bytes used, %d listed\n", worker.ID(), worker.Name(), worker.Operator(),
+			worker.ToStatus(), worker.Usage().UsedBytes, worker.Spec().GetCapacity(), worker.Usage().Bytes[placement.Listed])
 	}
 	space := c.measureSpace()
 	fmt.Fprintln(&text, errors.Join(slices.Concat(c.checkChunks(space), c.checkChanges(space))...))
@@ -88,7 +88,7 @@ func (c *testCluster) describeState() string {
 func (c *testCluster) addSpareWorkers() {
 	class := &scenario.WorkerClass{Capacity: meanChunkSize, DownloadBudget: 50 * meanChunkSize, DiskRate: 500 * meanChunkSize}
 	for version := range c.getState().Versions() {
-		class.Capacity += 2 * version.Size
+		class.Capacity += 2 * version.Size()
 	}
 	for _, host := range c.listRunningWorkers() {
 		class.Capacity += host.Class.Capacity / 10
@@ -130,7 +130,7 @@ func (c *testCluster) findUnfinishedWork() error {
 		}
 	}
 	for _, host := range c.listRunningWorkers() {
-		if c.getState().WorkerByName(host.Name).Draining {
+		if c.getState().WorkerByName(host.Name).IsDraining() {
 			return fmt.Errorf("%s is still draining", host.Name)
 		}
 	}
@@ -142,10 +142,10 @@ func (c *testCluster) findUnfinishedWork() error {
 func (c *testCluster) measureSpace() map[*workerHost]int64 {
 	space := map[*workerHost]int64{}
 	for _, host := range c.listRunningWorkers() {
-		if record := c.getState().WorkerByName(host.Name); record == nil {
+		if record := c.getState().WorkerByName(host.Name); record.IsZero() {
 			space[host] = host.Class.Capacity
-		} else if !record.Draining {
-			space[host] = host.Class.Capacity - record.Usage.Bytes[placement.Listed]
+		} else if !record.IsDraining() {
+			space[host] = host.Class.Capacity - record.Usage().Bytes[placement.Listed]
 		}
 	}
 	return space
@@ -156,16 +156,16 @@ func (c *testCluster) checkWorkers() (errs []error) {
 	for _, host := range c.workers {
 		record := c.getState().WorkerByName(host.Name)
 		switch {
-		case host.process == nil && record != nil && record.Liveness != placement.Dead:
+		case host.process == nil && !record.IsZero() && record.Liveness() != placement.Dead:
 			return []error{fmt.Errorf("%s has left and is not dead", host.Name)}
-		case host.process != nil && (record == nil || !record.IsEligible()):
+		case host.process != nil && (record.IsZero() || !record.IsEligible()):
 			return []error{fmt.Errorf("%s is running and is not connected", host.Name)}
 		case host.process == nil:
 			continue
 		}
 		for _, id := range slices.Sorted(maps.Keys(host.disk.files)) {
 			version := c.getState().Version(id)
-			if version == nil || version.FindReplica(record) == nil {
+			if version.IsZero() || version.FindReplica(record).IsZero() {
 				return []error{fmt.Errorf("%s has an orphan copy of version %d", host.Name, id)}
 			}
 		}
@@ -176,41 +176,41 @@ func (c *testCluster) checkWorkers() (errs []error) {
 func (c *testCluster) checkChunks(space map[*workerHost]int64) (errs []error) {
 	for version := range c.getState().Versions() {
 		if err := c.checkChunk(version, space); err != nil {
-			errs = append(errs, fmt.Errorf("%s version %d: %w (the planner says %q)", version.Phase, version.ID, err, c.planners[c.getState()].ExplainVersion(version)))
+			errs = append(errs, fmt.Errorf("%s version %d: %w (the planner says %q)", version.Phase(), version.ID(), err, c.planners[c.getState()].ExplainVersion(version)))
 		}
 	}
 	return errs
 }
 
-func (c *testCluster) checkChunk(version *placement.Version, space map[*workerHost]int64) error {
+func (c *testCluster) checkChunk(version placement.Version, space map[*workerHost]int64) error {
 	switch {
-	case version.Phase == catalog.Pending:
+	case version.Phase() == catalog.Pending:
 		return nil
-	case version.Phase != catalog.Visible:
+	case version.Phase() != catalog.Visible:
 		return errors.New("it is not collected")
-	case version.ExtraReplicas > 0:
+	case version.ExtraReplicas() > 0:
 		return errors.New("it keeps extra replicas without a load")
 	}
 	var holders []*workerHost
 	operators := map[string]bool{}
-	for _, replica := range version.Replicas {
-		host := c.workersByName[replica.Worker.Name]
-		if replica.State != placement.Listed || (host.process != nil && !host.disk.files[version.ID].isIntact()) {
-			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State, host.disk.files[version.ID])
+	for replica := range version.Replicas() {
+		host := c.workersByName[replica.Worker().Name()]
+		if replica.State() != placement.Listed || (host.process != nil && !host.disk.files[version.ID()].isIntact()) {
+			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State(), host.disk.files[version.ID()])
 		}
 		if _, isMember := space[host]; isMember {
 			holders, operators[host.Operator] = append(holders, host), true
 		}
 	}
 	if len(operators) >= version.Floor() {
-		if len(version.Replicas) > version.Floor() {
-			return fmt.Errorf("it has %d replicas, and its floor is %d", len(version.Replicas), version.Floor())
+		if version.ReplicaCount() > version.Floor() {
+			return fmt.Errorf("it has %d replicas, and its floor is %d", version.ReplicaCount(), version.Floor())
 		}
 		return nil
 	}
 	for _, host := range c.workers {
 		freeBytes, isMember := space[host]
-		if isMember && freeBytes >= version.Size && !slices.Contains(holders, host) && (len(holders) < version.Floor() || !operators[host.Operator]) {
+		if isMember && freeBytes >= version.Size() && !slices.Contains(holders, host) && (len(holders) < version.Floor() || !operators[host.Operator]) {
 			return fmt.Errorf("it has %d replicas at %d operators, its floor is %d, and %s has space", len(holders), len(operators), version.Floor(), host.Name)
 		}
 	}
@@ -231,17 +231,17 @@ func (c *testCluster) checkChanges(space map[*workerHost]int64) (errs []error) {
 		for _, host := range c.workers {
 			if freeBytes, isMember := space[host]; isMember {
 				spareBytes += float64(freeBytes) - changeHeadroom*float64(host.Class.Capacity)
-				if freeBytes >= change.AddedBytes {
+				if freeBytes >= change.AddedBytes() {
 					operators[host.Operator] = true
 				}
 			}
 		}
-		floor, cause := change.Dataset.Replicas, errNoCapacity
-		if len(change.Adds) == 0 || len(operators) >= floor && float64(change.AddedBytes*int64(floor)) <= spareBytes {
+		floor, cause := change.Dataset().Replicas(), errNoCapacity
+		if len(change.Adds()) == 0 || len(operators) >= floor && float64(change.AddedBytes()*int64(floor)) <= spareBytes {
 			cause = errors.New("it fits")
 		}
 		_, reason := c.planners[c.getState()].ExplainChange(change)
-		errs = append(errs, fmt.Errorf("change %d is pending: %w (the planner says %q)", change.ID, cause, reason))
+		errs = append(errs, fmt.Errorf("change %d is pending: %w (the planner says %q)", change.ID(), cause, reason))
 	}
 	return errs
 }

@@ -76,7 +76,7 @@ func (m *editModel) drawSubmission(random *rand.Rand, current *placement.State) 
 	m.byKey[change.IdempotencyKey] = submitted
 	submitted.request.BasedOn = new(current.Number())
 	for pending := range current.Dataset(editedDataset).IteratePendingChanges(start, end) {
-		submitted.request.Supersede = pending.ID
+		submitted.request.Supersede = pending.ID()
 	}
 	// The author identifies the edit in its outcome.
 	resolution, err := current.Catalog().ResolveChange(submitted.request, change.IdempotencyKey, current.Number())
@@ -99,7 +99,7 @@ func (m *editModel) checkCommit(commit *schedulercore.Commit, c *checker) error 
 			_, err := c.newestState.Catalog().GetChange(accepted.id)
 			return err != nil
 		})
-	} else if !slices.ContainsFunc(commit.Changes, func(change *placement.Change) bool { return change.Dataset.Name == editedDataset }) {
+	} else if !slices.ContainsFunc(commit.Changes, func(change placement.Change) bool { return change.Dataset().Name() == editedDataset }) {
 		return nil
 	}
 	expected, err := m.computeObjects(c.newestState)

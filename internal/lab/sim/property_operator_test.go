@@ -40,8 +40,8 @@ func (o *randomOperator) submitEdits() {
 func (o *randomOperator) cancelEdit() {
 	var ids []uint64
 	for change := range o.getState().PendingChanges() {
-		if change.Dataset.Name == editedDataset {
-			ids = append(ids, change.ID)
+		if change.Dataset().Name() == editedDataset {
+			ids = append(ids, change.ID())
 		}
 	}
 	if len(ids) > 0 {

@@ -30,8 +30,8 @@ corrections: {rate: 1/s}
 			assert.Less(t, c.now-startedAt, 3*c.settings.SilenceTimeout())
 			assert.Zero(t, *downloadCount)
 			for version := range c.getState().Versions() {
-				if version.Phase == catalog.Visible {
-					assert.GreaterOrEqual(t, version.CountEligible(placement.Listed), 3, "version %d", version.ID)
+				if version.Phase() == catalog.Visible {
+					assert.GreaterOrEqual(t, version.CountEligible(placement.Listed), 3, "version %d", version.ID())
 				}
 			}
 			require.NoError(t, c.runFor(retention-time.Second))

@@ -104,7 +104,7 @@ func (s *simulation) waitForInitialLoad(deadline time.Duration) {
 	hasStartingGateway := slices.ContainsFunc(s.gateways, func(host *gatewayHost) bool { return host.process.served == nil })
 	hasStartingWorker := slices.ContainsFunc(s.workers, func(host *workerHost) bool {
 		record := s.checker.newestState.WorkerByName(host.Name)
-		return record == nil || !record.IsEligible()
+		return record.IsZero() || !record.IsEligible()
 	})
 	switch {
 	case isPublished && !hasStartingGateway && !hasStartingWorker:

@@ -39,13 +39,13 @@ type Outcome struct {
 // Observer is called during Apply. Its methods must not apply effects.
 type Observer interface {
 	// OnVersionAdded precedes the first OnChangeUpdated of the version's change.
-	OnVersionAdded(version *Version)
-	OnVersionUpdating(version *Version)
+	OnVersionAdded(version Version)
+	OnVersionUpdating(version Version)
 	// OnVersionUpdated gets a copy of the former contents, which is valid during the call.
-	OnVersionUpdated(version, previous *Version)
+	OnVersionUpdated(version, previous Version)
 	// OnChangeUpdated follows a submission, a decision and the end of a change.
-	OnChangeUpdated(change *Change)
-	OnDatasetUpdated(dataset *Dataset)
+	OnChangeUpdated(change Change)
+	OnDatasetUpdated(dataset Dataset)
 	OnSettingsUpdated()
 	OnNodeRevoked(name string)
 	OnDrainUpdated(name string, isDraining bool)
@@ -55,19 +55,19 @@ type Observer interface {
 type NopObserver struct{}
 
 // OnVersionAdded implements Observer.
-func (NopObserver) OnVersionAdded(*Version) {}
+func (NopObserver) OnVersionAdded(Version) {}
 
 // OnVersionUpdating implements Observer.
-func (NopObserver) OnVersionUpdating(*Version) {}
+func (NopObserver) OnVersionUpdating(Version) {}
 
 // OnVersionUpdated implements Observer.
-func (NopObserver) OnVersionUpdated(_, _ *Version) {}
+func (NopObserver) OnVersionUpdated(_, _ Version) {}
 
 // OnChangeUpdated implements Observer.
-func (NopObserver) OnChangeUpdated(*Change) {}
+func (NopObserver) OnChangeUpdated(Change) {}
 
 // OnDatasetUpdated implements Observer.
-func (NopObserver) OnDatasetUpdated(*Dataset) {}
+func (NopObserver) OnDatasetUpdated(Dataset) {}
 
 // OnSettingsUpdated implements Observer.
 func (NopObserver) OnSettingsUpdated() {}

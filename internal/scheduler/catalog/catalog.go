@@ -37,13 +37,13 @@ type Catalog struct {
 	recoveredSequence uint64
 	roster            *pb.Roster
 
-	datasets btree.Map[uint64, *Dataset]
+	datasets btree.Map[uint64, Dataset]
 	// datasetsByName has the newest dataset of each name, which may be deleted.
-	datasetsByName btree.Map[string, *Dataset]
-	versions       btree.Map[uint64, *Version]
-	pendingChanges btree.Map[uint64, *Change]
+	datasetsByName btree.Map[string, Dataset]
+	versions       btree.Map[uint64, Version]
+	pendingChanges btree.Map[uint64, Change]
 	// mergedChanges has the pending changes by their mergedIDs.
-	mergedChanges btree.Map[uint64, *Change]
+	mergedChanges btree.Map[uint64, Change]
 	// frozenHashes is sorted, and never modified once it is loaded.
 	frozenHashes []truncatedHash
 
@@ -59,7 +59,7 @@ type Catalog struct {
 	// These belong to the effect that is being applied.
 	commit          Commit
 	outcome         Outcome
-	previousVersion Version
+	previousVersion versionRow
 }
 
 // limits bound everything that outlives a chunk. They decide what Apply discards, so every scheduler must have the same.
@@ -109,29 +109,29 @@ func (c *Catalog) LastChange() uint64 { return c.lastChange }
 // ArchiveURL is empty until an archive exists.
 func (c *Catalog) ArchiveURL() string { return c.archive.GetUrl() }
 
-// Version returns the unexpired version with this ID, or nil.
-func (c *Catalog) Version(id uint64) *Version {
+// Version returns the unexpired version with this ID, or zero.
+func (c *Catalog) Version(id uint64) Version {
 	version, _ := c.versions.Get(id)
 	return version
 }
 
 // Versions iterates over the unexpired versions in ID order.
-func (c *Catalog) Versions() iter.Seq[*Version] { return iterateValues(c.versions.Scan) }
+func (c *Catalog) Versions() iter.Seq[Version] { return iterateValues(c.versions.Scan) }
 
-// PendingChange returns the pending change with this ID, or nil.
-func (c *Catalog) PendingChange(id uint64) *Change {
+// PendingChange returns the pending change with this ID, or zero.
+func (c *Catalog) PendingChange(id uint64) Change {
 	change, _ := c.pendingChanges.Get(id)
 	return change
 }
 
 // findPendingChange also finds the change into which id was merged.
-func (c *Catalog) findPendingChange(id uint64) *Change {
+func (c *Catalog) findPendingChange(id uint64) Change {
 	merged, _ := c.mergedChanges.Get(id)
 	return cmp.Or(c.PendingChange(id), merged)
 }
 
 // PendingChanges iterates in submission order.
-func (c *Catalog) PendingChanges() iter.Seq[*Change] { return iterateValues(c.pendingChanges.Scan) }
+func (c *Catalog) PendingChanges() iter.Seq[Change] { return iterateValues(c.pendingChanges.Scan) }
 
 // PendingChangeCount includes the decided changes.
 func (c *Catalog) PendingChangeCount() int { return c.pendingChanges.Len() }

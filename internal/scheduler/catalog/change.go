@@ -12,20 +12,22 @@ import (
 const maxSummaryRanges = 8
 
 // Change atomically removes and adds versions of one dataset.
-type Change struct {
-	ID       uint64
-	Dataset  *Dataset
-	Priority pb.ChangePriority
-	State    pb.ChangeState
-	// NewObjects means that no worker can have its additions before it downloads them.
-	NewObjects bool
-	// DeletesDataset means that it removes whatever is visible when it is published. Removes is empty until then.
-	DeletesDataset bool
-	// Adds and Removes are in key order. The slices are never modified, and are nil once the change has ended.
-	Adds, Removes []*Version
-	AddedBytes    int64
-	// DecidedSequence is the record of its decision, or zero.
-	DecidedSequence uint64
+type Change struct{ *changeRow }
+
+type changeRow struct {
+	id       uint64
+	dataset  Dataset
+	priority pb.ChangePriority
+	state    pb.ChangeState
+	// newObjects means that no worker can have its additions before it downloads them.
+	newObjects bool
+	// deletesDataset means that it removes whatever is visible when it is published. removes is empty until then.
+	deletesDataset bool
+	// adds and removes are in key order. The slices are never modified, and are nil once the change has ended.
+	adds, removes []Version
+	addedBytes    int64
+	// decidedSequence is the record of its decision, or zero.
+	decidedSequence uint64
 
 	// These are described in pb.CatalogChange.
 	requestedKeys, unstampedKeys keySet
@@ -40,47 +42,47 @@ type Change struct {
 }
 
 // IsPending reports whether the change has not ended. A decided change is pending.
-func (c *Change) IsPending() bool { return c.State == pb.ChangeState_CHANGE_STATE_PENDING }
+func (c Change) IsPending() bool { return c.state == pb.ChangeState_CHANGE_STATE_PENDING }
 
 // IsDecided reports whether the change can no longer fail or be cancelled.
-func (c *Change) IsDecided() bool { return c.DecidedSequence != 0 }
+func (c Change) IsDecided() bool { return c.decidedSequence != 0 }
 
 // IsBulk reports whether the change is a backfill.
-func (c *Change) IsBulk() bool { return c.Priority == pb.ChangePriority_CHANGE_PRIORITY_BULK }
+func (c Change) IsBulk() bool { return c.priority == pb.ChangePriority_CHANGE_PRIORITY_BULK }
 
 // newChange returns a pending change without its versions.
-func newChange(record *pb.CatalogChange, dataset *Dataset) *Change {
-	return &Change{
-		ID: record.GetId(), Dataset: dataset, Priority: record.GetPriority(), State: pb.ChangeState_CHANGE_STATE_PENDING,
-		NewObjects: record.GetNewObjects(), DecidedSequence: record.GetDecidedSequence(),
-		DeletesDataset: record.GetId() != 0 && record.GetId() == dataset.deletedBy,
+func newChange(record *pb.CatalogChange, dataset Dataset) Change {
+	return Change{&changeRow{
+		id: record.GetId(), dataset: dataset, priority: record.GetPriority(), state: pb.ChangeState_CHANGE_STATE_PENDING,
+		newObjects: record.GetNewObjects(), decidedSequence: record.GetDecidedSequence(),
+		deletesDataset: record.GetId() != 0 && record.GetId() == dataset.deletedBy,
 		requestedKeys:  newKeySet(record.GetRequestedRanges()), unstampedKeys: newKeySet(record.GetUnstampedRanges()),
 		needsRows: record.GetNeedsRows(), reverts: record.GetReverts(), skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(),
 		author: record.GetAuthor(), submittedAt: record.GetSubmittedAtUnixMilliseconds(),
 		mergedIDs: record.GetMergedIds(), sharedCount: record.GetSharedCount(), sharedChanges: record.GetSharedChanges(),
-	}
+	}}
 }
 
-func (c *Change) toRecord() *pb.CatalogChange {
+func (c Change) toRecord() *pb.CatalogChange {
 	return &pb.CatalogChange{
-		Id: c.ID, Dataset: c.Dataset.ID, Priority: c.Priority, Adds: listIDs(c.Adds), Removes: listIDs(c.Removes),
+		Id: c.id, Dataset: c.dataset.id, Priority: c.priority, Adds: listIDs(c.adds), Removes: listIDs(c.removes),
 		RequestedRanges: encodeRanges(c.requestedKeys), UnstampedRanges: encodeRanges(c.unstampedKeys),
-		DecidedSequence: c.DecidedSequence, NewObjects: c.NewObjects, NeedsRows: c.needsRows, Reverts: c.reverts,
+		DecidedSequence: c.decidedSequence, NewObjects: c.newObjects, NeedsRows: c.needsRows, Reverts: c.reverts,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt,
 		MergedIds: c.mergedIDs, SharedCount: c.sharedCount, SharedChanges: c.sharedChanges,
 	}
 }
 
 // ToProto returns the status of a pending change.
-func (c *Change) ToProto() *pb.Change {
+func (c Change) ToProto() *pb.Change {
 	status := &pb.Change{
-		Id: c.ID, Dataset: c.Dataset.Name, State: c.State, Priority: c.Priority, Decided: c.IsPending() && c.IsDecided(),
-		AddedCount: uint32(len(c.Adds)), RemovedCount: uint32(len(c.Removes)), AddedBytes: c.AddedBytes, Unchanged: c.isUnchanged(),
+		Id: c.id, Dataset: c.dataset.name, State: c.state, Priority: c.priority, Decided: c.IsPending() && c.IsDecided(),
+		AddedCount: uint32(len(c.adds)), RemovedCount: uint32(len(c.removes)), AddedBytes: c.addedBytes, Unchanged: c.isUnchanged(),
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, SharedCount: c.sharedCount, SharedChanges: slices.Clone(c.sharedChanges),
 		Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt, Reverts: c.reverts, Ranges: encodeRanges(c.summary),
 	}
-	for index, version := range c.Adds {
-		if status.FirstVersion = c.Adds[0].ID; version.ID != status.GetFirstVersion()+uint64(index) {
+	for index, version := range c.adds {
+		if status.FirstVersion = c.adds[0].id; version.id != status.GetFirstVersion()+uint64(index) {
 			status.FirstVersion = 0
 			break
 		}
@@ -88,15 +90,15 @@ func (c *Change) ToProto() *pb.Change {
 	return status
 }
 
-func (c *Change) isUnchanged() bool { return len(c.Adds)+len(c.Removes) == 0 && !c.DeletesDataset }
+func (c Change) isUnchanged() bool { return len(c.adds)+len(c.removes) == 0 && !c.deletesDataset }
 
 // summarizeVersions sets AddedBytes, and covers the change's chunks with at most maxSummaryRanges ranges.
-func (c *Change) summarizeVersions() {
-	c.AddedBytes, c.summary = 0, nil
-	for _, version := range c.Adds {
-		c.AddedBytes += version.Size
+func (c Change) summarizeVersions() {
+	c.addedBytes, c.summary = 0, nil
+	for _, version := range c.adds {
+		c.addedBytes += version.size
 	}
-	ranges := newKeySet(nil, c.Adds, c.Removes)
+	ranges := newKeySet(nil, c.adds, c.removes)
 	if c.isUnchanged() {
 		// Its stamps are its only effect.
 		ranges = c.requestedKeys.subtractSet(c.unstampedKeys)
@@ -107,17 +109,17 @@ func (c *Change) summarizeVersions() {
 }
 
 // linkChange enters a pending change into every index.
-func (c *Catalog) linkChange(change *Change) {
+func (c *Catalog) linkChange(change Change) {
 	change.summarizeVersions()
-	c.pendingChanges.Set(change.ID, change)
-	dataset := change.Dataset
+	c.pendingChanges.Set(change.id, change)
+	dataset := change.dataset
 	dataset.pendingCount++
-	dataset.lastChange = max(dataset.lastChange, change.ID)
+	dataset.lastChange = max(dataset.lastChange, change.id)
 	for _, keys := range change.requestedKeys {
 		dataset.pendingRanges.Set(keys.start, pendingRange{keys, change})
 	}
-	for _, version := range change.Adds {
-		version.Change = change
+	for _, version := range change.adds {
+		version.change = change
 	}
 	for _, id := range change.mergedIDs {
 		c.mergedChanges.Set(id, change)
@@ -125,15 +127,15 @@ func (c *Catalog) linkChange(change *Change) {
 }
 
 // endChange records the status of change, with the fields of outcome.
-func (c *Catalog) endChange(change *Change, outcome *pb.Change) {
-	change.State = outcome.GetState()
+func (c *Catalog) endChange(change Change, outcome *pb.Change) {
+	change.state = outcome.GetState()
 	status := change.ToProto()
 	proto.Merge(status, outcome)
 	status.EndedAtUnixMilliseconds = c.commit.UnixMilliseconds
-	c.pendingChanges.Delete(change.ID)
-	change.Dataset.pendingCount--
+	c.pendingChanges.Delete(change.id)
+	change.dataset.pendingCount--
 	for _, keys := range change.requestedKeys {
-		change.Dataset.pendingRanges.Delete(keys.start)
+		change.dataset.pendingRanges.Delete(keys.start)
 	}
 	for _, id := range change.mergedIDs {
 		c.mergedChanges.Delete(id)
@@ -141,13 +143,13 @@ func (c *Catalog) endChange(change *Change, outcome *pb.Change) {
 	c.recordEndedChange(change, status)
 	c.observer.OnChangeUpdated(change)
 	c.preserveChange(change)
-	change.Adds, change.Removes = nil, nil
+	change.adds, change.removes = nil, nil
 }
 
-func (c *Catalog) requireUndecidedChange(id uint64) (*Change, error) {
+func (c *Catalog) requireUndecidedChange(id uint64) (Change, error) {
 	change := c.PendingChange(id)
-	if change == nil || change.IsDecided() {
-		return nil, Errorf(Conflict, "change %d is not pending, or is already decided", id)
+	if change.IsZero() || change.IsDecided() {
+		return Change{}, Errorf(Conflict, "change %d is not pending, or is already decided", id)
 	}
 	return change, nil
 }
@@ -157,61 +159,61 @@ func (c *Catalog) applyDecideChange(id uint64) error {
 	if err != nil {
 		return err
 	}
-	for _, version := range change.Adds {
-		if version.NeedsRoot() || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || version.Object == ObjectWrong {
-			return Errorf(Conflict, "version %d of change %d lacks its root, its format or the check of its object", version.ID, id)
+	for _, version := range change.adds {
+		if version.NeedsRoot() || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || version.object == ObjectWrong {
+			return Errorf(Conflict, "version %d of change %d lacks its root, its format or the check of its object", version.id, id)
 		}
 	}
 	c.preserveChange(change)
-	change.DecidedSequence = c.sequence + 1
+	change.decidedSequence = c.sequence + 1
 	c.observer.OnChangeUpdated(change)
 	return nil
 }
 
 // CanPublish reports whether no recovery from an archive with the records up to archivedSequence would undo
 // the publication of a pending change. The deletion of a dataset also waits for its other decided changes.
-func (c *Catalog) CanPublish(change *Change, archivedSequence uint64) bool {
-	return change.IsDecided() && change.DecidedSequence <= archivedSequence && (!change.DeletesDataset || change.Dataset.pendingCount == 1)
+func (c *Catalog) CanPublish(change Change, archivedSequence uint64) bool {
+	return change.IsDecided() && change.decidedSequence <= archivedSequence && (!change.deletesDataset || change.dataset.pendingCount == 1)
 }
 
 func (c *Catalog) applyPublishChange(id uint64) error {
 	change := c.PendingChange(id)
-	if change == nil || !c.CanPublish(change, c.sequence) {
+	if change.IsZero() || !c.CanPublish(change, c.sequence) {
 		return Errorf(Conflict, "change %d is not ready for its publication", id)
 	}
 	c.publishChange(change)
 	return nil
 }
 
-func (c *Catalog) publishChange(change *Change) {
-	number, dataset := c.takeNumber(), change.Dataset
-	if change.DeletesDataset {
+func (c *Catalog) publishChange(change Change) {
+	number, dataset := c.takeNumber(), change.dataset
+	if change.deletesDataset {
 		c.preserveChange(change)
-		change.Removes = dataset.visible.Values()
+		change.removes = dataset.visible.Values()
 		change.summarizeVersions()
 	}
 	// An opaque first chunk may have been a mistake, so its correction sets the format again.
-	keepsFormat := dataset.hasExplicitFormat || dataset.VisibleBytes > 0 && dataset.Format != formatUnknown && dataset.Format != formatOpaque
-	for _, version := range change.Removes {
-		dataset.visible.Delete(version.Start)
+	keepsFormat := dataset.hasExplicitFormat || dataset.visibleBytes > 0 && dataset.format != formatUnknown && dataset.format != formatOpaque
+	for _, version := range change.removes {
+		dataset.visible.Delete(version.start)
 		dataset.accountVisible(version, -1)
-		c.updateVersion(version, func() { version.Phase, version.ReplacedAt = Replaced, number })
+		c.updateVersion(version, func() { version.phase, version.replacedAt = Replaced, number })
 	}
-	for _, version := range change.Adds {
-		if !keepsFormat && dataset.VisibleBytes == 0 && version.Size > 0 {
-			c.setDatasetFormat(dataset, version.Format)
+	for _, version := range change.adds {
+		if !keepsFormat && dataset.visibleBytes == 0 && version.size > 0 {
+			c.setDatasetFormat(dataset, version.format)
 		}
 		dataset.addVisible(version)
 		c.updateVersion(version, func() {
-			version.Phase, version.Change, version.VisibleFrom = Visible, nil, number
+			version.phase, version.change, version.visibleFrom = Visible, Change{}, number
 			// The repair of a wrong object may leave its keys unstamped.
-			if replaced := selectOverlapping(change.Removes, version.getKeys()); len(replaced) > 0 {
+			if replaced := selectOverlapping(change.removes, version.getKeys()); len(replaced) > 0 {
 				version.stamp = replaced[0].stamp
 			}
 		})
 	}
 	c.stampKeys(change)
-	if change.DeletesDataset {
+	if change.deletesDataset {
 		dataset.isDeleted = true
 		dataset.deletedRanges.Clear()
 		c.reportDataset(dataset)
@@ -221,7 +223,7 @@ func (c *Catalog) publishChange(change *Change) {
 
 func (c *Catalog) applyCancelChange(effect *pb.CancelChange) error {
 	id := effect.GetId()
-	if change := c.findPendingChange(id); change != nil && !change.IsDecided() {
+	if change := c.findPendingChange(id); !change.IsZero() && !change.IsDecided() {
 		c.cancelChange(change, &pb.Change{Error: "cancelled on request", CancelledBy: effect.GetAuthor()})
 	}
 	status, err := c.GetChange(id)
@@ -238,7 +240,7 @@ func (c *Catalog) applyCancelChange(effect *pb.CancelChange) error {
 }
 
 // cancelChange stamps the keys, so that a retry of the change's job is refused. It completes outcome.
-func (c *Catalog) cancelChange(change *Change, outcome *pb.Change) {
+func (c *Catalog) cancelChange(change Change, outcome *pb.Change) {
 	outcome.State, outcome.Snapshot = pb.ChangeState_CHANGE_STATE_CANCELLED, c.takeNumber()
 	c.stampKeys(change)
 	c.abortChange(change, outcome)
@@ -252,8 +254,8 @@ func (c *Catalog) applyFailChange(id uint64, message string) error {
 	return err
 }
 
-func (c *Catalog) abortChange(change *Change, outcome *pb.Change) {
-	for _, version := range change.Adds {
+func (c *Catalog) abortChange(change Change, outcome *pb.Change) {
+	for _, version := range change.adds {
 		c.expireVersion(version)
 	}
 	c.endChange(change, outcome)

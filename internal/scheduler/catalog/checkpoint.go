@@ -25,8 +25,8 @@ type Checkpoint struct {
 	header        *pb.CatalogHeader
 	datasets      []*pb.CatalogDataset
 	deletedRanges []*btree.Map[int64, stampedRange]
-	versions      preservedTable[Version]
-	changes       preservedTable[Change]
+	versions      preservedTable[Version, versionRow]
+	changes       preservedTable[Change, changeRow]
 
 	historyQueues       [2]*btree.Map[uint64, historyEntry]
 	idempotencyReceipts *btree.BTreeG[idempotencyReceipt]
@@ -37,28 +37,30 @@ type Checkpoint struct {
 }
 
 // preservedTable is a view of entries that are modified in place.
-type preservedTable[T any] struct {
-	entries *btree.Map[uint64, *T]
+type preservedTable[Handle, T any] struct {
+	entries *btree.Map[uint64, Handle]
+	getRow  func(Handle) *T
 	// originals has a copy of each entry that has been modified since the view began.
 	originals map[*T]*T
 }
 
-func newPreservedTable[T any](entries *btree.Map[uint64, *T]) preservedTable[T] {
-	return preservedTable[T]{entries.Copy(), map[*T]*T{}}
+func newPreservedTable[Handle, T any](entries *btree.Map[uint64, Handle], getRow func(Handle) *T) preservedTable[Handle, T] {
+	return preservedTable[Handle, T]{entries.Copy(), getRow, map[*T]*T{}}
 }
 
-func (t preservedTable[T]) preserveEntry(entry *T) {
+func (t preservedTable[Handle, T]) preserveEntry(entry *T) {
 	if t.originals[entry] == nil {
 		t.originals[entry] = new(*entry)
 	}
 }
 
 // scanCopies allocates nothing under the lock, where assisting the garbage collector would delay Apply.
-func (t preservedTable[T]) scanCopies(lock sync.Locker, visit func(*T) bool) {
+func (t preservedTable[Handle, T]) scanCopies(lock sync.Locker, visit func(*T) bool) {
 	batch := make([]T, 0, checkpointBatchSize)
 	for next := uint64(0); ; batch = batch[:0] {
 		lock.Lock()
-		t.entries.Ascend(next, func(id uint64, entry *T) bool {
+		t.entries.Ascend(next, func(id uint64, handle Handle) bool {
+			entry := t.getRow(handle)
 			batch, next = append(batch, *cmp.Or(t.originals[entry], entry)), id+1
 			return len(batch) < checkpointBatchSize
 		})
@@ -74,15 +76,15 @@ func (t preservedTable[T]) scanCopies(lock sync.Locker, visit func(*T) bool) {
 	}
 }
 
-func (c *Catalog) preserveVersion(version *Version) {
+func (c *Catalog) preserveVersion(version Version) {
 	for _, checkpoint := range c.checkpoints {
-		checkpoint.versions.preserveEntry(version)
+		checkpoint.versions.preserveEntry(version.versionRow)
 	}
 }
 
-func (c *Catalog) preserveChange(change *Change) {
+func (c *Catalog) preserveChange(change Change) {
 	for _, checkpoint := range c.checkpoints {
-		checkpoint.changes.preserveEntry(change)
+		checkpoint.changes.preserveEntry(change.changeRow)
 	}
 }
 
@@ -96,8 +98,8 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
 			Roster: c.roster, RecoveredSequence: c.recoveredSequence,
 		},
-		versions:            newPreservedTable(&c.versions),
-		changes:             newPreservedTable(&c.pendingChanges),
+		versions:            newPreservedTable(&c.versions, func(version Version) *versionRow { return version.versionRow }),
+		changes:             newPreservedTable(&c.pendingChanges, func(change Change) *changeRow { return change.changeRow }),
 		historyQueues:       [...]*btree.Map[uint64, historyEntry]{c.history.altering.entries.Copy(), c.history.unchanged.entries.Copy()},
 		idempotencyReceipts: c.history.receiptsByChange.Copy(),
 		callReceipts:        c.calls.byAge.Copy(),
@@ -133,12 +135,12 @@ func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRec
 		c.emitDatasets(emit)
 		contents := &pb.CatalogVersion{}
 		versionRecord := &checkpointRecord{Record: &pb.CatalogCheckpointRecord_Version{Version: contents}}
-		c.versions.scanCopies(lock, func(version *Version) bool {
-			version.fillRecord(contents)
+		c.versions.scanCopies(lock, func(row *versionRow) bool {
+			Version{row}.fillRecord(contents)
 			return emit(versionRecord)
 		})
-		c.changes.scanCopies(lock, func(change *Change) bool {
-			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_PendingChange{PendingChange: change.toRecord()}})
+		c.changes.scanCopies(lock, func(row *changeRow) bool {
+			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_PendingChange{PendingChange: Change{row}.toRecord()}})
 		})
 		c.emitHistory(emit)
 		c.uploads.Scan(func(_ string, entry upload) bool {

@@ -17,19 +17,21 @@ const (
 )
 
 // Dataset is a set of chunks with disjoint key ranges. One that is created again after its deletion is another Dataset.
-type Dataset struct {
-	ID       uint64
-	Name     string
-	KeyField string
-	// Replicas is the replica floor.
-	Replicas                    int
-	VisibleChunks, VisibleBytes int64
-	// ChunksWithoutRoot counts the visible versions that an earlier release published without a root.
-	ChunksWithoutRoot int64
-	// Format is unspecified until an administrator or a visible chunk sets it.
-	Format pb.ChunkFormat
-	// CreatedAt and CreatedSequence are the snapshot and the record of its creation, or zero if unknown.
-	CreatedAt, CreatedSequence uint64
+type Dataset struct{ *datasetRow }
+
+type datasetRow struct {
+	id       uint64
+	name     string
+	keyField string
+	// replicas is the replica floor.
+	replicas                    int
+	visibleChunks, visibleBytes int64
+	// chunksWithoutRoot counts the visible versions that an earlier release published without a root.
+	chunksWithoutRoot int64
+	// format is unspecified until an administrator or a visible chunk sets it.
+	format pb.ChunkFormat
+	// createdAt and createdSequence are the snapshot and the record of its creation, or zero if unknown.
+	createdAt, createdSequence uint64
 
 	// These are described in pb.CatalogDataset.
 	hasExplicitFormat                       bool
@@ -38,43 +40,43 @@ type Dataset struct {
 	writtenEnd                              int64
 	// isDeleted means that the change deletedBy is visible.
 	isDeleted bool
-	// predecessor is the previous dataset of this name, or nil.
-	predecessor  *Dataset
+	// predecessor is the previous dataset of this name, or zero.
+	predecessor  Dataset
 	pendingCount int
 
 	// These are by start key.
-	visible       btree.Map[int64, *Version]
+	visible       btree.Map[int64, Version]
 	deletedRanges btree.Map[int64, stampedRange]
 	pendingRanges btree.Map[int64, pendingRange]
 	// pendingWithSchema holds the pending versions whose schema is accepted, by start key.
-	pendingWithSchema btree.Map[int64, *Version]
-	// While Format is unspecified, these hold the pending versions that have bytes, by ID.
-	pendingWithFormat, pendingWithoutFormat btree.Map[uint64, *Version]
+	pendingWithSchema btree.Map[int64, Version]
+	// While format is unspecified, these hold the pending versions that have bytes, by id.
+	pendingWithFormat, pendingWithoutFormat btree.Map[uint64, Version]
 }
 
 // pendingRange is one of the requested ranges of a pending change.
 type pendingRange struct {
 	keyRange
-	change *Change
+	change Change
 }
 
 // ToProto returns the dataset's definition.
-func (d *Dataset) ToProto() *pb.Dataset {
-	return &pb.Dataset{Name: d.Name, Replicas: uint32(d.Replicas), KeyField: d.KeyField, Format: d.Format, Deleted: d.isDeleted}
+func (d Dataset) ToProto() *pb.Dataset {
+	return &pb.Dataset{Name: d.name, Replicas: uint32(d.replicas), KeyField: d.keyField, Format: d.format, Deleted: d.isDeleted}
 }
 
 // IsDeleted reports whether the dataset's deletion is visible.
-func (d *Dataset) IsDeleted() bool { return d.isDeleted }
+func (d Dataset) IsDeleted() bool { return d.isDeleted }
 
 // IterateVisibleVersions yields the visible versions that overlap [start, end), in key order.
-func (d *Dataset) IterateVisibleVersions(start, end int64) iter.Seq[*Version] {
+func (d Dataset) IterateVisibleVersions(start, end int64) iter.Seq[Version] {
 	return iterateOverlapping(&d.visible, keyRange{start, end})
 }
 
 // IteratePendingChanges yields each pending change that has requested a key in [start, end), once.
-func (d *Dataset) IteratePendingChanges(start, end int64) iter.Seq[*Change] {
-	return func(yield func(*Change) bool) {
-		isYielded := map[*Change]bool{}
+func (d Dataset) IteratePendingChanges(start, end int64) iter.Seq[Change] {
+	return func(yield func(Change) bool) {
+		isYielded := map[Change]bool{}
 		for pending := range iterateOverlapping(&d.pendingRanges, keyRange{start, end}) {
 			if !isYielded[pending.change] && !yield(pending.change) {
 				return
@@ -84,11 +86,11 @@ func (d *Dataset) IteratePendingChanges(start, end int64) iter.Seq[*Change] {
 	}
 }
 
-// findPendingRange returns the first of keys that a pending change other than ignoredID has requested. Its change is nil if there is none.
-func (d *Dataset) findPendingRange(keys keySet, ignoredID uint64) pendingRange {
+// findPendingRange returns the first of keys that a pending change other than ignoredID has requested. Its change is zero if there is none.
+func (d Dataset) findPendingRange(keys keySet, ignoredID uint64) pendingRange {
 	for _, requested := range keys {
 		for pending := range iterateOverlapping(&d.pendingRanges, requested) {
-			if pending.change.ID != ignoredID {
+			if pending.change.id != ignoredID {
 				return pendingRange{requested.intersectWith(pending.keyRange), pending.change}
 			}
 		}
@@ -96,72 +98,72 @@ func (d *Dataset) findPendingRange(keys keySet, ignoredID uint64) pendingRange {
 	return pendingRange{}
 }
 
-func (d *Dataset) addVisible(version *Version) {
-	d.visible.Set(version.Start, version)
+func (d Dataset) addVisible(version Version) {
+	d.visible.Set(version.start, version)
 	d.accountVisible(version, +1)
-	d.writtenEnd = max(d.writtenEnd, version.End)
+	d.writtenEnd = max(d.writtenEnd, version.end)
 }
 
-func (d *Dataset) accountVisible(version *Version, sign int64) {
-	d.VisibleChunks += sign
-	d.VisibleBytes += sign * version.Size
+func (d Dataset) accountVisible(version Version, sign int64) {
+	d.visibleChunks += sign
+	d.visibleBytes += sign * version.size
 	if !version.HasRoot() {
-		d.ChunksWithoutRoot += sign
+		d.chunksWithoutRoot += sign
 	}
 }
 
-// Dataset returns the named dataset, or nil if there is none or its deletion is visible.
-func (c *Catalog) Dataset(name string) *Dataset {
+// Dataset returns the named dataset, or zero if there is none or its deletion is visible.
+func (c *Catalog) Dataset(name string) Dataset {
 	if dataset, found := c.datasetsByName.Get(name); found && !dataset.isDeleted {
 		return dataset
 	}
-	return nil
+	return Dataset{}
 }
 
-// DatasetByID returns nil if the dataset is unknown. It also finds every deleted one.
-func (c *Catalog) DatasetByID(id uint64) *Dataset {
+// DatasetByID returns zero if the dataset is unknown. It also finds every deleted one.
+func (c *Catalog) DatasetByID(id uint64) Dataset {
 	dataset, _ := c.datasets.Get(id)
 	return dataset
 }
 
 // Datasets iterates in name order over those that are not deleted.
-func (c *Catalog) Datasets() iter.Seq[*Dataset] {
-	return func(yield func(*Dataset) bool) {
-		c.datasetsByName.Scan(func(_ string, dataset *Dataset) bool { return dataset.isDeleted || yield(dataset) })
+func (c *Catalog) Datasets() iter.Seq[Dataset] {
+	return func(yield func(Dataset) bool) {
+		c.datasetsByName.Scan(func(_ string, dataset Dataset) bool { return dataset.isDeleted || yield(dataset) })
 	}
 }
 
-// RoutedDataset returns what gateways may know under name, or nil. That can be a deleted dataset, and never
+// RoutedDataset returns what gateways may know under name, or zero. That can be a deleted dataset, and never
 // one whose creation a recovery would undo.
-func (c *Catalog) RoutedDataset(name string, archivedSequence uint64) *Dataset {
+func (c *Catalog) RoutedDataset(name string, archivedSequence uint64) Dataset {
 	dataset, found := c.datasetsByName.Get(name)
-	if found && dataset.CreatedSequence > archivedSequence {
+	if found && dataset.createdSequence > archivedSequence {
 		return dataset.predecessor
 	}
 	return dataset
 }
 
 // RoutedDatasets iterates in name order over the results of RoutedDataset.
-func (c *Catalog) RoutedDatasets(archivedSequence uint64) iter.Seq[*Dataset] {
-	return func(yield func(*Dataset) bool) {
-		c.datasetsByName.Scan(func(name string, _ *Dataset) bool {
+func (c *Catalog) RoutedDatasets(archivedSequence uint64) iter.Seq[Dataset] {
+	return func(yield func(Dataset) bool) {
+		c.datasetsByName.Scan(func(name string, _ Dataset) bool {
 			dataset := c.RoutedDataset(name, archivedSequence)
-			return dataset == nil || yield(dataset)
+			return dataset.IsZero() || yield(dataset)
 		})
 	}
 }
 
 // RequireDataset returns a NotFound error unless the named dataset exists and accepts changes.
-func (c *Catalog) RequireDataset(name string) (*Dataset, error) {
+func (c *Catalog) RequireDataset(name string) (Dataset, error) {
 	dataset := c.Dataset(name)
-	if dataset == nil || dataset.deletedBy != 0 {
-		return nil, Errorf(NotFound, "dataset %q does not exist", name)
+	if dataset.IsZero() || dataset.deletedBy != 0 {
+		return Dataset{}, Errorf(NotFound, "dataset %q does not exist", name)
 	}
 	return dataset, nil
 }
 
 // RequireDatasetRecord also finds a deleted dataset.
-func (c *Catalog) RequireDatasetRecord(name string) (*Dataset, error) {
+func (c *Catalog) RequireDatasetRecord(name string) (Dataset, error) {
 	if dataset, found := c.datasetsByName.Get(name); found {
 		return dataset, nil
 	}
@@ -169,28 +171,28 @@ func (c *Catalog) RequireDatasetRecord(name string) (*Dataset, error) {
 }
 
 // addDataset takes the datasets of one name in ID order.
-func (c *Catalog) addDataset(record *pb.CatalogDataset) *Dataset {
+func (c *Catalog) addDataset(record *pb.CatalogDataset) Dataset {
 	definition := record.GetDefinition()
-	dataset := &Dataset{
-		ID: record.GetId(), Name: definition.GetName(), KeyField: definition.GetKeyField(), Replicas: int(definition.GetReplicas()), Format: definition.GetFormat(),
-		CreatedAt: record.GetCreatedAt(), CreatedSequence: record.GetCreatedSequence(), hasExplicitFormat: record.GetExplicitFormat(),
+	dataset := Dataset{&datasetRow{
+		id: record.GetId(), name: definition.GetName(), keyField: definition.GetKeyField(), replicas: int(definition.GetReplicas()), format: definition.GetFormat(),
+		createdAt: record.GetCreatedAt(), createdSequence: record.GetCreatedSequence(), hasExplicitFormat: record.GetExplicitFormat(),
 		isDeleted: definition.GetDeleted(), deletedBy: record.GetDeletedBy(), previousDeletion: record.GetPreviousDeletion(), lastChange: record.GetLastChange(),
 		frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
-	}
-	c.datasets.Set(dataset.ID, dataset)
-	dataset.predecessor, _ = c.datasetsByName.Set(dataset.Name, dataset)
+	}}
+	c.datasets.Set(dataset.id, dataset)
+	dataset.predecessor, _ = c.datasetsByName.Set(dataset.name, dataset)
 	return dataset
 }
 
-func (d *Dataset) toRecord() *pb.CatalogDataset {
+func (d Dataset) toRecord() *pb.CatalogDataset {
 	return &pb.CatalogDataset{
-		Id: d.ID, Definition: d.ToProto(), ExplicitFormat: d.hasExplicitFormat, CreatedAt: d.CreatedAt, CreatedSequence: d.CreatedSequence,
+		Id: d.id, Definition: d.ToProto(), ExplicitFormat: d.hasExplicitFormat, CreatedAt: d.createdAt, CreatedSequence: d.createdSequence,
 		DeletedBy: d.deletedBy, PreviousDeletion: d.previousDeletion, LastChange: d.lastChange,
 		FrozenHashGeneration: d.frozenHashGeneration, WrittenEnd: new(d.writtenEnd),
 	}
 }
 
-func (c *Catalog) reportDataset(dataset *Dataset) {
+func (c *Catalog) reportDataset(dataset Dataset) {
 	c.takeNumber()
 	c.observer.OnDatasetUpdated(dataset)
 }

@@ -41,13 +41,13 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if err != nil {
 		return nil, err
 	}
-	if keyField := request.GetKeyField(); keyField != "" && keyField != dataset.KeyField {
-		return nil, Errorf(Invalid, "the key field of dataset %q is %q and cannot change: its chunks are sorted by it", dataset.Name, dataset.KeyField)
+	if keyField := request.GetKeyField(); keyField != "" && keyField != dataset.keyField {
+		return nil, Errorf(Invalid, "the key field of dataset %q is %q and cannot change: its chunks are sorted by it", dataset.name, dataset.keyField)
 	}
 	if err := validateReplicas(request.GetReplicas()); err != nil {
 		return nil, err
 	}
-	update := &pb.Dataset{Name: dataset.Name, Replicas: request.GetReplicas(), Format: request.GetFormat()}
+	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: request.GetFormat()}
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
 }
 
@@ -59,10 +59,10 @@ func (c *Catalog) applyCreateDataset(definition *pb.Dataset, call *pb.Call) erro
 		case existing.deletedBy == 0:
 			return existing.repeatDefinition(definition)
 		case !existing.isDeleted:
-			return Errorf(Unavailable, "the deletion of dataset %q by change %d is not yet visible", existing.Name, existing.deletedBy)
+			return Errorf(Unavailable, "the deletion of dataset %q by change %d is not yet visible", existing.name, existing.deletedBy)
 		case call != nil && len(call.GetReceiptKey()) == 0:
 			// It could be a late attempt of the call that created the deleted dataset.
-			return Errorf(Invalid, "creating the deleted dataset %q again needs a call_id: set callId to a unique value, or upgrade the client", existing.Name)
+			return Errorf(Invalid, "creating the deleted dataset %q again needs a call_id: set callId to a unique value, or upgrade the client", existing.name)
 		}
 		record.PreviousDeletion = existing.deletedBy
 	}
@@ -72,13 +72,13 @@ func (c *Catalog) applyCreateDataset(definition *pb.Dataset, call *pb.Call) erro
 	return nil
 }
 
-func (d *Dataset) repeatDefinition(definition *pb.Dataset) error {
-	if d.Replicas != int(definition.GetReplicas()) || d.KeyField != definition.GetKeyField() {
-		return Errorf(AlreadyExists, "dataset %q already exists, with %d replicas and key field %q", d.Name, d.Replicas, d.KeyField)
+func (d Dataset) repeatDefinition(definition *pb.Dataset) error {
+	if d.replicas != int(definition.GetReplicas()) || d.keyField != definition.GetKeyField() {
+		return Errorf(AlreadyExists, "dataset %q already exists, with %d replicas and key field %q", d.name, d.replicas, d.keyField)
 	}
 	if format := definition.GetFormat(); format != formatUnknown {
-		if format != d.Format {
-			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", d.Name, chunkformat.GetName(format))
+		if format != d.format {
+			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", d.name, chunkformat.GetName(format))
 		}
 		d.hasExplicitFormat = true
 	}
@@ -92,8 +92,8 @@ func (c *Catalog) applyUpdateDataset(update *pb.Dataset) error {
 	}
 	dataset.hasExplicitFormat = dataset.hasExplicitFormat || update.GetFormat() != formatUnknown
 	c.setDatasetFormat(dataset, update.GetFormat())
-	if replicas := int(update.GetReplicas()); replicas != 0 && replicas != dataset.Replicas {
-		dataset.Replicas = replicas
+	if replicas := int(update.GetReplicas()); replicas != 0 && replicas != dataset.replicas {
+		dataset.replicas = replicas
 		c.reportDataset(dataset)
 	}
 	return nil
@@ -109,7 +109,7 @@ func (c *Catalog) applyDeleteDataset(effect *pb.DeleteDataset) error {
 	case dataset.deletedBy != 0:
 		return c.answerWithChange(dataset.deletedBy)
 	case effect.PreviousChange != nil && dataset.lastChange > effect.GetPreviousChange():
-		return Errorf(AlreadyExists, "a change of dataset %q has followed previous_change: %s", dataset.Name, nodeprotocol.CallOrderRemedy)
+		return Errorf(AlreadyExists, "a change of dataset %q has followed previous_change: %s", dataset.name, nodeprotocol.CallOrderRemedy)
 	}
 	for _, pending := range slices.Collect(dataset.IteratePendingChanges(allKeys.start, allKeys.end)) {
 		if !pending.IsDecided() {
@@ -123,5 +123,5 @@ func (c *Catalog) applyDeleteDataset(effect *pb.DeleteDataset) error {
 	}, dataset)
 	c.linkChange(change)
 	c.observer.OnChangeUpdated(change)
-	return c.answerWithChange(change.ID)
+	return c.answerWithChange(change.id)
 }

@@ -70,7 +70,7 @@ func newDeleteDatasetEffect() *pb.CatalogEffect {
 func (f *fixture) deleteDataset() {
 	f.mustApply(newDeleteDatasetEffect())
 	for _, change := range f.pendingChanges.Values() {
-		f.mustApply(NewPublishEffect(change.ID))
+		f.mustApply(NewPublishEffect(change.id))
 	}
 }
 
@@ -114,7 +114,7 @@ func (f *fixture) getStatus(id uint64) *pb.Change {
 
 func (f *fixture) completeChange(id uint64) *pb.Change {
 	f.t.Helper()
-	if change := f.PendingChange(id); change != nil {
+	if change := f.PendingChange(id); !change.IsZero() {
 		if !change.IsDecided() {
 			f.mustApply(NewDecideEffect(id))
 		}
@@ -150,7 +150,7 @@ func newDeletion(start, end int64) *pb.ChangeRequest {
 func (f *fixture) describeVisible() string {
 	var chunks []string
 	for version := range f.Dataset(datasetName).IterateVisibleVersions(allKeys.start, allKeys.end) {
-		chunks = append(chunks, fmt.Sprintf("%s@%s", GetObjectName(version.URL), version.getKeys()))
+		chunks = append(chunks, fmt.Sprintf("%s@%s", GetObjectName(version.url), version.getKeys()))
 	}
 	return strings.Join(chunks, " ")
 }

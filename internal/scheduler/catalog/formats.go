@@ -19,82 +19,82 @@ const (
 
 // GetExpectedFormat returns the format of an addition that names none. Before the first chunk is visible, that
 // is the format of the first pending one, so that those which follow it are checked against it.
-func (d *Dataset) GetExpectedFormat() pb.ChunkFormat {
+func (d Dataset) GetExpectedFormat() pb.ChunkFormat {
 	if _, first, found := d.pendingWithFormat.Min(); found {
-		return first.Format
+		return first.format
 	}
-	return d.Format
+	return d.format
 }
 
 // FindUndetectedFirstVersion returns an earlier version whose detection will set the format of the dataset
-// of a pending version, or nil. Until then, the version must not be recorded as opaque, as any mistaken file is.
-func (v *Version) FindUndetectedFirstVersion() *Version {
-	if v.Phase != Pending || v.Format != formatUnknown || v.Dataset.GetExpectedFormat() != formatUnknown {
-		return nil
+// of a pending version, or zero. Until then, the version must not be recorded as opaque, as any mistaken file is.
+func (v Version) FindUndetectedFirstVersion() Version {
+	if v.phase != Pending || v.format != formatUnknown || v.dataset.GetExpectedFormat() != formatUnknown {
+		return Version{}
 	}
-	if _, first, found := v.Dataset.pendingWithoutFormat.Min(); found && first.Change.ID < v.Change.ID {
+	if _, first, found := v.dataset.pendingWithoutFormat.Min(); found && first.change.id < v.change.id {
 		return first
 	}
-	return nil
+	return Version{}
 }
 
-func (c *Catalog) indexPendingFormat(version *Version) {
-	dataset := version.Dataset
-	if dataset.Format != formatUnknown {
+func (c *Catalog) indexPendingFormat(version Version) {
+	dataset := version.dataset
+	if dataset.format != formatUnknown {
 		return
 	}
-	dataset.pendingWithFormat.Delete(version.ID)
-	dataset.pendingWithoutFormat.Delete(version.ID)
+	dataset.pendingWithFormat.Delete(version.id)
+	dataset.pendingWithoutFormat.Delete(version.id)
 	switch {
-	case version.Phase != Pending || version.Size == 0:
-	case version.Format == formatUnknown:
-		dataset.pendingWithoutFormat.Set(version.ID, version)
+	case version.phase != Pending || version.size == 0:
+	case version.format == formatUnknown:
+		dataset.pendingWithoutFormat.Set(version.id, version)
 	default:
-		dataset.pendingWithFormat.Set(version.ID, version)
+		dataset.pendingWithFormat.Set(version.id, version)
 	}
 }
 
-func (c *Catalog) setDatasetFormat(dataset *Dataset, format pb.ChunkFormat) {
-	if format != formatUnknown && format != dataset.Format {
-		dataset.Format = format
+func (c *Catalog) setDatasetFormat(dataset Dataset, format pb.ChunkFormat) {
+	if format != formatUnknown && format != dataset.format {
+		dataset.format = format
 		dataset.pendingWithFormat.Clear()
 		dataset.pendingWithoutFormat.Clear()
 		c.reportDataset(dataset)
 	}
 }
 
-func (v *Version) getFormatByExtension() pb.ChunkFormat {
-	name, _, _ := strings.Cut(v.URL, "?")
+func (v Version) getFormatByExtension() pb.ChunkFormat {
+	name, _, _ := strings.Cut(v.url, "?")
 	return chunkformat.GetByExtension(name)
 }
 
 // resolveFormats sets the format that workers check each addition against. areDetected
 // means that the publisher did not state the formats that the additions have.
-func (d *Dataset) resolveFormats(adds []*Version, areDetected bool) error {
+func (d Dataset) resolveFormats(adds []Version, areDetected bool) error {
 	expected := d.GetExpectedFormat()
 	// An opaque chunk that may yet be cancelled exempts no other from the checks of its format.
-	isProvisionallyOpaque := expected == formatOpaque && !d.hasExplicitFormat && d.VisibleBytes == 0 && d.pendingCount > 0
+	isProvisionallyOpaque := expected == formatOpaque && !d.hasExplicitFormat && d.visibleBytes == 0 && d.pendingCount > 0
 	inherited := expected
 	for _, version := range adds {
-		if inherited == formatUnknown && version.Size > 0 {
-			inherited = cmp.Or(version.Format, version.getFormatByExtension())
+		if inherited == formatUnknown && version.size > 0 {
+			inherited = cmp.Or(version.format, version.getFormatByExtension())
 		}
 	}
 	for _, version := range adds {
 		isDetected := areDetected
-		if version.Format == formatUnknown && isProvisionallyOpaque {
-			version.Format, isDetected = version.getFormatByExtension(), true
+		if version.format == formatUnknown && isProvisionallyOpaque {
+			version.format, isDetected = version.getFormatByExtension(), true
 		} else {
-			version.Format = cmp.Or(version.Format, inherited, version.getFormatByExtension())
+			version.format = cmp.Or(version.format, inherited, version.getFormatByExtension())
 		}
-		if isDetected && expected != formatUnknown && version.Format != formatUnknown && version.Format != expected {
+		if isDetected && expected != formatUnknown && version.format != formatUnknown && version.format != expected {
 			return Errorf(Conflict, "%s. Nothing was changed; to publish it, state its format (--format)", version.describeFormatMismatch(expected))
 		}
 	}
 	return nil
 }
 
-func (v *Version) describeFormatMismatch(expected pb.ChunkFormat) string {
+func (v Version) describeFormatMismatch(expected pb.ChunkFormat) string {
 	return fmt.Sprintf("chunk %d:%d has the format %s, and dataset %q has %s",
-		v.Start, v.End, chunkformat.GetName(v.Format), v.Dataset.Name, chunkformat.GetName(expected))
+		v.start, v.end, chunkformat.GetName(v.format), v.dataset.name, chunkformat.GetName(expected))
 }

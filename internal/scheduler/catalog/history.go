@@ -85,14 +85,14 @@ func (h *changeHistory) addEntry(status *pb.Change, contents []byte, limits limi
 	}
 }
 
-func (c *Catalog) recordEndedChange(change *Change, status *pb.Change) {
+func (c *Catalog) recordEndedChange(change Change, status *pb.Change) {
 	for _, id := range change.mergedIDs {
 		merged := proto.CloneOf(status)
-		merged.Id, merged.SupersededBy = id, cmp.Or(status.GetSupersededBy(), change.ID)
+		merged.Id, merged.SupersededBy = id, cmp.Or(status.GetSupersededBy(), change.id)
 		c.history.addEntry(merged, nil, c.limits)
 	}
 	var contents []byte
-	if change.State == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.DeletesDataset {
+	if change.state == pb.ChangeState_CHANGE_STATE_VISIBLE && !change.deletesDataset {
 		contents = change.encodeRevertContents()
 	}
 	c.history.addEntry(status, contents, c.limits)
@@ -100,7 +100,7 @@ func (c *Catalog) recordEndedChange(change *Change, status *pb.Change) {
 
 // GetChange returns a new message with the committed status of a change.
 func (c *Catalog) GetChange(id uint64) (*pb.Change, error) {
-	if change := c.findPendingChange(id); change != nil {
+	if change := c.findPendingChange(id); !change.IsZero() {
 		status := change.ToProto()
 		status.Id = id
 		return status, nil
@@ -120,7 +120,7 @@ func (c *Catalog) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint
 	return func(yield func(uint64) bool) {
 		for limit := min(before-1, math.MaxInt64); ; {
 			var id uint64
-			c.pendingChanges.Descend(limit, func(key uint64, _ *Change) bool { id = key; return false })
+			c.pendingChanges.Descend(limit, func(key uint64, _ Change) bool { id = key; return false })
 			if !pendingOnly {
 				c.history.positions.Descend(limit, func(key, _ uint64) bool { id = max(id, key); return false })
 			}

@@ -76,7 +76,7 @@ func (c *Catalog) FindRepetition(request *pb.ChangeRequest) (*pb.Change, error) 
 	if !slices.ContainsFunc([]hashInputs{{false, true}, {true, true}, {false, false}, {true, false}}, matchesRequest) {
 		return nil, Errorf(AlreadyExists, "idempotency key %q was used for change %d, which has other contents", key, earlier.change)
 	}
-	if dataset := c.Dataset(request.GetDataset()); dataset == nil || earlier.change <= max(dataset.previousDeletion, dataset.deletedBy) {
+	if dataset := c.Dataset(request.GetDataset()); dataset.IsZero() || earlier.change <= max(dataset.previousDeletion, dataset.deletedBy) {
 		return nil, Errorf(AlreadyExists, "idempotency key %q was used for change %d, before dataset %q was deleted", key, earlier.change, request.GetDataset())
 	}
 	return c.GetChange(earlier.change)

@@ -10,15 +10,15 @@ func (c *Catalog) CheckInvariants() error {
 	visibleCount := 0
 	for _, dataset := range c.datasets.Scan {
 		if err := c.checkDataset(dataset); err != nil {
-			return fmt.Errorf("dataset %d (%q): %w", dataset.ID, dataset.Name, err)
+			return fmt.Errorf("dataset %d (%q): %w", dataset.id, dataset.name, err)
 		}
 		visibleCount += dataset.visible.Len()
 	}
 	for version := range c.Versions() {
-		if version.ID == 0 || version.ID > c.lastVersion || version.Phase == Expired || (version.Phase == Pending) != (version.Change != nil) {
-			return fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.Phase, version.ID, c.lastVersion)
+		if version.id == 0 || version.id > c.lastVersion || version.phase == Expired || (version.phase == Pending) != (!version.change.IsZero()) {
+			return fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.phase, version.id, c.lastVersion)
 		}
-		if version.Phase == Visible {
+		if version.phase == Visible {
 			visibleCount--
 		}
 	}
@@ -26,18 +26,18 @@ func (c *Catalog) CheckInvariants() error {
 		return fmt.Errorf("%d visible versions have the start of another", -visibleCount)
 	}
 	for change := range c.PendingChanges() {
-		if change.ID > c.lastChange || change.DecidedSequence > c.sequence {
-			return fmt.Errorf("change %d is above last_change %d, or was decided after record %d", change.ID, c.lastChange, c.sequence)
+		if change.id > c.lastChange || change.decidedSequence > c.sequence {
+			return fmt.Errorf("change %d is above last_change %d, or was decided after record %d", change.id, c.lastChange, c.sequence)
 		}
 		if err := change.checkVersions(); err != nil {
-			return fmt.Errorf("change %d: %w", change.ID, err)
+			return fmt.Errorf("change %d: %w", change.id, err)
 		}
 	}
 	return nil
 }
 
-func (c *Catalog) checkDataset(dataset *Dataset) error {
-	if dataset.ID > c.lastDataset || dataset.isDeleted && dataset.visible.Len()+dataset.pendingCount > 0 {
+func (c *Catalog) checkDataset(dataset Dataset) error {
+	if dataset.id > c.lastDataset || dataset.isDeleted && dataset.visible.Len()+dataset.pendingCount > 0 {
 		return fmt.Errorf("it is above last_dataset %d, or is deleted and not empty", c.lastDataset)
 	}
 	previousEnd := allKeys.start
@@ -48,14 +48,14 @@ func (c *Catalog) checkDataset(dataset *Dataset) error {
 		previousEnd = keys.end
 		return nil
 	}
-	var expected Dataset
+	var expected datasetRow
 	for _, version := range dataset.visible.Scan {
 		if err := checkRange(version.getKeys(), version.stamp); err != nil {
 			return err
 		}
-		expected.accountVisible(version, +1)
+		Dataset{&expected}.accountVisible(version, +1)
 	}
-	if expected.VisibleChunks != dataset.VisibleChunks || expected.VisibleBytes != dataset.VisibleBytes || expected.ChunksWithoutRoot != dataset.ChunksWithoutRoot {
+	if expected.visibleChunks != dataset.visibleChunks || expected.visibleBytes != dataset.visibleBytes || expected.chunksWithoutRoot != dataset.chunksWithoutRoot {
 		return errors.New("its totals differ from those of its visible chunks")
 	}
 	previousEnd = allKeys.start

@@ -39,7 +39,7 @@ func ValidateRange(start, end int64) error {
 type keySet []keyRange
 
 // newKeySet returns the keys of ranges and of versions.
-func newKeySet(ranges []*pb.KeyRange, versions ...[]*Version) keySet {
+func newKeySet(ranges []*pb.KeyRange, versions ...[]Version) keySet {
 	var keys []keyRange
 	for _, message := range ranges {
 		keys = append(keys, keyRange{message.GetStart(), message.GetEnd()})

@@ -24,12 +24,12 @@ func TestPublicationNeedsACheckedObjectAndAnArchivedDecision(t *testing.T) {
 	assert.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, f.getStatus(wrong.GetId()).GetState())
 
 	change := f.PendingChange(f.mustSubmit(request).GetId())
-	f.mustApply(NewObjectStateEffect(change.Adds[0].ID, ObjectVerified))
-	require.Error(t, f.applyEffect(NewPublishEffect(change.ID)).Err)
-	decision := f.mustApply(NewDecideEffect(change.ID)).Record.GetSequence()
+	f.mustApply(NewObjectStateEffect(change.adds[0].id, ObjectVerified))
+	require.Error(t, f.applyEffect(NewPublishEffect(change.id)).Err)
+	decision := f.mustApply(NewDecideEffect(change.id)).Record.GetSequence()
 	assert.False(t, f.CanPublish(change, decision-1))
 	assert.True(t, f.CanPublish(change, decision))
-	assert.ErrorContains(t, f.applyEffect(NewCancelEffect(change.ID, "admin")).Err, "already decided")
+	assert.ErrorContains(t, f.applyEffect(NewCancelEffect(change.id, "admin")).Err, "already decided")
 }
 
 func TestGatewaysSeeNoCreationOrDeletionOfADatasetBeforeItIsArchived(t *testing.T) {
@@ -37,7 +37,7 @@ func TestGatewaysSeeNoCreationOrDeletionOfADatasetBeforeItIsArchived(t *testing.
 	f := newFixture(t)
 	former := f.Dataset(datasetName)
 	assert.Empty(t, slices.Collect(f.RoutedDatasets(f.Sequence()-1)))
-	assert.Same(t, former, f.RoutedDataset(datasetName, f.Sequence()))
+	assert.Equal(t, former.ID(), f.RoutedDataset(datasetName, f.Sequence()).ID())
 
 	decided, undecided := f.mustSubmit(newAddition(newChunk("A", 0, 10))), f.mustSubmit(newAddition(newChunk("B", 10, 20)))
 	f.mustApply(NewDecideEffect(decided.GetId()))
@@ -52,10 +52,10 @@ func TestGatewaysSeeNoCreationOrDeletionOfADatasetBeforeItIsArchived(t *testing.
 	f.verifyReproduction()
 
 	f.deleteDataset()
-	assert.Equal(t, Replaced, f.Version(decided.GetFirstVersion()).Phase)
+	assert.Equal(t, Replaced, f.Version(decided.GetFirstVersion()).phase)
 	f.createDataset(&pb.Dataset{Name: datasetName, KeyField: "height"})
 	assert.True(t, f.RoutedDataset(datasetName, f.Sequence()-1).IsDeleted())
-	assert.Equal(t, "height", f.RoutedDataset(datasetName, f.Sequence()).KeyField)
+	assert.Equal(t, "height", f.RoutedDataset(datasetName, f.Sequence()).keyField)
 	assert.Equal(t, "key", f.Version(decided.GetFirstVersion()).GetKeyField())
 }
 
@@ -259,10 +259,10 @@ func TestRootCompletesAVisibleVersionOfAnEarlierRelease(t *testing.T) {
 	original := newFixture(t)
 	id := original.publishRequest(newAddition(newChunk("A", 0, 10))).GetFirstVersion()
 	f := &fixture{Catalog: original.copyCatalog(), t: t, number: original.number}
-	f.Version(id).Root, f.Version(id).Format, f.Dataset(datasetName).Format = [32]byte{}, formatUnknown, formatUnknown
+	f.Version(id).root, f.Version(id).format, f.Dataset(datasetName).format = [32]byte{}, formatUnknown, formatUnknown
 	f.Catalog = f.copyCatalog()
-	require.EqualValues(t, 1, f.Dataset(datasetName).ChunksWithoutRoot)
-	f.mustApply(NewRootEffect(id, original.Version(id).Root[:], formatLines))
-	assert.Zero(t, f.Dataset(datasetName).ChunksWithoutRoot)
-	assert.Equal(t, formatLines, f.Dataset(datasetName).Format)
+	require.EqualValues(t, 1, f.Dataset(datasetName).chunksWithoutRoot)
+	f.mustApply(NewRootEffect(id, original.Version(id).root[:], formatLines))
+	assert.Zero(t, f.Dataset(datasetName).chunksWithoutRoot)
+	assert.Equal(t, formatLines, f.Dataset(datasetName).format)
 }

@@ -95,18 +95,18 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 func (c *Catalog) loadDataset(record *pb.CatalogDataset) error {
 	lastID, _, _ := c.datasets.Max()
 	definition := record.GetDefinition()
-	if record.GetId() <= lastID || c.Dataset(definition.GetName()) != nil || definition.GetDeleted() && record.GetDeletedBy() == 0 {
+	if record.GetId() <= lastID || !c.Dataset(definition.GetName()).IsZero() || definition.GetDeleted() && record.GetDeletedBy() == 0 {
 		return fmt.Errorf("dataset %d (%q) is out of order, repeats a name, or lacks deleted_by", record.GetId(), definition.GetName())
 	}
 	c.addDataset(record)
 	return nil
 }
 
-func (c *Catalog) requireDatasetID(id uint64) (*Dataset, error) {
-	if dataset := c.DatasetByID(id); dataset != nil {
+func (c *Catalog) requireDatasetID(id uint64) (Dataset, error) {
+	if dataset := c.DatasetByID(id); !dataset.IsZero() {
 		return dataset, nil
 	}
-	return nil, fmt.Errorf("a record names the unknown dataset %d", id)
+	return Dataset{}, fmt.Errorf("a record names the unknown dataset %d", id)
 }
 
 func (c *Catalog) loadVersion(record *pb.CatalogVersion) error {
@@ -119,7 +119,7 @@ func (c *Catalog) loadVersion(record *pb.CatalogVersion) error {
 		return err
 	}
 	c.addVersion(version)
-	if version.Phase == Visible {
+	if version.phase == Visible {
 		dataset.addVisible(version)
 	}
 	return nil
@@ -132,7 +132,7 @@ func (c *Catalog) loadDeletedRange(record *pb.DeletedRange) error {
 	}
 	deleted := stampedRange{keyRange{record.GetStart(), record.GetEnd()}, stamp{record.GetStamp(), record.GetStampChange()}}
 	if _, isRepeated := dataset.deletedRanges.Set(deleted.start, deleted); isRepeated {
-		return fmt.Errorf("two deleted ranges of dataset %q start at %d", dataset.Name, deleted.start)
+		return fmt.Errorf("two deleted ranges of dataset %q start at %d", dataset.name, deleted.start)
 	}
 	return nil
 }
@@ -143,14 +143,14 @@ func (c *Catalog) loadPendingChange(record *pb.CatalogChange) error {
 		return err
 	}
 	change := newChange(record, dataset)
-	if change.Adds, err = c.findVersions(record.GetAdds(), dataset, Pending); err != nil {
+	if change.adds, err = c.findVersions(record.GetAdds(), dataset, Pending); err != nil {
 		return err
 	}
-	if change.Removes, err = c.findVersions(record.GetRemoves(), dataset, Visible); err != nil {
+	if change.removes, err = c.findVersions(record.GetRemoves(), dataset, Visible); err != nil {
 		return err
 	}
-	if other := dataset.findPendingRange(change.requestedKeys, 0); other.change != nil {
-		return fmt.Errorf("the pending changes %d and %d share the keys %s", other.change.ID, change.ID, other.keyRange)
+	if other := dataset.findPendingRange(change.requestedKeys, 0); !other.change.IsZero() {
+		return fmt.Errorf("the pending changes %d and %d share the keys %s", other.change.id, change.id, other.keyRange)
 	}
 	c.linkChange(change)
 	return nil
@@ -158,7 +158,7 @@ func (c *Catalog) loadPendingChange(record *pb.CatalogChange) error {
 
 func (c *Catalog) hasChange(id uint64) bool {
 	_, hasEnded := c.history.positions.Get(id)
-	return hasEnded || c.findPendingChange(id) != nil
+	return hasEnded || !c.findPendingChange(id).IsZero()
 }
 
 func (c *Catalog) loadEndedChange(encoded []byte) error {

@@ -12,8 +12,8 @@ import (
 // This file validates the chunks of a request.
 
 // parseAdditions returns the new versions in key order. They have no IDs.
-func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error) {
-	adds := make([]*Version, len(chunks))
+func parseAdditions(dataset Dataset, chunks []*pb.ChunkSpec) ([]Version, error) {
+	adds := make([]Version, len(chunks))
 	for i, chunk := range chunks {
 		if err := ValidateRange(chunk.GetStart(), chunk.GetEnd()); err != nil {
 			return nil, err
@@ -26,35 +26,35 @@ func parseAdditions(dataset *Dataset, chunks []*pb.ChunkSpec) ([]*Version, error
 	}
 	slices.SortStableFunc(adds, compareStarts)
 	for i := 1; i < len(adds); i++ {
-		if previous, next := adds[i-1], adds[i]; previous.End > next.Start {
+		if previous, next := adds[i-1], adds[i]; previous.end > next.start {
 			return nil, Errorf(Invalid, "chunks %s and %s of the change overlap", previous.getKeys(), next.getKeys())
 		}
 	}
 	return adds, nil
 }
 
-func parseChunk(dataset *Dataset, chunk *pb.ChunkSpec) (version *Version, err error) {
-	version = &Version{Dataset: dataset, Start: chunk.GetStart(), End: chunk.GetEnd(), Size: chunk.GetSize(), URL: chunk.GetUrl(), Format: chunk.GetFormat()}
-	switch err := parseDigest(&version.SHA256, "sha256", chunk.GetSha256()); {
+func parseChunk(dataset Dataset, chunk *pb.ChunkSpec) (version Version, err error) {
+	version = Version{&versionRow{dataset: dataset, start: chunk.GetStart(), end: chunk.GetEnd(), size: chunk.GetSize(), url: chunk.GetUrl(), format: chunk.GetFormat()}}
+	switch err := parseDigest(&version.sha256, "sha256", chunk.GetSha256()); {
 	case err != nil:
-		return nil, err
-	case version.Size < 0 || version.Size > MaxChunkSize:
-		return nil, Errorf(Invalid, "size %d must be from 0 to %d bytes", version.Size, MaxChunkSize)
-	case version.URL == "" || len(version.URL) > maxURLLength:
-		return nil, Errorf(Invalid, "url must have 1 to %d characters", maxURLLength)
+		return Version{}, err
+	case version.size < 0 || version.size > MaxChunkSize:
+		return Version{}, Errorf(Invalid, "size %d must be from 0 to %d bytes", version.size, MaxChunkSize)
+	case version.url == "" || len(version.url) > maxURLLength:
+		return Version{}, Errorf(Invalid, "url must have 1 to %d characters", maxURLLength)
 	}
 	if chunk.GetRoot() != "" {
-		if err := parseDigest(&version.Root, "root", chunk.GetRoot()); err != nil {
-			return nil, err
+		if err := parseDigest(&version.root, "root", chunk.GetRoot()); err != nil {
+			return Version{}, err
 		}
 	}
 	if version.HasRoot() {
-		version.RootSource = pb.RootSource_ROOT_SOURCE_PUBLISHER
+		version.rootSource = pb.RootSource_ROOT_SOURCE_PUBLISHER
 	}
-	version.SchemaHash = chunk.GetSchemaHash()
-	version.Patch, err = parsePatch(chunk.GetPatch())
-	if version.Patch != nil {
-		version.Object = ObjectUnchecked
+	version.schemaHash = chunk.GetSchemaHash()
+	version.patch, err = parsePatch(chunk.GetPatch())
+	if version.patch != nil {
+		version.object = ObjectUnchecked
 	}
 	return version, err
 }

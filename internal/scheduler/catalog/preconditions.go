@@ -28,8 +28,8 @@ func (r *resolver) selectBase(requested contents, defaultBase uint64) error {
 		keys := requested.listKeys()
 		for _, id := range request.GetExpectedVersions() {
 			version := r.catalog.Version(id)
-			if version != nil && version.Phase == Visible && version.Dataset == r.dataset && len(selectOverlapping(keys, version.getKeys())) > 0 {
-				r.base = max(r.base, version.VisibleFrom)
+			if !version.IsZero() && version.phase == Visible && version.dataset == r.dataset && len(selectOverlapping(keys, version.getKeys())) > 0 {
+				r.base = max(r.base, version.visibleFrom)
 			}
 		}
 	}
@@ -44,9 +44,9 @@ func (r *resolver) validateBase() error {
 		reason = fmt.Sprintf("is above the current snapshot %d", r.number)
 	case r.catalog.isLostNumber(r.base):
 		reason = "belongs to a history that the restore of a backup has lost"
-	case r.base < r.dataset.CreatedAt:
-		conflict.Snapshot = r.dataset.CreatedAt
-		reason = fmt.Sprintf("precedes the creation of dataset %q in snapshot %d", r.dataset.Name, r.dataset.CreatedAt)
+	case r.base < r.dataset.createdAt:
+		conflict.Snapshot = r.dataset.createdAt
+		reason = fmt.Sprintf("precedes the creation of dataset %q in snapshot %d", r.dataset.name, r.dataset.createdAt)
 	default:
 		return nil
 	}
@@ -60,19 +60,19 @@ func (r *resolver) selectSuperseded(requested contents) error {
 		return nil
 	}
 	change := r.catalog.findPendingChange(id)
-	if change == nil {
+	if change.IsZero() {
 		_, err := r.catalog.GetChange(id)
 		return err
 	}
 	common := requested.listKeys().intersectWith(change.requestedKeys)
-	if change.Dataset != r.dataset || len(common) == 0 {
-		return Errorf(Invalid, "supersede names change %d, which has none of the requested keys of dataset %q", id, r.dataset.Name)
+	if change.dataset != r.dataset || len(common) == 0 {
+		return Errorf(Invalid, "supersede names change %d, which has none of the requested keys of dataset %q", id, r.dataset.name)
 	}
 	if change.IsDecided() {
 		return r.newPendingConflict(pendingRange{common[0], change})
 	}
-	r.supersededID = change.ID
-	r.work += len(change.Adds) + len(change.Removes)
+	r.supersededID = change.id
+	r.work += len(change.adds) + len(change.removes)
 	return nil
 }
 
@@ -90,7 +90,7 @@ func (r *resolver) checkStamps(compared difference) error {
 	if index := slices.IndexFunc(compared.newChunks, r.catalog.hasFrozenHash); index >= 0 {
 		keys := compared.newChunks[index].getKeys()
 		conflict := &pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: keys.toProto(), RequiredBase: r.number}
-		return r.newDecisionConflict(conflict, fmt.Sprintf("the same bytes were removed from keys %s of dataset %q before the upgrade", keys, r.dataset.Name))
+		return r.newDecisionConflict(conflict, fmt.Sprintf("the same bytes were removed from keys %s of dataset %q before the upgrade", keys, r.dataset.name))
 	}
 	return nil
 }
@@ -108,7 +108,7 @@ func (r *resolver) describeDecision(decided stampedRange) (*pb.Conflict, string)
 	conflict := &pb.Conflict{
 		Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: decided.toProto(), Snapshot: decided.stamp.number, Change: decided.stamp.change, RequiredBase: decided.stamp.number,
 	}
-	text := fmt.Sprintf("keys %s of dataset %q were decided in snapshot %d", decided.keyRange, r.dataset.Name, decided.stamp.number)
+	text := fmt.Sprintf("keys %s of dataset %q were decided in snapshot %d", decided.keyRange, r.dataset.name, decided.stamp.number)
 	if status, err := r.catalog.GetChange(decided.stamp.change); err == nil {
 		action := "change"
 		if conflict.Author = status.GetAuthor(); status.GetState() == pb.ChangeState_CHANGE_STATE_CANCELLED {
@@ -130,7 +130,7 @@ func describeAuthor(author string) string {
 }
 
 // newBoundaryError refuses a request that splits a visible chunk. If its base has not seen that chunk, it is a conflict.
-func (r *resolver) newBoundaryError(version *Version, message string) error {
+func (r *resolver) newBoundaryError(version Version, message string) error {
 	if version.stamp.number <= r.base {
 		return Errorf(Conflict, "%s", message)
 	}
@@ -140,17 +140,17 @@ func (r *resolver) newBoundaryError(version *Version, message string) error {
 
 func (r *resolver) newPendingConflict(pending pendingRange) error {
 	change := pending.change
-	remedy := fmt.Sprintf("wait for it, or replace it with --supersede %d", change.ID)
+	remedy := fmt.Sprintf("wait for it, or replace it with --supersede %d", change.id)
 	if change.IsDecided() {
 		remedy = "it is already decided, so wait until it is visible"
 	}
-	return r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_PENDING, Keys: pending.toProto(), Change: change.ID, Author: change.author},
-		"keys %s of dataset %q have the pending change %d%s"+noEffectText+"; %s", pending.keyRange, r.dataset.Name, change.ID, describeAuthor(change.author), remedy)
+	return r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_PENDING, Keys: pending.toProto(), Change: change.id, Author: change.author},
+		"keys %s of dataset %q have the pending change %d%s"+noEffectText+"; %s", pending.keyRange, r.dataset.name, change.id, describeAuthor(change.author), remedy)
 }
 
 // checkExpectedVersions lets the rerun of a job that has succeeded pass, and the repair of a wrong object.
 func (r *resolver) checkExpectedVersions(compared difference) error {
-	movesChunk := slices.ContainsFunc(compared.change.Removes, func(version *Version) bool { return version.Object != ObjectWrong })
+	movesChunk := slices.ContainsFunc(compared.change.removes, func(version Version) bool { return version.object != ObjectWrong })
 	if len(r.request.GetExpectedVersions()) == 0 || len(compared.alteredKeys) == 0 && !movesChunk {
 		return nil
 	}
@@ -173,6 +173,6 @@ func (r *resolver) checkExpectedVersions(compared difference) error {
 }
 
 func (r *resolver) newConflict(conflict *pb.Conflict, format string, arguments ...any) error {
-	conflict.Dataset = r.dataset.Name
+	conflict.Dataset = r.dataset.name
 	return &Error{Code: KeyConflict, Message: fmt.Sprintf(format, arguments...), Conflict: conflict}
 }

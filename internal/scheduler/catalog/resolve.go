@@ -32,7 +32,7 @@ type Resolution struct {
 // contents is what a request determines: its additions, and the ranges in which nothing else
 // remains. Both are disjoint and in key order.
 type contents struct {
-	adds    []*Version
+	adds    []Version
 	replace []keyRange
 }
 
@@ -40,7 +40,7 @@ func (c contents) listKeys() keySet { return newKeySet(encodeRanges(c.replace), 
 
 type resolver struct {
 	catalog *Catalog
-	dataset *Dataset
+	dataset Dataset
 	request *pb.ChangeRequest
 	// number is the current snapshot.
 	number, base uint64
@@ -78,20 +78,20 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 		Supersede: r.supersededID, Receipt: newIdempotencyReceipt(r.request),
 	}
 	effect.Change.Adds = nil
-	for _, version := range change.Adds {
+	for _, version := range change.adds {
 		effect.Adds = append(effect.Adds, EncodeVersion(version))
 	}
 	change.summarizeVersions()
-	status := cmp.Or(r.catalog.PendingChange(change.ID), change).ToProto()
+	status := cmp.Or(r.catalog.PendingChange(change.id), change).ToProto()
 	status.KeptUrlCount = r.keptURLCount
 	return Resolution{&pb.CatalogEffect{Effect: &pb.CatalogEffect_SubmitChange{SubmitChange: effect}}, status, r.work}, nil
 }
 
 // resolveContents returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
-func (r *resolver) resolveContents(whole contents, defaultBase uint64) (*Change, error) {
+func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, error) {
 	request := r.request
 	if err := cmp.Or(r.selectBase(whole, defaultBase), r.selectSuperseded(whole)); err != nil {
-		return nil, err
+		return Change{}, err
 	}
 	var skipped omissions
 	if request.GetSkipConflicts() || request.GetRevertChange() != 0 && request.GetSkipOutdated() {
@@ -99,29 +99,29 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (*Change,
 	}
 	difference, err := r.compareWithVisible(whole)
 	r.keptURLCount = difference.keptURLCount
-	if pending := r.dataset.findPendingRange(whole.listKeys(), r.supersededID); pending.change != nil {
+	if pending := r.dataset.findPendingRange(whole.listKeys(), r.supersededID); !pending.change.IsZero() {
 		if err != nil || r.supersededID != 0 || !difference.isIdenticalTo(pending.change) {
-			return nil, r.newPendingConflict(pending)
+			return Change{}, r.newPendingConflict(pending)
 		}
-		return &Change{ID: pending.change.ID, Dataset: r.dataset, unstampedKeys: difference.change.unstampedKeys}, nil
+		return Change{&changeRow{id: pending.change.id, dataset: r.dataset, unstampedKeys: difference.change.unstampedKeys}}, nil
 	}
 	if err != nil {
-		return nil, err
+		return Change{}, err
 	}
 	change := difference.change
 	if err := cmp.Or(r.checkExpectedVersions(difference), r.checkStamps(difference)); err != nil {
-		return nil, err
+		return Change{}, err
 	}
 	if r.catalog.pendingChanges.Len() >= maxPendingChanges {
-		return nil, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
+		return Change{}, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
 	}
-	change.Priority, change.reverts = request.GetPriority(), request.GetRevertChange()
-	change.NewObjects, change.needsRows = request.GetNewObjects() || change.reverts != 0, !request.GetAllowEmpty() && change.reverts == 0
-	for _, version := range change.Adds {
+	change.priority, change.reverts = request.GetPriority(), request.GetRevertChange()
+	change.newObjects, change.needsRows = request.GetNewObjects() || change.reverts != 0, !request.GetAllowEmpty() && change.reverts == 0
+	for _, version := range change.adds {
 		version.needsSchemaCheck = !request.GetAllowSchemaChange() && change.reverts == 0
 	}
 	if err := skipped.describeIn(change); err != nil {
-		return nil, err
+		return Change{}, err
 	}
 	return change, r.validateAdditions(change)
 }
@@ -145,12 +145,12 @@ func (r *resolver) parseContents() (parsed contents, defaultBase uint64, err err
 // difference relates requested contents to the visible chunks.
 type difference struct {
 	// change has the versions to add and to remove, and its keys.
-	change *Change
+	change Change
 	// matched holds the visible chunks of the requested keys.
-	matched []*Version
+	matched []Version
 	// alteredKeys are those whose contents differ, and newChunks the additions among them.
 	alteredKeys keySet
-	newChunks   []*Version
+	newChunks   []Version
 	// keptURLCount is the field of pb.Change.
 	keptURLCount uint32
 }
@@ -161,26 +161,26 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 	if result.matched, err = r.matchVisible(requested); err != nil {
 		return result, err
 	}
-	change := &Change{Dataset: r.dataset, State: pb.ChangeState_CHANGE_STATE_PENDING, requestedKeys: requested.listKeys()}
-	isKept, hasTwin := map[*Version]bool{}, map[*Version]bool{}
+	change := Change{&changeRow{dataset: r.dataset, state: pb.ChangeState_CHANGE_STATE_PENDING, requestedKeys: requested.listKeys()}}
+	isKept, hasTwin := map[Version]bool{}, map[Version]bool{}
 	for _, version := range requested.adds {
 		current := r.dataset.findTwin(version)
-		if current == nil {
-			change.Adds, result.newChunks = append(change.Adds, version), append(result.newChunks, version)
+		if current.IsZero() {
+			change.adds, result.newChunks = append(change.adds, version), append(result.newChunks, version)
 			continue
 		}
 		hasTwin[current] = true
-		if current.Object == ObjectWrong || version.URL != current.URL && current.stamp.number <= r.base {
-			change.Adds = append(change.Adds, version.inheritDescription(current))
+		if current.object == ObjectWrong || version.url != current.url && current.stamp.number <= r.base {
+			change.adds = append(change.adds, version.inheritDescription(current))
 		} else {
 			isKept[current] = true
-			if version.URL != current.URL {
+			if version.url != current.url {
 				result.keptURLCount++
 			}
 		}
 	}
-	change.Removes = slices.DeleteFunc(slices.Clone(result.matched), func(version *Version) bool { return isKept[version] })
-	result.alteredKeys = newKeySet(nil, result.newChunks, slices.DeleteFunc(slices.Clone(change.Removes), func(version *Version) bool { return hasTwin[version] }))
+	change.removes = slices.DeleteFunc(slices.Clone(result.matched), func(version Version) bool { return isKept[version] })
+	result.alteredKeys = newKeySet(nil, result.newChunks, slices.DeleteFunc(slices.Clone(change.removes), func(version Version) bool { return hasTwin[version] }))
 
 	newer, visitCount := r.dataset.listStampsAbove(change.requestedKeys, r.base)
 	r.work += visitCount
@@ -192,36 +192,36 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 	return result, nil
 }
 
-// findTwin returns the visible version that has the contents of version, or nil.
-func (d *Dataset) findTwin(version *Version) *Version {
-	if current, found := d.visible.Get(version.Start); found && version.hasContentsOf(current) {
+// findTwin returns the visible version that has the contents of version, or zero.
+func (d Dataset) findTwin(version Version) Version {
+	if current, found := d.visible.Get(version.start); found && version.hasContentsOf(current) {
 		return current
 	}
-	return nil
+	return Version{}
 }
 
 // hasContentsOf compares the range, the bytes and, if both are known, the format.
-func (v *Version) hasContentsOf(other *Version) bool {
-	return v.getKeys() == other.getKeys() && v.SHA256 == other.SHA256 && v.Size == other.Size &&
-		(v.Format == other.Format || v.Format == formatUnknown || other.Format == formatUnknown)
+func (v Version) hasContentsOf(other Version) bool {
+	return v.getKeys() == other.getKeys() && v.sha256 == other.sha256 && v.size == other.size &&
+		(v.format == other.format || v.format == formatUnknown || other.format == formatUnknown)
 }
 
 // inheritDescription returns a copy that has the format and the trusted root of current, unless the request states its own.
-func (v *Version) inheritDescription(current *Version) *Version {
-	inheriting := *v
-	inheriting.Format = cmp.Or(v.Format, current.Format)
+func (v Version) inheritDescription(current Version) Version {
+	inheriting := *v.versionRow
+	inheriting.format = cmp.Or(v.format, current.format)
 	if !v.HasRoot() && current.HasTrustedRoot() {
-		inheriting.Root, inheriting.RootSource = current.Root, current.RootSource
+		inheriting.root, inheriting.rootSource = current.root, current.rootSource
 	}
-	return &inheriting
+	return Version{&inheriting}
 }
 
 // matchVisible returns, in key order, the visible versions that lie in a replaced range or have the range of an addition.
-func (r *resolver) matchVisible(requested contents) (matched []*Version, err error) {
+func (r *resolver) matchVisible(requested contents) (matched []Version, err error) {
 	for _, keys := range requested.replace {
 		for version := range iterateOverlapping(&r.dataset.visible, keys) {
-			if r.work++; version.Start < keys.start || version.End > keys.end {
-				return nil, r.newBoundaryError(version, fmt.Sprintf("range %s covers only part of chunk %s (version %d) of dataset %q", keys, version.getKeys(), version.ID, r.dataset.Name))
+			if r.work++; version.start < keys.start || version.end > keys.end {
+				return nil, r.newBoundaryError(version, fmt.Sprintf("range %s covers only part of chunk %s (version %d) of dataset %q", keys, version.getKeys(), version.id, r.dataset.name))
 			}
 			matched = append(matched, version)
 		}
@@ -233,7 +233,7 @@ func (r *resolver) matchVisible(requested contents) (matched []*Version, err err
 			}
 			if version.getKeys() != added.getKeys() {
 				return nil, r.newBoundaryError(version, fmt.Sprintf("chunk %s overlaps chunk %s (version %d) of dataset %q: use the same range, or replace a range that covers both",
-					added.getKeys(), version.getKeys(), version.ID, r.dataset.Name))
+					added.getKeys(), version.getKeys(), version.id, r.dataset.name))
 			}
 			matched = append(matched, version)
 		}
@@ -244,37 +244,37 @@ func (r *resolver) matchVisible(requested contents) (matched []*Version, err err
 
 // isIdenticalTo reports whether the request would fail or succeed exactly as a pending change does. So another
 // URL or root makes it another request: it may correct the mistake for which that change will fail.
-func (d difference) isIdenticalTo(pending *Change) bool {
-	return slices.Equal(d.change.requestedKeys, pending.requestedKeys) && slices.Equal(d.change.Removes, pending.Removes) &&
-		slices.EqualFunc(d.change.Adds, pending.Adds, (*Version).repeatsAddition)
+func (d difference) isIdenticalTo(pending Change) bool {
+	return slices.Equal(d.change.requestedKeys, pending.requestedKeys) && slices.Equal(d.change.removes, pending.removes) &&
+		slices.EqualFunc(d.change.adds, pending.adds, Version.repeatsAddition)
 }
 
-func (v *Version) repeatsAddition(pending *Version) bool {
-	omitsStatedRoot := !v.HasRoot() && pending.RootSource == pb.RootSource_ROOT_SOURCE_PUBLISHER
-	return v.hasContentsOf(pending) && trimUploadName(v.URL) == trimUploadName(pending.URL) && !pending.HasOtherRoot(v.Root[:]) && !omitsStatedRoot
+func (v Version) repeatsAddition(pending Version) bool {
+	omitsStatedRoot := !v.HasRoot() && pending.rootSource == pb.RootSource_ROOT_SOURCE_PUBLISHER
+	return v.hasContentsOf(pending) && trimUploadName(v.url) == trimUploadName(pending.url) && !pending.HasOtherRoot(v.root[:]) && !omitsStatedRoot
 }
 
 // validateAdditions makes the checks from which identical contents are exempt.
-func (r *resolver) validateAdditions(change *Change) error {
+func (r *resolver) validateAdditions(change Change) error {
 	request := r.request
-	for _, version := range change.Adds {
-		if r.catalog.IsCollected(version.URL) {
-			return Errorf(Conflict, "chunk %s: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.getKeys(), version.URL)
+	for _, version := range change.adds {
+		if r.catalog.IsCollected(version.url) {
+			return Errorf(Conflict, "chunk %s: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.getKeys(), version.url)
 		}
-		if version.Size == 0 && change.needsRows {
+		if version.size == 0 && change.needsRows {
 			return Errorf(Invalid, "chunk %s is empty. Nothing was changed; to publish an empty chunk, set allow_empty (--allow-empty)", version.getKeys())
 		}
 	}
 	if change.reverts != 0 {
 		return nil
 	}
-	if err := r.dataset.resolveFormats(change.Adds, request.GetDetectedFormats()); err != nil {
+	if err := r.dataset.resolveFormats(change.adds, request.GetDetectedFormats()); err != nil {
 		return err
 	}
-	if request.GetAllowShrink() || len(change.Adds) == 0 || len(change.Removes) == 0 {
+	if request.GetAllowShrink() || len(change.adds) == 0 || len(change.removes) == 0 {
 		return nil
 	}
-	for _, shrinkage := range replacement.New(describeSizes(change.Adds), nil).CompareWith(describeSizes(change.Removes)) {
+	for _, shrinkage := range replacement.New(describeSizes(change.adds), nil).CompareWith(describeSizes(change.removes)) {
 		if !request.GetAllowEmpty() || !shrinkage.HasOnlyEmptyChunks() {
 			return Errorf(Conflict, "%v", shrinkage.BuildError())
 		}
@@ -282,9 +282,9 @@ func (r *resolver) validateAdditions(change *Change) error {
 	return nil
 }
 
-func describeSizes(versions []*Version) (chunks []*pb.ChunkSpec) {
+func describeSizes(versions []Version) (chunks []*pb.ChunkSpec) {
 	for _, version := range versions {
-		chunks = append(chunks, &pb.ChunkSpec{Start: version.Start, End: version.End, Size: version.Size, Sha256: hex.EncodeToString(version.SHA256[:])})
+		chunks = append(chunks, &pb.ChunkSpec{Start: version.start, End: version.end, Size: version.size, Sha256: hex.EncodeToString(version.sha256[:])})
 	}
 	return chunks
 }

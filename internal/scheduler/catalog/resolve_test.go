@@ -135,9 +135,9 @@ func TestFrozenHashRefusesTheSameBytesWithoutABase(t *testing.T) {
 	f := newFixture(t)
 	converted := f.copyCatalog()
 	converted.Dataset(datasetName).frozenHashGeneration = new(uint64(7))
-	version, err := parseChunk(nil, newChunk("A", 0, 10))
+	version, err := parseChunk(Dataset{}, newChunk("A", 0, 10))
 	require.NoError(t, err)
-	converted.frozenHashes = []truncatedHash{hashText(slices.Concat([]byte("chunk after 7\x00events\x00"), make([]byte, 15), []byte{10}, version.SHA256[:]))}
+	converted.frozenHashes = []truncatedHash{hashText(slices.Concat([]byte("chunk after 7\x00events\x00"), make([]byte, 15), []byte{10}, version.sha256[:]))}
 	upgraded := &fixture{Catalog: converted, t: t, number: f.number}
 	upgraded.Catalog = upgraded.copyCatalog()
 
@@ -149,50 +149,50 @@ func TestFrozenHashRefusesTheSameBytesWithoutABase(t *testing.T) {
 
 func TestDatasetFormat(t *testing.T) {
 	t.Parallel()
-	submitChunk := func(f *fixture, name string, start int64, format pb.ChunkFormat) *Version {
+	submitChunk := func(f *fixture, name string, start int64, format pb.ChunkFormat) Version {
 		request := newAddition(newChunk(name, start, start+10))
 		request.Force, request.Add[0].Format = true, format
 		return f.Version(f.mustSubmit(request).GetFirstVersion())
 	}
-	for name, runCase := range map[string]func(*testing.T, *fixture, *Dataset){
-		"pending chunk sets it until it fails": func(t *testing.T, f *fixture, dataset *Dataset) {
+	for name, runCase := range map[string]func(*testing.T, *fixture, Dataset){
+		"pending chunk sets it until it fails": func(t *testing.T, f *fixture, dataset Dataset) {
 			first, second := submitChunk(f, "a", 0, formatParquet), submitChunk(f, "b.jsonl", 10, formatUnknown)
-			assert.Equal(t, formatParquet, second.Format)
+			assert.Equal(t, formatParquet, second.format)
 			assert.Equal(t, formatUnknown, dataset.ToProto().GetFormat())
-			f.mustApply(NewFailEffect(first.Change.ID, "invalid"))
-			f.mustApply(NewFailEffect(second.Change.ID, "invalid"))
-			assert.Equal(t, formatLines, submitChunk(f, "b.jsonl", 10, formatUnknown).Format)
+			f.mustApply(NewFailEffect(first.change.id, "invalid"))
+			f.mustApply(NewFailEffect(second.change.id, "invalid"))
+			assert.Equal(t, formatLines, submitChunk(f, "b.jsonl", 10, formatUnknown).format)
 		},
-		"pending opaque chunk exempts no other": func(_ *testing.T, f *fixture, _ *Dataset) {
+		"pending opaque chunk exempts no other": func(_ *testing.T, f *fixture, _ Dataset) {
 			submitChunk(f, "a", 0, formatOpaque)
 			request := newAddition(newChunk("b.jsonl", 10, 20))
 			request.Add[0].Format = formatUnknown
 			f.requireRefusal(request, Conflict, "state its format")
 		},
-		"correction of the only chunk changes only an opaque format": func(t *testing.T, f *fixture, dataset *Dataset) {
+		"correction of the only chunk changes only an opaque format": func(t *testing.T, f *fixture, dataset Dataset) {
 			for _, format := range []pb.ChunkFormat{formatOpaque, formatLines, formatParquet} {
-				f.completeChange(submitChunk(f, "a", 0, format).Change.ID)
+				f.completeChange(submitChunk(f, "a", 0, format).change.id)
 			}
-			assert.Equal(t, formatLines, dataset.Format)
+			assert.Equal(t, formatLines, dataset.format)
 		},
-		"explicit format stays": func(t *testing.T, f *fixture, dataset *Dataset) {
+		"explicit format stays": func(t *testing.T, f *fixture, dataset Dataset) {
 			effect, err := f.ResolveUpdateDataset(&pb.Dataset{Name: datasetName, Format: formatParquet})
 			require.NoError(t, err)
 			f.mustApply(effect)
-			f.completeChange(submitChunk(f, "a", 0, formatLines).Change.ID)
-			assert.Equal(t, formatParquet, dataset.Format)
+			f.completeChange(submitChunk(f, "a", 0, formatLines).change.id)
+			assert.Equal(t, formatParquet, dataset.format)
 			effect, _ = f.ResolveCreateDataset(&pb.Dataset{Name: datasetName, Format: formatLines})
 			assert.ErrorContains(t, f.applyEffect(effect).Err, "does not have the format")
 		},
-		"detected mismatch fails the change": func(t *testing.T, f *fixture, _ *Dataset) {
+		"detected mismatch fails the change": func(t *testing.T, f *fixture, _ Dataset) {
 			first, second := submitChunk(f, "a", 0, formatUnknown), submitChunk(f, "b", 10, formatUnknown)
-			assert.Same(t, first, second.FindUndetectedFirstVersion())
-			f.mustApply(NewRootEffect(first.ID, first.Root[:], formatLines))
-			assert.Nil(t, second.FindUndetectedFirstVersion())
-			f.mustApply(NewRootEffect(second.ID, second.Root[:], formatOpaque))
+			assert.Equal(t, first.ID(), second.FindUndetectedFirstVersion().ID())
+			f.mustApply(NewRootEffect(first.id, first.root[:], formatLines))
+			assert.Zero(t, second.FindUndetectedFirstVersion())
+			f.mustApply(NewRootEffect(second.id, second.root[:], formatOpaque))
 			assert.Contains(t, f.getStatus(2).GetError(), "has the format opaque")
 		},
-		"concurrent first chunks": func(t *testing.T, f *fixture, _ *Dataset) {
+		"concurrent first chunks": func(t *testing.T, f *fixture, _ Dataset) {
 			request := newAddition(newChunk("b", 10, 20))
 			request.DetectedFormats = true
 			resolution, err := f.ResolveChange(request, "", f.number)
@@ -223,7 +223,7 @@ func TestRevertKeepsARootUnlessItMayComeFromVotes(t *testing.T) {
 		original := newFixture(t)
 		id := original.publishRequest(newAddition(newChunk("A", 0, 10))).GetFirstVersion()
 		f := &fixture{Catalog: original.copyCatalog(), t: t, number: original.number}
-		f.Version(id).RootSource, f.Version(id).Object = testCase.source, testCase.object
+		f.Version(id).rootSource, f.Version(id).object = testCase.source, testCase.object
 		deletion := f.publishRequest(newDeletion(0, 10))
 		restored := f.Version(f.mustSubmit(&pb.ChangeRequest{Dataset: datasetName, RevertChange: deletion.GetId()}).GetFirstVersion())
 		assert.Equal(t, testCase.keepsRoot, restored.HasRoot(), testCase)
@@ -248,6 +248,6 @@ func TestMoveInheritsTheRootAndTheFormat(t *testing.T) {
 	original := f.Version(f.publishRequest(newAddition(chunk)).GetFirstVersion())
 	chunk.Url, chunk.Root, chunk.Format = "s3://other/B", "", formatUnknown
 	moved := f.Version(f.publishRequest(newAddition(chunk)).GetFirstVersion())
-	assert.Equal(t, original.Root, moved.Root)
-	assert.Equal(t, formatOpaque, moved.Format)
+	assert.Equal(t, original.root, moved.root)
+	assert.Equal(t, formatOpaque, moved.format)
 }

@@ -23,7 +23,7 @@ type Rollback struct {
 func (c *Catalog) PublishDecidedChanges() {
 	for _, change := range c.pendingChanges.Values() {
 		if change.IsDecided() {
-			c.Apply(NewPublishEffect(change.ID), Commit{Number: c.lastNumber})
+			c.Apply(NewPublishEffect(change.id), Commit{Number: c.lastNumber})
 		}
 	}
 }
@@ -33,7 +33,7 @@ func (c *Catalog) ListRollbackDatasets(rollback Rollback) []string {
 	var names []string
 	for _, source := range []*Catalog{c, rollback.Backup} {
 		for dataset := range source.Datasets() {
-			names = append(names, dataset.Name)
+			names = append(names, dataset.name)
 		}
 	}
 	slices.Sort(names)
@@ -41,16 +41,16 @@ func (c *Catalog) ListRollbackDatasets(rollback Rollback) []string {
 }
 
 // ListRestoredVersions returns the visible versions of the backup's dataset whose contents are not visible now.
-func (c *Catalog) ListRestoredVersions(rollback Rollback, name string) []*Version {
+func (c *Catalog) ListRestoredVersions(rollback Rollback, name string) []Version {
 	return listDifferingVersions(rollback.Backup.Dataset(name), c.Dataset(name))
 }
 
-// listDifferingVersions returns the visible versions of dataset that have no twin in other. Either may be nil.
-func listDifferingVersions(dataset, other *Dataset) []*Version {
-	if dataset == nil {
+// listDifferingVersions returns the visible versions of dataset that have no twin in other. Either may be zero.
+func listDifferingVersions(dataset, other Dataset) []Version {
+	if dataset.IsZero() {
 		return nil
 	}
-	return slices.DeleteFunc(dataset.visible.Values(), func(version *Version) bool { return other != nil && other.findTwin(version) != nil })
+	return slices.DeleteFunc(dataset.visible.Values(), func(version Version) bool { return !other.IsZero() && !other.findTwin(version).IsZero() })
 }
 
 // ResolveRollbackDataset returns the effect that creates the backup's dataset again, or nil if none is needed.
@@ -58,14 +58,14 @@ func (c *Catalog) ResolveRollbackDataset(rollback Rollback, name string) (*pb.Ca
 	former := rollback.Backup.Dataset(name)
 	current, found := c.datasetsByName.Get(name)
 	switch {
-	case former == nil:
+	case former.IsZero():
 		return nil, nil
 	case found && current.deletedBy != 0:
 		if deletion, err := c.GetChange(current.deletedBy); err == nil && (!current.isDeleted || deletion.GetSnapshot() > rollback.Base) {
 			return nil, Errorf(Conflict, "change %d has deleted dataset %q since snapshot %d", current.deletedBy, name, rollback.Base)
 		}
-	case found && current.KeyField != former.KeyField:
-		return nil, Errorf(Conflict, "dataset %q has the key field %q, and had %q in the backup: delete it first", name, current.KeyField, former.KeyField)
+	case found && current.keyField != former.keyField:
+		return nil, Errorf(Conflict, "dataset %q has the key field %q, and had %q in the backup: delete it first", name, current.keyField, former.keyField)
 	case found:
 		return nil, nil
 	}
@@ -79,7 +79,7 @@ func (c *Catalog) ResolveRollbackDataset(rollback Rollback, name string) (*pb.Ca
 // ResolveRollback returns the change of one dataset. The resolution is empty if the dataset does not exist or needs none.
 func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64) (resolution Resolution, err error) {
 	dataset := c.Dataset(name)
-	if dataset == nil || dataset.deletedBy != 0 {
+	if dataset.IsZero() || dataset.deletedBy != 0 {
 		return Resolution{}, nil
 	}
 	request := &pb.ChangeRequest{Dataset: name, AllowEmpty: true, AllowShrink: true, NewObjects: true}
@@ -91,22 +91,22 @@ func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64)
 	}
 	// A later change that is still pending would survive the rollback, although its keys do not differ yet.
 	for pending := range iterateOverlapping(&dataset.pendingRanges, allKeys) {
-		if id := pending.change.ID; id != resolution.Change.GetId() && rollback.Backup.findPendingChange(id) == nil {
+		if id := pending.change.id; id != resolution.Change.GetId() && rollback.Backup.findPendingChange(id).IsZero() {
 			return Resolution{}, r.newPendingConflict(pending)
 		}
 	}
 	return resolution, nil
 }
 
-func (c *Catalog) listRestorableContents(rollback Rollback, dataset *Dataset) contents {
-	whole := contents{adds: c.ListRestoredVersions(rollback, dataset.Name)}
-	for _, version := range slices.Concat(whole.adds, listDifferingVersions(dataset, rollback.Backup.Dataset(dataset.Name))) {
+func (c *Catalog) listRestorableContents(rollback Rollback, dataset Dataset) contents {
+	whole := contents{adds: c.ListRestoredVersions(rollback, dataset.name)}
+	for _, version := range slices.Concat(whole.adds, listDifferingVersions(dataset, rollback.Backup.Dataset(dataset.name))) {
 		whole.replace = append(whole.replace, version.getKeys())
 	}
 	whole.replace = mergeOverlapping(whole.replace)
 	var restorable contents
 	for group := range whole.iterateGroups {
-		if !slices.ContainsFunc(group.adds, func(version *Version) bool { return rollback.MissingVersions[version.ID] }) {
+		if !slices.ContainsFunc(group.adds, func(version Version) bool { return rollback.MissingVersions[version.id] }) {
 			restorable.appendGroup(group)
 		}
 	}

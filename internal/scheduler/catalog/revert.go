@@ -29,18 +29,18 @@ func (r *resolver) parseRevert() (former contents, snapshot uint64, err error) {
 }
 
 // HasTrustedRoot reports whether the root of a version that has been visible cannot rest on workers' votes alone.
-func (v *Version) HasTrustedRoot() bool {
-	return v.HasRoot() && (v.RootSource != pb.RootSource_ROOT_SOURCE_UNSPECIFIED || v.Object == ObjectVerified)
+func (v Version) HasTrustedRoot() bool {
+	return v.HasRoot() && (v.rootSource != pb.RootSource_ROOT_SOURCE_UNSPECIFIED || v.object == ObjectVerified)
 }
 
 // buildRestoredVersion returns an addition with the contents and the object of a version that has been visible.
-func (v *Version) buildRestoredVersion(dataset *Dataset) *Version {
-	restored := &Version{Dataset: dataset, Start: v.Start, End: v.End, Size: v.Size, URL: v.URL, SHA256: v.SHA256, Format: v.Format, Object: v.Object}
+func (v Version) buildRestoredVersion(dataset Dataset) Version {
+	restored := Version{&versionRow{dataset: dataset, start: v.start, end: v.end, size: v.size, url: v.url, sha256: v.sha256, format: v.format, object: v.object}}
 	if v.HasTrustedRoot() {
-		restored.Root, restored.RootSource = v.Root, v.RootSource
+		restored.root, restored.rootSource = v.root, v.rootSource
 	}
-	if v.Object != ObjectVerified && v.Object != ObjectPresent {
-		restored.Object = ObjectUnchecked
+	if v.object != ObjectVerified && v.object != ObjectPresent {
+		restored.object = ObjectUnchecked
 	}
 	return restored
 }
@@ -50,10 +50,10 @@ func (r *resolver) findRevertibleChange(id uint64) (*pb.Change, *pb.RevertConten
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case status.GetDataset() != r.dataset.Name:
-		return nil, nil, Errorf(NotFound, "dataset %q has no change %d", r.dataset.Name, id)
+	case status.GetDataset() != r.dataset.name:
+		return nil, nil, Errorf(NotFound, "dataset %q has no change %d", r.dataset.name, id)
 	case id <= r.dataset.previousDeletion:
-		return nil, nil, Errorf(Conflict, "change %d cannot be reverted: dataset %q has been deleted since", id, r.dataset.Name)
+		return nil, nil, Errorf(Conflict, "change %d cannot be reverted: dataset %q has been deleted since", id, r.dataset.name)
 	case status.GetDecided():
 		return nil, nil, Errorf(Unavailable, "change %d is decided, and can be reverted once it is visible", id)
 	case status.GetState() == pb.ChangeState_CHANGE_STATE_PENDING:
@@ -74,16 +74,16 @@ func (r *resolver) findRevertibleChange(id uint64) (*pb.Change, *pb.RevertConten
 }
 
 // encodeRevertContents returns an encoded pb.RevertContents.
-func (c *Change) encodeRevertContents() []byte {
+func (c Change) encodeRevertContents() []byte {
 	stored := &pb.RevertContents{}
-	for _, version := range c.Adds {
+	for _, version := range c.adds {
 		stored.Added = append(stored.Added, version.getKeys().toProto())
 	}
-	for _, version := range c.Removes {
-		stored.Removed = append(stored.Removed, EncodeVersion(&Version{
-			Start: version.Start, End: version.End, Size: version.Size, URL: version.URL, SHA256: version.SHA256,
-			Root: version.Root, RootSource: version.RootSource, Format: version.Format, Object: version.Object,
-		}))
+	for _, version := range c.removes {
+		stored.Removed = append(stored.Removed, EncodeVersion(Version{&versionRow{
+			start: version.start, end: version.end, size: version.size, url: version.url, sha256: version.sha256,
+			root: version.root, rootSource: version.rootSource, format: version.format, object: version.object,
+		}}))
 	}
 	return marshalMessage(stored)
 }

@@ -79,7 +79,7 @@ func TestWorkOfALargeChangeIsLinear(t *testing.T) {
 	overlapping.Replace = slices.Repeat(overlapping.GetReplace(), chunkCount)
 	deletion := f.completeChange(submitRequest(overlapping))
 	f.completeChange(submitRequest(&pb.ChangeRequest{Dataset: datasetName, RevertChange: deletion.GetId()}))
-	assert.EqualValues(t, chunkCount, f.Dataset(datasetName).VisibleChunks)
+	assert.EqualValues(t, chunkCount, f.Dataset(datasetName).visibleChunks)
 	assert.LessOrEqual(t, f.Dataset(datasetName).deletedRanges.Len(), f.limits.deletedRanges)
 }
 

@@ -14,59 +14,59 @@ import (
 const formatParquet = pb.ChunkFormat_CHUNK_FORMAT_PARQUET
 
 // AwaitsSchemaCheck reports whether the version cannot become visible before a pb.AcceptSchema.
-func (v *Version) AwaitsSchemaCheck() bool {
-	return v.Phase == Pending && v.needsSchemaCheck && v.Format == formatParquet
+func (v Version) AwaitsSchemaCheck() bool {
+	return v.phase == Pending && v.needsSchemaCheck && v.format == formatParquet
 }
 
-func (v *Version) mayBeParquet() bool { return v.Format == formatParquet || v.Format == formatUnknown }
+func (v Version) mayBeParquet() bool { return v.format == formatParquet || v.format == formatUnknown }
 
 // ListSchemaReferences returns the chunks of which an addition of [start, end) must match one: of the visible
 // chunks and of the accepted pending ones, the first inside the range, and the nearest on each side.
-func (d *Dataset) ListSchemaReferences(start, end int64) (references []*Version) {
-	add := func(_ int64, version *Version) bool {
+func (d Dataset) ListSchemaReferences(start, end int64) (references []Version) {
+	add := func(_ int64, version Version) bool {
 		if version.mayBeParquet() && !slices.Contains(references, version) {
 			references = append(references, version)
 		}
 		return false
 	}
-	for _, index := range [...]*btree.Map[int64, *Version]{&d.visible, &d.pendingWithSchema} {
+	for _, index := range [...]*btree.Map[int64, Version]{&d.visible, &d.pendingWithSchema} {
 		index.Ascend(start, add)
-		index.Descend(start, func(key int64, version *Version) bool { return key == start || add(key, version) })
+		index.Descend(start, func(key int64, version Version) bool { return key == start || add(key, version) })
 		index.Ascend(end, add)
 	}
 	return references
 }
 
 // IsKnownSchema reports whether the hashes show that an addition with schemaHash matches references.
-func IsKnownSchema(schemaHash uint64, references []*Version) bool {
-	return len(references) == 0 || schemaHash != 0 && slices.ContainsFunc(references, func(reference *Version) bool { return reference.SchemaHash == schemaHash })
+func IsKnownSchema(schemaHash uint64, references []Version) bool {
+	return len(references) == 0 || schemaHash != 0 && slices.ContainsFunc(references, func(reference Version) bool { return reference.schemaHash == schemaHash })
 }
 
 // acceptKnownSchema precedes the insertion of a submitted version.
-func (v *Version) acceptKnownSchema() {
-	v.needsSchemaCheck = v.needsSchemaCheck && v.mayBeParquet() && !IsKnownSchema(v.SchemaHash, v.Dataset.ListSchemaReferences(v.Start, v.End))
+func (v Version) acceptKnownSchema() {
+	v.needsSchemaCheck = v.needsSchemaCheck && v.mayBeParquet() && !IsKnownSchema(v.schemaHash, v.dataset.ListSchemaReferences(v.start, v.end))
 }
 
 // indexPendingSchema follows every change of a version.
-func (v *Version) indexPendingSchema() {
-	index := &v.Dataset.pendingWithSchema
-	if v.Phase == Pending && v.mayBeParquet() && !v.needsSchemaCheck {
-		index.Set(v.Start, v)
-	} else if indexed, _ := index.Get(v.Start); indexed == v {
-		index.Delete(v.Start)
+func (v Version) indexPendingSchema() {
+	index := &v.dataset.pendingWithSchema
+	if v.phase == Pending && v.mayBeParquet() && !v.needsSchemaCheck {
+		index.Set(v.start, v)
+	} else if indexed, _ := index.Get(v.start); indexed == v {
+		index.Delete(v.start)
 	}
 }
 
 // CanAcceptSchema is false if the version had no reference at its check, and now has one that may differ.
-func (v *Version) CanAcceptSchema(result *pb.AcceptSchema) bool {
-	return v.AwaitsSchemaCheck() && (result.GetHadReferences() || IsKnownSchema(result.GetSchemaHash(), v.Dataset.ListSchemaReferences(v.Start, v.End)))
+func (v Version) CanAcceptSchema(result *pb.AcceptSchema) bool {
+	return v.AwaitsSchemaCheck() && (result.GetHadReferences() || IsKnownSchema(result.GetSchemaHash(), v.dataset.ListSchemaReferences(v.start, v.end)))
 }
 
 func (c *Catalog) applyAcceptSchema(effect *pb.AcceptSchema) error {
 	version := c.Version(effect.GetVersion())
-	if version == nil || !version.CanAcceptSchema(effect) {
+	if version.IsZero() || !version.CanAcceptSchema(effect) {
 		return Errorf(Conflict, "version %d awaits no check of its schema, or another one", effect.GetVersion())
 	}
-	c.updateVersion(version, func() { version.SchemaHash, version.needsSchemaCheck = effect.GetSchemaHash(), false })
+	c.updateVersion(version, func() { version.schemaHash, version.needsSchemaCheck = effect.GetSchemaHash(), false })
 	return nil
 }

@@ -40,10 +40,10 @@ func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
 	var remaining, withShared contents
 	for group := range whole.iterateGroups {
 		compared, err := r.compareWithVisible(group)
-		if pending := r.dataset.findPendingRange(group.listKeys(), r.supersededID); pending.change != nil {
+		if pending := r.dataset.findPendingRange(group.listKeys(), r.supersededID); !pending.change.IsZero() {
 			if err == nil && compared.isPartOf(pending.change) {
 				withShared.appendGroup(group)
-				omitted.sharedCount, omitted.sharedChanges = omitted.sharedCount+max(len(group.adds), 1), append(omitted.sharedChanges, pending.change.ID)
+				omitted.sharedCount, omitted.sharedChanges = omitted.sharedCount+max(len(group.adds), 1), append(omitted.sharedChanges, pending.change.id)
 				continue
 			}
 			err = r.newPendingConflict(pending)
@@ -71,14 +71,14 @@ func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
 }
 
 // isPartOf reports whether a pending change has the same effect on the keys of a group.
-func (d difference) isPartOf(pending *Change) bool {
+func (d difference) isPartOf(pending Change) bool {
 	keys := d.change.requestedKeys[0]
-	return slices.Equal(d.change.Removes, selectOverlapping(pending.Removes, keys)) &&
-		slices.EqualFunc(d.change.Adds, selectOverlapping(pending.Adds, keys), (*Version).repeatsAddition)
+	return slices.Equal(d.change.removes, selectOverlapping(pending.removes, keys)) &&
+		slices.EqualFunc(d.change.adds, selectOverlapping(pending.adds, keys), Version.repeatsAddition)
 }
 
 // describeIn copies the omissions to change. It refuses a revert of which nothing remains.
-func (o *omissions) describeIn(change *Change) error {
+func (o *omissions) describeIn(change Change) error {
 	change.skippedCount, change.sharedCount, change.sharedChanges = uint32(o.skippedCount), uint32(o.sharedCount), slices.Clone(o.sharedChanges)
 	if o.firstConflict == nil {
 		return nil

@@ -21,24 +21,24 @@ type stampedRange struct {
 	stamp stamp
 }
 
-// iterateSegments splits keys at the bounds of the visible chunks. The version is nil for empty keys.
-func (d *Dataset) iterateSegments(keys keyRange) iter.Seq2[keyRange, *Version] {
-	return func(yield func(keyRange, *Version) bool) {
+// iterateSegments splits keys at the bounds of the visible chunks. The version is zero for empty keys.
+func (d Dataset) iterateSegments(keys keyRange) iter.Seq2[keyRange, Version] {
+	return func(yield func(keyRange, Version) bool) {
 		start := keys.start
 		for version := range iterateOverlapping(&d.visible, keys) {
-			if start < version.Start && !yield(keyRange{start, version.Start}, nil) || !yield(keys.intersectWith(version.getKeys()), version) {
+			if start < version.start && !yield(keyRange{start, version.start}, Version{}) || !yield(keys.intersectWith(version.getKeys()), version) {
 				return
 			}
-			start = version.End
+			start = version.end
 		}
 		if start < keys.end {
-			yield(keyRange{start, keys.end}, nil)
+			yield(keyRange{start, keys.end}, Version{})
 		}
 	}
 }
 
 // listStampsAbove returns the parts of keys whose stamps exceed number, in key order, and how many stamps it visited.
-func (d *Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRange, visitCount int) {
+func (d Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRange, visitCount int) {
 	visitStamp := func(keys keyRange, value stamp) {
 		if visitCount++; value.number > number {
 			newer = append(newer, stampedRange{keys, value})
@@ -46,7 +46,7 @@ func (d *Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRa
 	}
 	for _, requested := range keys {
 		for segment, version := range d.iterateSegments(requested) {
-			if version != nil {
+			if !version.IsZero() {
 				visitStamp(segment, version.stamp)
 				continue
 			}
@@ -59,13 +59,13 @@ func (d *Dataset) listStampsAbove(keys keySet, number uint64) (newer []stampedRa
 }
 
 // stampKeys stamps the requested keys of change with the current commit.
-func (c *Catalog) stampKeys(change *Change) {
-	dataset := change.Dataset
+func (c *Catalog) stampKeys(change Change) {
+	dataset := change.dataset
 	for _, keys := range change.requestedKeys.subtractSet(change.unstampedKeys) {
-		value := stamp{c.takeNumber(), change.ID}
+		value := stamp{c.takeNumber(), change.id}
 		dataset.clearDeletedRanges(keys)
 		for segment, version := range dataset.iterateSegments(keys) {
-			if version == nil {
+			if version.IsZero() {
 				dataset.deletedRanges.Set(segment.start, stampedRange{segment, value})
 			} else {
 				c.preserveVersion(version)
@@ -79,7 +79,7 @@ func (c *Catalog) stampKeys(change *Change) {
 	}
 }
 
-func (d *Dataset) clearDeletedRanges(keys keyRange) {
+func (d Dataset) clearDeletedRanges(keys keyRange) {
 	for _, deleted := range slices.Collect(iterateOverlapping(&d.deletedRanges, keys)) {
 		d.deletedRanges.Delete(deleted.start)
 		for _, remainder := range []keyRange{{deleted.start, keys.start}, {keys.end, deleted.end}} {
@@ -100,7 +100,7 @@ type mergeCost struct {
 
 // getMergeCost prefers touching ranges, and then the oldest ones below the end of the written keys. Appends
 // need the keys above that end, so ranges there merge last: the closest first, and the lowest gap after all others.
-func (d *Dataset) getMergeCost(ranges []stampedRange, index int) mergeCost {
+func (d Dataset) getMergeCost(ranges []stampedRange, index int) mergeCost {
 	previous, next := ranges[index-1], ranges[index]
 	age := max(previous.stamp.number, next.stamp.number)
 	switch {
@@ -115,7 +115,7 @@ func (d *Dataset) getMergeCost(ranges []stampedRange, index int) mergeCost {
 }
 
 // mergeDeletedRanges only raises stamps, so it can cause a refusal and never a lost update.
-func (d *Dataset) mergeDeletedRanges(targetCount int) {
+func (d Dataset) mergeDeletedRanges(targetCount int) {
 	ranges := d.deletedRanges.Values()
 	costs := make([]mergeCost, len(ranges)-1)
 	for index := range costs {
@@ -152,8 +152,8 @@ func hashText(text []byte) truncatedHash {
 func compareHashes(a, b truncatedHash) int { return bytes.Compare(a[:], b[:]) }
 
 // hasFrozenHash reports whether a release without stamps removed a chunk with the range and bytes of version.
-func (c *Catalog) hasFrozenHash(version *Version) bool {
-	generation := version.Dataset.frozenHashGeneration
+func (c *Catalog) hasFrozenHash(version Version) bool {
+	generation := version.dataset.frozenHashGeneration
 	if generation == nil {
 		return false
 	}
@@ -161,8 +161,8 @@ func (c *Catalog) hasFrozenHash(version *Version) bool {
 	if *generation != 0 {
 		text = fmt.Appendf(text, " after %d", *generation)
 	}
-	text = fmt.Appendf(text, "\x00%s\x00", version.Dataset.Name)
-	text = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(version.Start)), uint64(version.End))
-	_, found := slices.BinarySearchFunc(c.frozenHashes, hashText(append(text, version.SHA256[:]...)), compareHashes)
+	text = fmt.Appendf(text, "\x00%s\x00", version.dataset.name)
+	text = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(text, uint64(version.start)), uint64(version.end))
+	_, found := slices.BinarySearchFunc(c.frozenHashes, hashText(append(text, version.sha256[:]...)), compareHashes)
 	return found
 }

@@ -12,7 +12,7 @@ import (
 func (c *Catalog) applySubmitChange(effect *pb.SubmitChange) error {
 	record := effect.GetChange()
 	dataset := c.DatasetByID(record.GetDataset())
-	if dataset == nil || dataset.deletedBy != 0 {
+	if dataset.IsZero() || dataset.deletedBy != 0 {
 		return newStaleError("its dataset has been deleted")
 	}
 	if effect.GetResolvedNumber() < c.epochStart {
@@ -24,16 +24,16 @@ func (c *Catalog) applySubmitChange(effect *pb.SubmitChange) error {
 	}
 	change := newChange(record, dataset)
 	submit := c.addChange
-	if change.ID != 0 {
+	if change.id != 0 {
 		submit = c.joinChange
 	}
 	if err := submit(change, effect); err != nil {
 		return err
 	}
 	if effect.GetReceipt() != nil {
-		c.history.addReceipt(effect.GetReceipt(), change.ID, c.limits)
+		c.history.addReceipt(effect.GetReceipt(), change.id, c.limits)
 	}
-	return c.answerWithChange(change.ID)
+	return c.answerWithChange(change.id)
 }
 
 func newStaleError(reason string) error {
@@ -41,9 +41,9 @@ func newStaleError(reason string) error {
 }
 
 // joinChange makes the identical pending change stamp the keys that either request would stamp.
-func (c *Catalog) joinChange(identical *Change, _ *pb.SubmitChange) error {
-	pending := c.PendingChange(identical.ID)
-	if pending == nil {
+func (c *Catalog) joinChange(identical Change, _ *pb.SubmitChange) error {
+	pending := c.PendingChange(identical.id)
+	if pending.IsZero() {
 		return newStaleError("the identical change has ended")
 	}
 	c.preserveChange(pending)
@@ -51,7 +51,7 @@ func (c *Catalog) joinChange(identical *Change, _ *pb.SubmitChange) error {
 	return nil
 }
 
-func (c *Catalog) addChange(change *Change, effect *pb.SubmitChange) error {
+func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 	if err := c.checkResolution(change, effect); err != nil {
 		return err
 	}
@@ -59,19 +59,19 @@ func (c *Catalog) addChange(change *Change, effect *pb.SubmitChange) error {
 		return err
 	}
 	c.lastChange++
-	change.ID, change.submittedAt = c.lastChange, c.commit.UnixMilliseconds
-	if superseded := c.PendingChange(effect.GetSupersede()); superseded != nil {
-		c.cancelChange(superseded, &pb.Change{Error: fmt.Sprintf("superseded by change %d", change.ID), SupersededBy: change.ID, CancelledBy: change.author})
+	change.id, change.submittedAt = c.lastChange, c.commit.UnixMilliseconds
+	if superseded := c.PendingChange(effect.GetSupersede()); !superseded.IsZero() {
+		c.cancelChange(superseded, &pb.Change{Error: fmt.Sprintf("superseded by change %d", change.id), SupersededBy: change.id, CancelledBy: change.author})
 	}
 	c.linkChange(change)
-	for _, version := range change.Adds {
+	for _, version := range change.adds {
 		c.lastVersion++
-		version.ID = c.lastVersion
+		version.id = c.lastVersion
 		version.acceptKnownSchema()
 		c.addVersion(version)
 		c.addUploadReferences(version, +1)
 	}
-	for _, version := range change.Adds {
+	for _, version := range change.adds {
 		c.observer.OnVersionAdded(version)
 	}
 	if !change.isUnchanged() {
@@ -87,21 +87,21 @@ func (c *Catalog) addChange(change *Change, effect *pb.SubmitChange) error {
 	return nil
 }
 
-func (c *Catalog) addVersion(version *Version) {
-	c.versions.Load(version.ID, version)
+func (c *Catalog) addVersion(version Version) {
+	c.versions.Load(version.id, version)
 	c.indexPendingFormat(version)
 	version.indexPendingSchema()
 }
 
 // checkResolution refuses an effect whose keys have been stamped or requested since its resolution.
-func (c *Catalog) checkResolution(change *Change, effect *pb.SubmitChange) error {
-	dataset := change.Dataset
+func (c *Catalog) checkResolution(change Change, effect *pb.SubmitChange) error {
+	dataset := change.dataset
 	if id := effect.GetSupersede(); id != 0 {
 		if _, err := c.requireUndecidedChange(id); err != nil {
 			return newStaleError("the change to supersede is decided or has ended")
 		}
 	}
-	if dataset.findPendingRange(change.requestedKeys, effect.GetSupersede()).change != nil {
+	if !dataset.findPendingRange(change.requestedKeys, effect.GetSupersede()).change.IsZero() {
 		return newStaleError("another change of its keys is pending")
 	}
 	sinceResolution, _ := dataset.listStampsAbove(change.unstampedKeys, effect.GetResolvedNumber())
@@ -113,9 +113,9 @@ func (c *Catalog) checkResolution(change *Change, effect *pb.SubmitChange) error
 }
 
 // decodeVersions sets Adds and Removes.
-func (c *Catalog) decodeVersions(change *Change, effect *pb.SubmitChange) (err error) {
-	dataset := change.Dataset
-	if change.Removes, err = c.findVersions(effect.GetChange().GetRemoves(), dataset, Visible); err != nil {
+func (c *Catalog) decodeVersions(change Change, effect *pb.SubmitChange) (err error) {
+	dataset := change.dataset
+	if change.removes, err = c.findVersions(effect.GetChange().GetRemoves(), dataset, Visible); err != nil {
 		return newStaleError(err.Error())
 	}
 	expectedFormat := dataset.GetExpectedFormat()
@@ -124,21 +124,21 @@ func (c *Catalog) decodeVersions(change *Change, effect *pb.SubmitChange) (err e
 		switch {
 		case err != nil:
 			return err
-		case expectedFormat != effect.GetResolvedFormat() && version.Format != expectedFormat:
+		case expectedFormat != effect.GetResolvedFormat() && version.format != expectedFormat:
 			return newStaleError("the format of its dataset has changed")
-		case c.IsCollected(version.URL):
+		case c.IsCollected(version.url):
 			return newStaleError("an object has been collected")
 		}
-		change.Adds = append(change.Adds, version)
+		change.adds = append(change.adds, version)
 	}
 	return change.checkVersions()
 }
 
-func (c *Catalog) findVersions(ids []uint64, dataset *Dataset, phase Phase) ([]*Version, error) {
-	versions := make([]*Version, len(ids))
+func (c *Catalog) findVersions(ids []uint64, dataset Dataset, phase Phase) ([]Version, error) {
+	versions := make([]Version, len(ids))
 	for index, id := range ids {
-		if versions[index] = c.Version(id); versions[index] == nil || versions[index].Phase != phase || versions[index].Dataset != dataset {
-			return nil, fmt.Errorf("dataset %q has no %s version %d", dataset.Name, phase, id)
+		if versions[index] = c.Version(id); versions[index].IsZero() || versions[index].phase != phase || versions[index].dataset != dataset {
+			return nil, fmt.Errorf("dataset %q has no %s version %d", dataset.name, phase, id)
 		}
 	}
 	return versions, nil
@@ -146,19 +146,19 @@ func (c *Catalog) findVersions(ids []uint64, dataset *Dataset, phase Phase) ([]*
 
 // checkVersions verifies that a pending change holds the keys of its versions, and that
 // its publication leaves the visible chunks disjoint.
-func (c *Change) checkVersions() error {
-	for _, versions := range [][]*Version{c.Adds, c.Removes} {
+func (c Change) checkVersions() error {
+	for _, versions := range [][]Version{c.adds, c.removes} {
 		for index, version := range versions {
-			if version.Start >= version.End || index > 0 && versions[index-1].End > version.Start {
+			if version.start >= version.end || index > 0 && versions[index-1].end > version.start {
 				return Errorf(Invalid, "chunk %s of the change is empty, or does not follow its predecessor", version.getKeys())
 			}
 		}
 	}
-	if outside := newKeySet(nil, c.Adds, c.Removes).subtractSet(c.requestedKeys); len(outside) > 0 {
+	if outside := newKeySet(nil, c.adds, c.removes).subtractSet(c.requestedKeys); len(outside) > 0 {
 		return Errorf(Invalid, "the change alters the keys %s, which it has not requested", outside[0])
 	}
-	for _, version := range c.Adds {
-		if !slices.Equal(slices.Collect(c.Dataset.IterateVisibleVersions(version.Start, version.End)), selectOverlapping(c.Removes, version.getKeys())) {
+	for _, version := range c.adds {
+		if !slices.Equal(slices.Collect(c.dataset.IterateVisibleVersions(version.start, version.end)), selectOverlapping(c.removes, version.getKeys())) {
 			return Errorf(Invalid, "chunk %s overlaps a visible chunk that the change does not remove", version.getKeys())
 		}
 	}

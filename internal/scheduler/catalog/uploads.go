@@ -55,11 +55,11 @@ func trimUploadName(objectURL string) string {
 	return objectURL
 }
 
-func (v *Version) listURLs() []string {
-	if v.Patch != nil {
-		return []string{v.URL, v.Patch.URL}
+func (v Version) listURLs() []string {
+	if v.patch != nil {
+		return []string{v.url, v.patch.URL}
 	}
-	return []string{v.URL}
+	return []string{v.url}
 }
 
 func (c *Catalog) getUpload(objectURL string) (upload, bool) {
@@ -126,7 +126,7 @@ func (c *Catalog) applyAddUpload(effect *pb.AddUpload) {
 	c.outcome.Objects = []*pb.OriginObject{entry.toObject()}
 }
 
-func (c *Catalog) addUploadReferences(version *Version, count int) {
+func (c *Catalog) addUploadReferences(version Version, count int) {
 	for _, objectURL := range version.listURLs() {
 		if entry, found := c.getUpload(objectURL); found {
 			entry.referenceCount += count

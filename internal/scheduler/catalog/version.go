@@ -45,29 +45,31 @@ const (
 )
 
 // Version is one immutable chunk version.
-type Version struct {
-	ID         uint64
-	Start, End int64
-	Size       int64
-	// Dataset is nil for a copy of a version that the catalog no longer has.
-	Dataset *Dataset
-	// Change adds this version. It is nil unless the version is pending.
-	Change     *Change
-	Phase      Phase
-	Format     pb.ChunkFormat
-	Object     pb.ObjectState
-	RootSource pb.RootSource
-	// needsSchemaCheck and SchemaHash are described in pb.CatalogVersion.
+type Version struct{ *versionRow }
+
+type versionRow struct {
+	id         uint64
+	start, end int64
+	size       int64
+	// dataset is zero for a copy of a version that the catalog no longer has.
+	dataset Dataset
+	// change adds this version. It is zero unless the version is pending.
+	change     Change
+	phase      Phase
+	format     pb.ChunkFormat
+	object     pb.ObjectState
+	rootSource pb.RootSource
+	// needsSchemaCheck and schemaHash are described in pb.CatalogVersion.
 	needsSchemaCheck bool
-	SchemaHash       uint64
-	URL              string
-	SHA256           [sha256.Size]byte
-	// Root is that of the Merkle tree, or zero if it is not yet known.
-	Root [32]byte
-	// Patch is nil if the version has none.
-	Patch *Patch
-	// The version is visible in snapshots [VisibleFrom, ReplacedAt).
-	VisibleFrom, ReplacedAt uint64
+	schemaHash       uint64
+	url              string
+	sha256           [sha256.Size]byte
+	// root is that of the Merkle tree, or zero if it is not yet known.
+	root [32]byte
+	// patch is nil if the version has none.
+	patch *Patch
+	// The version is visible in snapshots [visibleFrom, replacedAt).
+	visibleFrom, replacedAt uint64
 
 	stamp stamp
 }
@@ -80,61 +82,61 @@ type Patch struct {
 }
 
 // IsLive reports whether the version is or may become visible.
-func (v *Version) IsLive() bool { return v.Phase <= Visible }
+func (v Version) IsLive() bool { return v.phase <= Visible }
 
 // Floor is the replica floor of a live version.
-func (v *Version) Floor() int { return v.Dataset.Replicas }
+func (v Version) Floor() int { return v.dataset.replicas }
 
 // GetKeyField returns the key field that the version was submitted with.
-func (v *Version) GetKeyField() string { return v.Dataset.KeyField }
+func (v Version) GetKeyField() string { return v.dataset.keyField }
 
 // HasRoot reports whether reads of the version can be verified.
-func (v *Version) HasRoot() bool { return v.Root != [len(v.Root)]byte{} }
+func (v Version) HasRoot() bool { return v.root != [len(v.root)]byte{} }
 
 // HasOtherRoot reports whether both the version's root and root are known, and differ.
-func (v *Version) HasOtherRoot(root []byte) bool {
-	return v.HasRoot() && len(root) == len(v.Root) && [len(v.Root)]byte(root) != [len(v.Root)]byte{} && !slices.Equal(root, v.Root[:])
+func (v Version) HasOtherRoot(root []byte) bool {
+	return v.HasRoot() && len(root) == len(v.root) && [len(v.root)]byte(root) != [len(v.root)]byte{} && !slices.Equal(root, v.root[:])
 }
 
 // NeedsRoot reports whether the version awaits a pb.SetRoot, for its root or its format.
-func (v *Version) NeedsRoot() bool {
-	return v.Phase != Expired && (!v.HasRoot() || v.Format == formatUnknown)
+func (v Version) NeedsRoot() bool {
+	return v.phase != Expired && (!v.HasRoot() || v.format == formatUnknown)
 }
 
 // AwaitsObjectCheck reports whether the version cannot become visible before a scheduler's check.
-func (v *Version) AwaitsObjectCheck() bool { return awaitsCheck(v.Object) }
+func (v Version) AwaitsObjectCheck() bool { return awaitsCheck(v.object) }
 
 func awaitsCheck(state pb.ObjectState) bool {
 	return state != ObjectVerified && state != ObjectPresent && state != ObjectWrong
 }
 
 // NeedsRows reports whether the version's change must fail if it has bytes but no row.
-func (v *Version) NeedsRows() bool { return v.Phase == Pending && v.Change.needsRows }
+func (v Version) NeedsRows() bool { return v.phase == Pending && v.change.needsRows }
 
 // HasPublishedBytes reports whether the version is no longer pending, or restores a chunk that was visible.
-func (v *Version) HasPublishedBytes() bool { return v.Phase != Pending || v.Change.reverts != 0 }
+func (v Version) HasPublishedBytes() bool { return v.phase != Pending || v.change.reverts != 0 }
 
-func (v *Version) isUndecided() bool { return v.Phase == Pending && !v.Change.IsDecided() }
+func (v Version) isUndecided() bool { return v.phase == Pending && !v.change.IsDecided() }
 
-func (v *Version) getKeys() keyRange { return keyRange{v.Start, v.End} }
+func (v Version) getKeys() keyRange { return keyRange{v.start, v.end} }
 
-func compareStarts(a, b *Version) int { return cmp.Compare(a.Start, b.Start) }
+func compareStarts(a, b Version) int { return cmp.Compare(a.start, b.start) }
 
-func listIDs(versions []*Version) []uint64 {
+func listIDs(versions []Version) []uint64 {
 	ids := make([]uint64, len(versions))
 	for index, version := range versions {
-		ids[index] = version.ID
+		ids[index] = version.id
 	}
 	return ids
 }
 
 // ToSpec describes the version's object and range.
-func (v *Version) ToSpec() *pb.ChunkSpec {
+func (v Version) ToSpec() *pb.ChunkSpec {
 	spec := &pb.ChunkSpec{
-		Start: v.Start, End: v.End, Url: v.URL, Size: v.Size, Sha256: hex.EncodeToString(v.SHA256[:]), Format: v.Format, Patch: v.Patch.ToProto(),
+		Start: v.start, End: v.end, Url: v.url, Size: v.size, Sha256: hex.EncodeToString(v.sha256[:]), Format: v.format, Patch: v.patch.ToProto(),
 	}
 	if v.HasRoot() {
-		spec.Root = hex.EncodeToString(v.Root[:])
+		spec.Root = hex.EncodeToString(v.root[:])
 	}
 	return spec
 }
@@ -152,7 +154,7 @@ func (p *Patch) ToProto() *pb.Patch {
 }
 
 // EncodeVersion returns a record that shares no memory with version.
-func EncodeVersion(version *Version) *pb.CatalogVersion {
+func EncodeVersion(version Version) *pb.CatalogVersion {
 	record := &pb.CatalogVersion{}
 	version.fillRecord(record)
 	record.Sha256, record.Root = slices.Clone(record.GetSha256()), slices.Clone(record.GetRoot())
@@ -160,58 +162,58 @@ func EncodeVersion(version *Version) *pb.CatalogVersion {
 }
 
 // fillRecord reads only immutable fields of the dataset, so on a copy of a version it needs no lock.
-func (v *Version) fillRecord(record *pb.CatalogVersion) {
+func (v Version) fillRecord(record *pb.CatalogVersion) {
 	*record = pb.CatalogVersion{
-		Id: v.ID, Start: v.Start, End: v.End, Size: v.Size, Url: v.URL, Sha256: v.SHA256[:], Format: v.Format,
-		RootSource: v.RootSource, Patch: v.Patch.ToProto(), ObjectState: v.Object, SchemaHash: v.SchemaHash, NeedsSchemaCheck: v.needsSchemaCheck,
-		Phase: uint32(v.Phase), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt, Stamp: v.stamp.number, StampChange: v.stamp.change,
+		Id: v.id, Start: v.start, End: v.end, Size: v.size, Url: v.url, Sha256: v.sha256[:], Format: v.format,
+		RootSource: v.rootSource, Patch: v.patch.ToProto(), ObjectState: v.object, SchemaHash: v.schemaHash, NeedsSchemaCheck: v.needsSchemaCheck,
+		Phase: uint32(v.phase), VisibleFrom: v.visibleFrom, ReplacedAt: v.replacedAt, Stamp: v.stamp.number, StampChange: v.stamp.change,
 	}
 	if v.HasRoot() {
-		record.Root = v.Root[:]
+		record.Root = v.root[:]
 	}
-	if v.Dataset != nil {
-		record.Dataset = v.Dataset.ID
+	if !v.dataset.IsZero() {
+		record.Dataset = v.dataset.id
 	}
 }
 
-// DecodeVersion is the inverse of EncodeVersion. dataset may be nil.
-func DecodeVersion(record *pb.CatalogVersion, dataset *Dataset) (version *Version, err error) {
-	version = &Version{
-		ID: record.GetId(), Start: record.GetStart(), End: record.GetEnd(), Size: record.GetSize(), URL: record.GetUrl(), Dataset: dataset,
-		Format: record.GetFormat(), RootSource: record.GetRootSource(), Object: record.GetObjectState(), Phase: Phase(record.GetPhase()),
-		SchemaHash: record.GetSchemaHash(), needsSchemaCheck: record.GetNeedsSchemaCheck(),
-		VisibleFrom: record.GetVisibleFrom(), ReplacedAt: record.GetReplacedAt(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
-	}
+// DecodeVersion is the inverse of EncodeVersion. dataset may be zero.
+func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version, err error) {
+	version = Version{&versionRow{
+		id: record.GetId(), start: record.GetStart(), end: record.GetEnd(), size: record.GetSize(), url: record.GetUrl(), dataset: dataset,
+		format: record.GetFormat(), rootSource: record.GetRootSource(), object: record.GetObjectState(), phase: Phase(record.GetPhase()),
+		schemaHash: record.GetSchemaHash(), needsSchemaCheck: record.GetNeedsSchemaCheck(),
+		visibleFrom: record.GetVisibleFrom(), replacedAt: record.GetReplacedAt(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
+	}}
 	digest, root := record.GetSha256(), record.GetRoot()
-	if len(digest) != len(version.SHA256) || len(root) != 0 && len(root) != len(version.Root) || record.GetPhase() > uint32(Expired) {
-		return nil, Errorf(Invalid, "version %d has a sha256 of %d bytes, a root of %d bytes and phase %d", version.ID, len(digest), len(root), record.GetPhase())
+	if len(digest) != len(version.sha256) || len(root) != 0 && len(root) != len(version.root) || record.GetPhase() > uint32(Expired) {
+		return Version{}, Errorf(Invalid, "version %d has a sha256 of %d bytes, a root of %d bytes and phase %d", version.id, len(digest), len(root), record.GetPhase())
 	}
-	copy(version.SHA256[:], digest)
-	copy(version.Root[:], root)
-	version.Patch, err = parsePatch(record.GetPatch())
+	copy(version.sha256[:], digest)
+	copy(version.root[:], root)
+	version.patch, err = parsePatch(record.GetPatch())
 	return version, err
 }
 
 // updateVersion is the only way to modify a version that the catalog holds, apart from its stamp.
-func (c *Catalog) updateVersion(version *Version, update func()) {
+func (c *Catalog) updateVersion(version Version, update func()) {
 	c.preserveVersion(version)
 	c.observer.OnVersionUpdating(version)
-	c.previousVersion = *version
+	c.previousVersion = *version.versionRow
 	update()
 	c.indexPendingFormat(version)
 	version.indexPendingSchema()
-	c.observer.OnVersionUpdated(version, &c.previousVersion)
+	c.observer.OnVersionUpdated(version, Version{&c.previousVersion})
 }
 
-func (c *Catalog) expireVersion(version *Version) {
-	c.versions.Delete(version.ID)
+func (c *Catalog) expireVersion(version Version) {
+	c.versions.Delete(version.id)
 	c.addUploadReferences(version, -1)
-	c.updateVersion(version, func() { version.Phase, version.Change = Expired, nil })
+	c.updateVersion(version, func() { version.phase, version.change = Expired, Change{} })
 }
 
 func (c *Catalog) applyExpireVersion(id uint64) error {
 	version := c.Version(id)
-	if version == nil || version.Phase != Replaced {
+	if version.IsZero() || version.phase != Replaced {
 		return Errorf(Conflict, "version %d is not a replaced version", id)
 	}
 	c.expireVersion(version)
@@ -220,50 +222,50 @@ func (c *Catalog) applyExpireVersion(id uint64) error {
 
 func (c *Catalog) applySetRoot(effect *pb.SetRoot) error {
 	version, root := c.Version(effect.GetVersion()), effect.GetRoot()
-	if version == nil || len(root) != len(version.Root) || cmp.Or(version.Format, effect.GetFormat()) == formatUnknown {
+	if version.IsZero() || len(root) != len(version.root) || cmp.Or(version.format, effect.GetFormat()) == formatUnknown {
 		return Errorf(Conflict, "version %d does not exist, or its root or format is missing", effect.GetVersion())
 	}
-	expectedFormat := version.Dataset.GetExpectedFormat()
-	isMismatch := version.Format == formatUnknown && expectedFormat != formatUnknown && effect.GetFormat() != expectedFormat
-	if version.Phase == Visible && !version.HasRoot() {
-		version.Dataset.ChunksWithoutRoot--
+	expectedFormat := version.dataset.GetExpectedFormat()
+	isMismatch := version.format == formatUnknown && expectedFormat != formatUnknown && effect.GetFormat() != expectedFormat
+	if version.phase == Visible && !version.HasRoot() {
+		version.dataset.chunksWithoutRoot--
 	}
 	c.updateVersion(version, func() {
 		// An effect that only sets the format repeats the root, which nobody has then hashed.
-		if !slices.Equal(root, version.Root[:]) {
-			version.Root, version.RootSource = [len(version.Root)]byte(root), pb.RootSource_ROOT_SOURCE_ORIGIN
+		if !slices.Equal(root, version.root[:]) {
+			version.root, version.rootSource = [len(version.root)]byte(root), pb.RootSource_ROOT_SOURCE_ORIGIN
 		}
-		version.Format = cmp.Or(version.Format, effect.GetFormat())
+		version.format = cmp.Or(version.format, effect.GetFormat())
 	})
-	if version.Phase == Visible && version.Dataset.Format == formatUnknown && version.Format != formatOpaque {
-		c.setDatasetFormat(version.Dataset, version.Format)
+	if version.phase == Visible && version.dataset.format == formatUnknown && version.format != formatOpaque {
+		c.setDatasetFormat(version.dataset, version.format)
 	}
 	if isMismatch && version.isUndecided() {
-		return c.applyFailChange(version.Change.ID, version.describeFormatMismatch(expectedFormat))
+		return c.applyFailChange(version.change.id, version.describeFormatMismatch(expectedFormat))
 	}
 	return nil
 }
 
 func (c *Catalog) applySetObjectState(effect *pb.SetObjectState) error {
 	version, state := c.Version(effect.GetVersion()), effect.GetState()
-	if version == nil || !version.IsLive() || version.Object == state || awaitsCheck(state) && !version.isUndecided() {
+	if version.IsZero() || !version.IsLive() || version.object == state || awaitsCheck(state) && !version.isUndecided() {
 		return Errorf(Conflict, "version %d cannot enter the state %s", effect.GetVersion(), state)
 	}
-	c.updateVersion(version, func() { version.Object = state })
+	c.updateVersion(version, func() { version.object = state })
 	if state == ObjectWrong && version.isUndecided() {
-		return c.applyFailChange(version.Change.ID,
-			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.Start, version.End, version.URL))
+		return c.applyFailChange(version.change.id,
+			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.start, version.end, version.url))
 	}
 	return nil
 }
 
 // NewUnknownVersion returns an expired version of which only a worker's report is known.
-func NewUnknownVersion(id uint64, size int64) *Version {
-	return &Version{ID: id, Size: size, Phase: Expired}
+func NewUnknownVersion(id uint64, size int64) Version {
+	return Version{&versionRow{id: id, size: size, phase: Expired}}
 }
 
 // SHA256Bytes returns the hash as a slice that must not be modified.
-func (v *Version) SHA256Bytes() []byte { return v.SHA256[:] }
+func (v Version) SHA256Bytes() []byte { return v.sha256[:] }
 
 // RootBytes returns the root as a slice that must not be modified.
-func (v *Version) RootBytes() []byte { return v.Root[:] }
+func (v Version) RootBytes() []byte { return v.root[:] }

@@ -92,7 +92,7 @@ func Run(ctx context.Context, current *placement.State, request Request) (*Resul
 		return nil, err
 	}
 	for version := range current.Versions() {
-		if version.Phase == catalog.Visible && version.CountEligible(placement.Listed) == 0 {
+		if version.Phase() == catalog.Visible && version.CountEligible(placement.Listed) == 0 {
 			result.UnavailableChunks++
 		}
 	}
@@ -108,32 +108,32 @@ func Run(ctx context.Context, current *placement.State, request Request) (*Resul
 	return result, nil
 }
 
-func isRemaining(worker *placement.Worker) bool { return worker.IsEligible() && !worker.Draining }
+func isRemaining(worker placement.Worker) bool { return worker.IsEligible() && !worker.IsDraining() }
 
-func getFill(worker *placement.Worker) float64 {
-	return float64(worker.Usage.UsedBytes) / float64(worker.Spec.GetCapacity())
+func getFill(worker placement.Worker) float64 {
+	return float64(worker.Usage().UsedBytes) / float64(worker.Spec().GetCapacity())
 }
 
 func summarizeFinalState(current *placement.State, result *Result) {
 	var usedBytes, capacity int64
 	for worker := range current.Workers() {
 		if isRemaining(worker) {
-			usedBytes, capacity = usedBytes+worker.Usage.UsedBytes, capacity+worker.Spec.GetCapacity()
+			usedBytes, capacity = usedBytes+worker.Usage().UsedBytes, capacity+worker.Spec().GetCapacity()
 			result.FinalMaxFill = max(result.FinalMaxFill, getFill(worker))
 		}
 	}
 	result.FinalMeanFill = float64(usedBytes) / float64(max(capacity, 1))
 
-	isCounted := func(replica *placement.Replica) bool {
-		return replica.State == placement.Listed && isRemaining(replica.Worker)
+	isCounted := func(replica placement.Replica) bool {
+		return replica.State() == placement.Listed && isRemaining(replica.Worker())
 	}
 	for version := range current.Versions() {
-		if version.Phase != catalog.Visible {
+		if version.Phase() != catalog.Visible {
 			continue
 		}
 		replicaCount := 0
-		for index := range version.Replicas {
-			if isCounted(&version.Replicas[index]) {
+		for replica := range version.Replicas() {
+			if isCounted(replica) {
 				replicaCount++
 			}
 		}

@@ -30,7 +30,7 @@ func buildFleet(t testing.TB, operatorCount, workersPerOperator, chunksPerWorker
 }
 
 func fillFleet(t testing.TB, fixture *placementtest.Fixture, operatorCount, workersPerOperator, chunksPerWorker int) *placementtest.Fixture {
-	workers := make([]*placement.Worker, operatorCount*workersPerOperator)
+	workers := make([]placement.Worker, operatorCount*workersPerOperator)
 	for index := range workers {
 		workers[index] = fixture.Connect(fixture.Register(fmt.Sprint("w", index), fmt.Sprint("o", index%operatorCount), int64(chunksPerWorker*chunkSize*4/3)))
 	}
@@ -44,11 +44,11 @@ func fillFleet(t testing.TB, fixture *placementtest.Fixture, operatorCount, work
 
 	// Each round is a permutation of the workers, so all get the same number of replicas.
 	random := rand.New(rand.NewPCG(1, 2))
-	var holders []*placement.Worker
+	var holders []placement.Worker
 	for range chunksPerWorker {
 		operators, rows := random.Perm(operatorCount), random.Perm(workersPerOperator)
-		for len(holders) > 0 && slices.ContainsFunc(holders[len(holders)-2:], func(last *placement.Worker) bool {
-			return last.Operator == workers[operators[0]].Operator || last.Operator == workers[operators[1]].Operator
+		for len(holders) > 0 && slices.ContainsFunc(holders[len(holders)-2:], func(last placement.Worker) bool {
+			return last.Operator() == workers[operators[0]].Operator() || last.Operator() == workers[operators[1]].Operator()
 		}) && len(holders)%3 != 0 {
 			operators = random.Perm(operatorCount)
 		}
@@ -61,7 +61,7 @@ func fillFleet(t testing.TB, fixture *placementtest.Fixture, operatorCount, work
 	for _, kind := range []pb.OperationKind{placement.OpAssign, placement.OpRecordComplete} {
 		operations := make([]*pb.Operation, len(holders))
 		for index, worker := range holders {
-			operations[index] = fixture.NewOperation(kind, change.Adds[index/3], worker)
+			operations[index] = fixture.NewOperation(kind, change.Adds()[index/3], worker)
 		}
 		fixture.RunCycle(operations...)
 	}
@@ -166,7 +166,7 @@ func TestSettingsLimitTheMoves(t *testing.T) {
 func TestPendingChangesAreIncludedAndExtraReplicasAreKept(t *testing.T) {
 	fixture := buildFleet(t, 6, 2, 30)
 	hotVersion := fixture.Version(1)
-	fixture.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: hotVersion.ID, Amount: 2})
+	fixture.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: hotVersion.ID(), Amount: 2})
 	fixture.Put(fixture.NewChunk(5, 6, chunkSize))
 	fixture.Put(fixture.NewChunk(-2, -1, 1000*chunkSize))
 	result := runForecast(t, fixture, forecast.Request{})
@@ -185,7 +185,7 @@ func TestChunkThatIsATinyShareOfTheDisksSettles(t *testing.T) {
 func TestRandomFleetsSettle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fixture := placementtest.New(t, nil)
-		var workers []*placement.Worker
+		var workers []placement.Worker
 		for _, capacity := range rapid.SliceOfN(rapid.SampledFrom([]int64{1e6, 3e6, 200e9}), 4, 8).Draw(t, "capacities") {
 			workers = append(workers, fixture.AddWorkers(1, capacity)...)
 		}
@@ -193,7 +193,7 @@ func TestRandomFleetsSettle(t *testing.T) {
 			fixture.AddVisible(int64(index), int64(index+1), size, rapid.Permutation(workers).Draw(t, "holders")[:3]...)
 		}
 		result, err := forecast.Run(t.Context(), fixture.State, forecast.Request{
-			AddedWorkerCount: rapid.IntRange(0, 3).Draw(t, "added"), RemovedOperators: []string{workers[0].Operator}, IsAbrupt: rapid.Bool().Draw(t, "abrupt"),
+			AddedWorkerCount: rapid.IntRange(0, 3).Draw(t, "added"), RemovedOperators: []string{workers[0].Operator()}, IsAbrupt: rapid.Bool().Draw(t, "abrupt"),
 		})
 		require.NoError(t, err)
 		require.True(t, result.FloorsMet)
@@ -246,9 +246,9 @@ func TestNewSiteGetsEveryChunkFromPeers(t *testing.T) {
 	fixture := buildFleet(t, 12, 1, 30)
 	for index, worker := range slices.Collect(fixture.Workers()) {
 		spec := &pb.WorkerSpec{
-			Address: "host:1", Capacity: worker.Spec.GetCapacity(), DownloadBudget: 100, UploadLimit: 100, FeatureLevel: 1, Site: []string{"east", "west"}[index%2],
+			Address: "host:1", Capacity: worker.Spec().GetCapacity(), DownloadBudget: 100, UploadLimit: 100, FeatureLevel: 1, Site: []string{"east", "west"}[index%2],
 		}
-		registration := &pb.Registration{Name: worker.Name, Operator: worker.Operator, Session: worker.Session + 100, Spec: spec}
+		registration := &pb.Registration{Name: worker.Name(), Operator: worker.Operator(), Session: worker.Session() + 100, Spec: spec}
 		fixture.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})
 		fixture.Connect(worker)
 	}
@@ -273,7 +273,7 @@ func TestForecastWithinTheRetentionOfALargeVersion(t *testing.T) {
 			operation.Reason = pb.Reason_REASON_UNAVAILABLE
 			fixture.RunCycle(operation)
 		}
-		operators := []string{workers[0].Operator, workers[1].Operator, workers[2].Operator}
+		operators := []string{workers[0].Operator(), workers[1].Operator(), workers[2].Operator()}
 		result := runForecast(t, fixture, forecast.Request{RemovedOperators: operators, IsAbrupt: true})
 		assert.Equal(t, expectedBytes, result.BytesToMove)
 	}

@@ -39,7 +39,7 @@ func applySettings(current *placement.State, values map[string]string) error {
 }
 
 // applyRequest commits the hypothetical change, and returns the workers that it drains.
-func applyRequest(current *placement.State, request Request, result *Result) ([]*placement.Worker, error) {
+func applyRequest(current *placement.State, request Request, result *Result) ([]placement.Worker, error) {
 	if err := applySettings(current, request.Settings); err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func getMedian[Value cmp.Ordered](current *placement.State, getValue func(*pb.Wo
 	var values []Value
 	for worker := range current.Workers() {
 		if worker.IsEligible() {
-			values = append(values, getValue(worker.Spec))
+			values = append(values, getValue(worker.Spec()))
 		}
 	}
 	if len(values) == 0 {
@@ -91,26 +91,26 @@ func buildSpec(current *placement.State, request Request) (*pb.WorkerSpec, error
 	return spec, placement.ValidateWorkerSpec(spec)
 }
 
-func removeWorkers(current *placement.State, request Request, result *Result) (drained []*placement.Worker, err error) {
+func removeWorkers(current *placement.State, request Request, result *Result) (drained []placement.Worker, err error) {
 	var operations []*pb.Operation
 	operators := map[string]bool{}
 	for worker := range current.Workers() {
-		operators[worker.Operator] = true
-		if worker.Liveness == placement.Dead {
+		operators[worker.Operator()] = true
+		if worker.Liveness() == placement.Dead {
 			continue
 		}
-		isRemoved := slices.Contains(request.RemovedOperators, worker.Operator)
+		isRemoved := slices.Contains(request.RemovedOperators, worker.Operator())
 		if isRemoved {
 			result.RemovedWorkers++
 		} else if !worker.IsEligible() {
 			result.DisconnectedWorkers++
 		}
 		if !worker.IsEligible() || isRemoved && request.IsAbrupt {
-			operations = append(operations, &pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID, Liveness: placement.Dead})
+			operations = append(operations, &pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: placement.Dead})
 		} else if isRemoved {
 			drained = append(drained, worker)
-			if !worker.Draining {
-				operations = append(operations, &pb.Operation{Kind: placement.OpDrainWorker, Worker: worker.ID})
+			if !worker.IsDraining() {
+				operations = append(operations, &pb.Operation{Kind: placement.OpDrainWorker, Worker: worker.ID()})
 			}
 		}
 	}
@@ -143,7 +143,7 @@ func addWorkers(current *placement.State, request Request, spec *pb.WorkerSpec) 
 	for _, operation := range registrations {
 		worker := current.WorkerByName(operation.Registration.Name)
 		for _, kind := range []pb.OperationKind{placement.OpRecordProbe, placement.OpReconcileWorker} {
-			connections = append(connections, &pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: worker.Incarnation, Applied: current.Number()})
+			connections = append(connections, &pb.Operation{Kind: kind, Worker: worker.ID(), Incarnation: worker.Incarnation(), Applied: current.Number()})
 		}
 	}
 	return applyOperations(current, connections)

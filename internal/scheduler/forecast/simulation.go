@@ -33,10 +33,10 @@ type simulation struct {
 	collector *planner.Collector
 	result    *Result
 
-	workers map[*placement.Worker]*idealWorker
+	workers map[placement.Worker]*idealWorker
 	// active holds the workers that have a download or a deletion.
 	active  []*idealWorker
-	drained []*placement.Worker
+	drained []placement.Worker
 
 	now, lastDownloadAt time.Duration
 	// reportedAt is when the idle workers last reported.
@@ -51,13 +51,13 @@ type commit struct {
 	appliedAt time.Duration
 }
 
-func newSimulation(current *placement.State, drained []*placement.Worker, result *Result) (*simulation, error) {
+func newSimulation(current *placement.State, drained []placement.Worker, result *Result) (*simulation, error) {
 	if err := lengthenCycle(current); err != nil {
 		return nil, err
 	}
 	s := &simulation{
 		state: current, planner: planner.New(current, 0), collector: planner.NewCollector(current), result: result,
-		workers: map[*placement.Worker]*idealWorker{}, drained: drained, commits: []commit{{current.Number(), 0}},
+		workers: map[placement.Worker]*idealWorker{}, drained: drained, commits: []commit{{current.Number(), 0}},
 	}
 	for record := range current.Workers() {
 		if !record.IsEligible() {
@@ -65,7 +65,7 @@ func newSimulation(current *placement.State, drained []*placement.Worker, result
 		}
 		worker := &idealWorker{record: record}
 		s.workers[record] = worker
-		for _, version := range record.Versions {
+		for version := range record.Versions() {
 			worker.observeEntry(current, version, false)
 		}
 		s.observeWorker(worker)
@@ -76,7 +76,7 @@ func newSimulation(current *placement.State, drained []*placement.Worker, result
 func lengthenCycle(current *placement.State) error {
 	var totalBytes, versionCount int64
 	for version := range current.Versions() {
-		totalBytes, versionCount = totalBytes+version.Size, versionCount+1
+		totalBytes, versionCount = totalBytes+version.Size(), versionCount+1
 	}
 	transferSeconds := float64(totalBytes/max(versionCount, 1)) / max(getMedian(current, (*pb.WorkerSpec).GetDownloadBudget), 1)
 	cycle := max(convertSeconds(transferSeconds/cyclesPerTransfer, time.Hour), current.Settings().Cycle)
@@ -92,7 +92,7 @@ func convertSeconds(seconds float64, limit time.Duration) time.Duration {
 func (s *simulation) getIdleTimeout() time.Duration {
 	var fillSeconds float64
 	for record := range s.workers {
-		fillSeconds = max(fillSeconds, float64(record.Spec.GetCapacity())/record.Spec.GetDownloadBudget())
+		fillSeconds = max(fillSeconds, float64(record.Spec().GetCapacity())/record.Spec().GetDownloadBudget())
 	}
 	values := s.state.Settings()
 	return convertSeconds(3*fillSeconds+8*s.state.Retention().Seconds()+10*values.RepairDelay.Seconds()+100*values.Cycle.Seconds(), maxDuration/2)
@@ -103,9 +103,9 @@ func (s *simulation) getIdleTimeout() time.Duration {
 func getTargetBytes(current *placement.State) (size int64) {
 	for version := range current.Versions() {
 		if version.IsLive() {
-			size += version.Size * int64(version.Floor()+int(version.ExtraReplicas))
+			size += version.Size() * int64(version.Floor()+int(version.ExtraReplicas()))
 		} else if version.CountEligible(placement.Assigned) > 0 {
-			size += version.Size
+			size += version.Size()
 		}
 	}
 	return size
@@ -149,14 +149,14 @@ func (s *simulation) runCycle(interval time.Duration) (hasCommitted bool, err er
 	s.collector.Plan(step)
 	// No gateway reports reads here, which the planner would take for the end of the load.
 	step.Operations = slices.DeleteFunc(step.Operations, func(operation *pb.Operation) bool {
-		return operation.GetKind() == placement.OpSetExtraReplicas && s.state.Version(operation.GetVersion()).Phase == catalog.Visible
+		return operation.GetKind() == placement.OpSetExtraReplicas && s.state.Version(operation.GetVersion()).Phase() == catalog.Visible
 	})
 	if len(step.Operations) > 0 {
 		if err := s.applyStep(step); err != nil {
 			return false, err
 		}
 	}
-	hasReplicas := func(worker *placement.Worker) bool { return len(worker.Versions) > 0 }
+	hasReplicas := func(worker placement.Worker) bool { return worker.VersionCount() > 0 }
 	if len(s.drained) > 0 && s.result.RemovalSeconds == nil && !slices.ContainsFunc(s.drained, hasReplicas) {
 		s.result.RemovalSeconds = new(s.now.Seconds())
 	}
@@ -196,7 +196,7 @@ func (s *simulation) applyStep(step *planner.Step) error {
 		if operation.GetKind() != placement.OpAssign {
 			continue
 		}
-		if replica := s.state.Version(operation.GetVersion()).FindReplica(s.state.Worker(operation.GetWorker())); replica != nil && replica.State == placement.Retired {
+		if replica := s.state.Version(operation.GetVersion()).FindReplica(s.state.Worker(operation.GetWorker())); !replica.IsZero() && replica.State() == placement.Retired {
 			adopted[replicaKey{operation.GetVersion(), operation.GetWorker()}] = true
 		}
 	}
@@ -214,8 +214,8 @@ func (s *simulation) applyStep(step *planner.Step) error {
 		}
 		for _, entry := range delta.Assignment.GetEntries() {
 			// A version is deleted with its last record, which was no download.
-			if version := s.state.Version(entry.GetVersion()); version != nil {
-				worker.observeEntry(s.state, version, adopted[replicaKey{version.ID, delta.Worker.ID}])
+			if version := s.state.Version(entry.GetVersion()); !version.IsZero() {
+				worker.observeEntry(s.state, version, adopted[replicaKey{version.ID(), delta.Worker.ID()}])
 			}
 		}
 		s.observeWorker(worker)

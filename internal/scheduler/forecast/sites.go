@@ -20,7 +20,7 @@ type Site struct {
 func listWorkerSites(current *placement.State) (names []string) {
 	for worker := range current.Workers() {
 		if isRemaining(worker) {
-			names = append(names, worker.Spec.GetSite())
+			names = append(names, worker.Spec().GetSite())
 		}
 	}
 	slices.Sort(names)
@@ -42,22 +42,22 @@ func summarizeSites(current *placement.State) []Site {
 func summarizeSite(current *placement.State, name string) Site {
 	site := Site{Name: name}
 	var usedBytes, capacity, chunkCount int64
-	held := map[*placement.Version]bool{}
+	held := map[placement.Version]bool{}
 	for worker := range current.Workers() {
-		if !isRemaining(worker) || worker.Spec.GetSite() != name {
+		if !isRemaining(worker) || worker.Spec().GetSite() != name {
 			continue
 		}
 		site.Workers++
-		usedBytes += worker.Usage.UsedBytes
-		capacity += worker.Spec.GetCapacity()
-		for _, version := range worker.Versions {
-			if version.FindReplica(worker).State == placement.Listed {
+		usedBytes += worker.Usage().UsedBytes
+		capacity += worker.Spec().GetCapacity()
+		for version := range worker.Versions() {
+			if version.FindReplica(worker).State() == placement.Listed {
 				held[version] = true
 			}
 		}
 	}
 	for dataset := range current.Datasets() {
-		chunkCount += dataset.VisibleChunks
+		chunkCount += dataset.VisibleChunks()
 	}
 	site.FinalFill = float64(usedBytes) / float64(capacity)
 	site.ChunkShare = float64(len(held)) / float64(max(chunkCount, 1))

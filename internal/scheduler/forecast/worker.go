@@ -13,10 +13,10 @@ import (
 // idealWorker downloads one chunk at a time at its full budget, in the order of a
 // real worker, and acknowledges every order in the next cycle.
 type idealWorker struct {
-	record    *placement.Worker
+	record    placement.Worker
 	downloads []download
 	// deletions holds the versions whose record is CANCELLING or DROPPING.
-	deletions []*placement.Version
+	deletions []placement.Version
 	// budgetBytes and uploadBytes are what it may still move, and upload, in the cycle that ends at refilledAt.
 	budgetBytes, uploadBytes float64
 	refilledAt               time.Duration
@@ -24,7 +24,7 @@ type idealWorker struct {
 }
 
 type download struct {
-	version *placement.Version
+	version placement.Version
 	reason  pb.Reason
 	// transferSize is below the version's size for a local build.
 	received, transferSize int64
@@ -34,17 +34,17 @@ type download struct {
 
 // observeEntry follows the worker's record of version. isOnDisk means that the
 // worker had a complete copy before it was assigned.
-func (w *idealWorker) observeEntry(current *placement.State, version *placement.Version, isOnDisk bool) {
+func (w *idealWorker) observeEntry(current *placement.State, version placement.Version, isOnDisk bool) {
 	replica := version.FindReplica(w.record)
 	index := slices.IndexFunc(w.downloads, func(entry download) bool { return entry.version == version })
 	switch {
-	case replica != nil && replica.State == placement.Assigned:
+	case !replica.IsZero() && replica.State() == placement.Assigned:
 		if index < 0 {
 			index = len(w.downloads)
 			w.downloads = append(w.downloads, download{version: version, transferSize: w.getTransferSize(current, version)})
 		}
 		entry := &w.downloads[index]
-		entry.reason, entry.sourceID = replica.Reason, replica.Source
+		entry.reason, entry.sourceID = replica.Reason(), replica.Source()
 		if isOnDisk {
 			entry.received = entry.transferSize
 		}
@@ -52,7 +52,7 @@ func (w *idealWorker) observeEntry(current *placement.State, version *placement.
 			return nodeprotocol.ComparePriority(a.reason, b.reason)
 		})
 		return
-	case replica != nil && (replica.State == placement.Cancelling || replica.State == placement.Dropping):
+	case !replica.IsZero() && (replica.State() == placement.Cancelling || replica.State() == placement.Dropping):
 		w.deletions = append(w.deletions, version)
 	}
 	if index >= 0 {
@@ -60,13 +60,13 @@ func (w *idealWorker) observeEntry(current *placement.State, version *placement.
 	}
 }
 
-func (w *idealWorker) getTransferSize(current *placement.State, version *placement.Version) int64 {
+func (w *idealWorker) getTransferSize(current *placement.State, version placement.Version) int64 {
 	for _, source := range current.FindLocalSources(version) {
 		if source.Worker == w.record {
 			return source.TransferSize
 		}
 	}
-	return version.Size
+	return version.Size()
 }
 
 // refillBudget starts the cycle that ends at now. Only a fraction of a byte carries over.
@@ -75,8 +75,8 @@ func (w *idealWorker) refillBudget(now, interval time.Duration) {
 		return
 	}
 	w.refilledAt = now
-	w.budgetBytes = math.Mod(w.budgetBytes, 1) + w.record.Spec.GetDownloadBudget()*interval.Seconds()
-	w.uploadBytes = math.Mod(w.uploadBytes, 1) + w.record.Spec.GetUploadLimit()*interval.Seconds()
+	w.budgetBytes = math.Mod(w.budgetBytes, 1) + w.record.Spec().GetDownloadBudget()*interval.Seconds()
+	w.uploadBytes = math.Mod(w.uploadBytes, 1) + w.record.Spec().GetUploadLimit()*interval.Seconds()
 }
 
 // transferBytes spends the worker's budget of one interval, and that of its sources.
@@ -102,18 +102,18 @@ func (s *simulation) transferBytes(worker *idealWorker, interval time.Duration) 
 
 // buildReport returns the worker's report, and appends the transitions that a leader derives from it.
 func (w *idealWorker) buildReport(number uint64, operations *[]*pb.Operation) *pb.WorkerReport {
-	addOperation := func(kind pb.OperationKind, version *placement.Version) {
-		*operations = append(*operations, &pb.Operation{Kind: kind, Version: version.ID, Worker: w.record.ID, Incarnation: w.record.Incarnation, Applied: number})
+	addOperation := func(kind pb.OperationKind, version placement.Version) {
+		*operations = append(*operations, &pb.Operation{Kind: kind, Version: version.ID(), Worker: w.record.ID(), Incarnation: w.record.Incarnation(), Applied: number})
 	}
 	for _, version := range w.deletions {
 		addOperation(placement.OpRecordAbsent, version)
 	}
 	w.deletions = w.deletions[:0]
-	report := &pb.WorkerReport{Session: w.record.Session, Applied: number}
+	report := &pb.WorkerReport{Session: w.record.Session(), Applied: number}
 	for _, entry := range w.downloads {
 		if entry.received > 0 {
-			written := float64(entry.version.Size) * float64(entry.received) / float64(entry.transferSize)
-			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: entry.version.ID, Received: int64(written)})
+			written := float64(entry.version.Size()) * float64(entry.received) / float64(entry.transferSize)
+			report.Progress = append(report.Progress, &pb.DownloadProgress{Version: entry.version.ID(), Received: int64(written)})
 		}
 		if entry.received == entry.transferSize {
 			addOperation(placement.OpRecordComplete, entry.version)

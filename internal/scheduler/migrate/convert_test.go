@@ -169,10 +169,10 @@ func TestChainBecomesOneChangeWhoseIDsShareItsOutcome(t *testing.T) {
 
 	require.Equal(t, 2, state.PendingChangeCount())
 	merged := state.PendingChange(6)
-	assert.Equal(t, []*placement.Version{state.Version(6), state.Version(3)}, merged.Adds)
-	assert.Equal(t, []*placement.Version{state.Version(1)}, merged.Removes)
-	assert.Equal(t, placement.Retired, state.Version(2).Replicas[0].State)
-	assert.Equal(t, placement.Assigned, state.Version(3).Replicas[0].State)
+	assert.Equal(t, []placement.Version{state.Version(6), state.Version(3)}, merged.Adds())
+	assert.Equal(t, []placement.Version{state.Version(1)}, merged.Removes())
+	assert.Equal(t, placement.Retired, state.Version(2).ReplicaAt(0).State())
+	assert.Equal(t, placement.Assigned, state.Version(3).ReplicaAt(0).State())
 	require.NoError(t, state.Apply(2, placement.NewEffectCommand(catalog.NewCancelEffect(2, "admin"))).Effects[0].Err)
 	for _, id := range []uint64{2, 3, 4, 5, 6} {
 		status, err := state.Catalog().GetChange(id)
@@ -224,7 +224,7 @@ func TestUnverifiedRootsAreStillChecked(t *testing.T) {
 		state := convertCopy(t, c.Machine)
 		assert.Equal(t, commandVersion >= 2, state.Version(1).HasRoot())
 		for version := range state.Versions() {
-			assert.Equal(t, catalog.ObjectPresent, version.Object)
+			assert.Equal(t, catalog.ObjectPresent, version.Object())
 			assert.False(t, version.HasTrustedRoot())
 		}
 	}
@@ -248,9 +248,9 @@ func TestAdministrativeStateIsConverted(t *testing.T) {
 
 	converted := state.Catalog()
 	assert.Equal(t, "key", state.Version(1).GetKeyField())
-	assert.Equal(t, "block", converted.Dataset("events").KeyField)
+	assert.Equal(t, "block", converted.Dataset("events").KeyField())
 	assertConflict(t, state, false, formatAddition(0, 10, 1), 0)
-	assert.True(t, converted.IsRevoked("stolen") && converted.IsDrained("worker") && state.Worker(1).Draining)
+	assert.True(t, converted.IsRevoked("stolen") && converted.IsDrained("worker") && state.Worker(1).IsDraining())
 	assert.InDelta(t, 10e6, converted.Settings().OriginBudget, 0)
 	assert.True(t, converted.IsOwnUpload("http://origin.test/kept.token") && converted.IsCollected("http://origin.test/collected.token"))
 	assert.False(t, converted.IsCollected("http://origin.test/kept.token"))
@@ -277,13 +277,13 @@ func TestRepairIgnoresAKeyFieldThatChangedBeforeTheUpgrade(t *testing.T) {
 	c := newEarlierCluster(t, 2)
 	c.publishRequest(formatAddition(0, 10, 1))
 	c.applyCommand(`delete_dataset {name: "events"}`)
-	assert.Equal(t, format.JSONLines, convertCopy(t, c.Machine).Version(1).Format)
+	assert.Equal(t, format.JSONLines, convertCopy(t, c.Machine).Version(1).Format())
 	c.applyCommand(`create_dataset {name: "events" replicas: 1 key_field: "block"}`)
 	c.publishRequest(formatAddition(0, 10, 2))
 	c.publishRequest(formatAddition(0, 10, 3))
 	state := convertCopy(t, c.Machine)
 
-	assert.Equal(t, format.JSONLines, state.Version(2).Format)
+	assert.Equal(t, format.JSONLines, state.Version(2).Format())
 	order, rows := state.Version(1).ToDownloadOrder(pb.Reason_REASON_REPAIR, state.Number()), "{\"key\":1}\n"
 	validator := format.NewValidator(order.GetChunk(), order.GetKeyField())
 	_, _ = validator.Write([]byte(rows)) // Finish repeats the error.

@@ -100,21 +100,21 @@ func checkConversion(t *testing.T, machine *Machine) {
 			expected[version.ID] = true
 		}
 		other := converted.Version(version.ID)
-		if other == nil && version.Phase == frozen.Pending && len(version.Replicas) == 0 {
+		if other.IsZero() && version.Phase == frozen.Pending && len(version.Replicas) == 0 {
 			continue
 		}
-		require.NotNil(t, other, "version %d", version.ID)
+		require.NotZero(t, other, "version %d", version.ID)
 		require.Equal(t, fmt.Sprint(version.Start, version.End, version.Size, version.URL, version.SHA256, version.Root, version.VisibleFrom, version.ReplacedAt, len(version.Replicas)),
-			fmt.Sprint(other.Start, other.End, other.Size, other.URL, other.SHA256, other.Root, other.VisibleFrom, other.ReplacedAt, len(other.Replicas)))
+			fmt.Sprint(other.Start(), other.End(), other.Size(), other.URL(), other.SHA256(), other.Root(), other.VisibleFrom(), other.ReplacedAt(), other.ReplicaCount()))
 		// TestRepairIgnoresAKeyFieldThatChangedBeforeTheUpgrade covers the replaced versions that become opaque.
-		if version.Phase != frozen.Replaced || other.Format != pb.ChunkFormat_CHUNK_FORMAT_OPAQUE {
-			require.EqualValues(t, version.Format, other.Format)
+		if version.Phase != frozen.Replaced || other.Format() != pb.ChunkFormat_CHUNK_FORMAT_OPAQUE {
+			require.EqualValues(t, version.Format, other.Format())
 		}
 		if version.Phase != frozen.Pending {
-			require.EqualValues(t, version.Phase, other.Phase)
+			require.EqualValues(t, version.Phase, other.Phase())
 		}
 		if other.IsLive() {
-			actual[other.ID] = true
+			actual[other.ID()] = true
 		}
 	}
 	view := machine.BeginCheckpoint()
@@ -138,8 +138,8 @@ func checkConversion(t *testing.T, machine *Machine) {
 		require.Equal(t, expectedState, status.GetState())
 	}
 	for change := range converted.PendingChanges() {
-		for _, version := range change.Removes {
-			delete(actual, version.ID)
+		for _, version := range change.Removes() {
+			delete(actual, version.ID())
 		}
 	}
 	require.Equal(t, expected, actual)

@@ -29,14 +29,14 @@ type Result struct {
 	SettingsChanged bool
 
 	// The entities that were created, changed or removed.
-	Versions []*Version
-	Changes  []*Change
-	Datasets []*Dataset
+	Versions []Version
+	Changes  []Change
+	Datasets []Dataset
 }
 
 // WorkerAssignment is one worker's view of a commit.
 type WorkerAssignment struct {
-	Worker     *Worker
+	Worker     Worker
 	Assignment *pb.Assignment
 	// StatusChanged is also true after a registration and a removal.
 	StatusChanged bool

@@ -38,7 +38,7 @@ func (s *State) raiseArchivedSequence(sequence uint64) {
 	}
 	for _, record := range archived {
 		if definition := record.GetEffect().GetCreateDataset(); definition != nil {
-			if dataset := s.catalog.RoutedDataset(definition.GetName(), s.ArchivedSequence()); dataset != nil && dataset.CreatedSequence == record.GetSequence() {
+			if dataset := s.catalog.RoutedDataset(definition.GetName(), s.ArchivedSequence()); !dataset.IsZero() && dataset.CreatedSequence() == record.GetSequence() {
 				s.touchDataset(dataset)
 			}
 		}

@@ -15,13 +15,13 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func newDecidedChange(t *testing.T) (*placementtest.Fixture, *placement.Change, []*placement.Worker) {
+func newDecidedChange(t *testing.T) (*placementtest.Fixture, placement.Change, []placement.Worker) {
 	f := placementtest.New(t, nil)
 	workers := f.AddWorkers(4, 100)
 	f.AddVisible(0, 10, 10, workers[:3]...)
 	change := f.Put(f.NewChunk(0, 10, 10))
 	f.Start(change)
-	f.Place(change.Adds[0], workers[:3]...)
+	f.Place(change.Adds()[0], workers[:3]...)
 	f.IsArchiveDown = true
 	require.False(t, f.TryPublish(change), "its decision is not archived")
 	require.True(t, change.IsDecided())
@@ -31,11 +31,11 @@ func newDecidedChange(t *testing.T) (*placementtest.Fixture, *placement.Change, 
 
 func TestDecidedChangeEndsOnlyByItsPublicationAtItsFloor(t *testing.T) {
 	f, change, workers := newDecidedChange(t)
-	version := change.Adds[0]
-	assert.False(t, f.TryCycle(&pb.Operation{Kind: placement.OpFailChange, Change: change.ID}))
-	require.Error(t, f.RunEffect(catalog.NewCancelEffect(change.ID, "admin")).Err)
+	version := change.Adds()[0]
+	assert.False(t, f.TryCycle(&pb.Operation{Kind: placement.OpFailChange, Change: change.ID()}))
+	require.Error(t, f.RunEffect(catalog.NewCancelEffect(change.ID(), "admin")).Err)
 	f.SetLiveness(workers[0], placement.Dead)
-	require.Error(t, f.RunEffect(catalog.NewPublishEffect(change.ID)).Err)
+	require.Error(t, f.RunEffect(catalog.NewPublishEffect(change.ID())).Err)
 	assert.False(t, f.TryPublish(change), "it has lost a replica")
 	f.Place(version, workers[3])
 	assert.True(t, f.TryPublish(change))
@@ -46,19 +46,19 @@ func TestRecoveryPublishesDecisionsAndRestartsEveryRetention(t *testing.T) {
 	for _, source := range []string{"disk", "archive"} {
 		t.Run(source, func(t *testing.T) {
 			f, decided, workers := newDecidedChange(t)
-			replacedID, addedID, pendingID := decided.Removes[0].ID, decided.Adds[0].ID, f.Put(f.NewChunk(10, 20, 10)).ID
+			replacedID, addedID, pendingID := decided.Removes()[0].ID(), decided.Adds()[0].ID(), f.Put(f.NewChunk(10, 20, 10)).ID()
 			if source == "archive" {
 				f.State = placement.NewFromCatalog(copyCatalog(t, f.State))
 			}
 			require.Error(t, f.BeginRecovery(0, 0))
 			require.NoError(t, f.BeginRecovery(2, 0))
 			reloadCheckpoint(f)
-			assert.Equal(t, catalog.Visible, f.Version(addedID).Phase)
-			assert.NotNil(t, f.PendingChange(pendingID))
+			assert.Equal(t, catalog.Visible, f.Version(addedID).Phase())
+			assert.NotZero(t, f.PendingChange(pendingID))
 			assert.Zero(t, f.Totals().UsedBytes)
-			assert.EqualValues(t, 2, nodeprotocol.GetEpoch(f.Put(f.NewChunk(20, 30, 1)).Adds[0].ID))
+			assert.EqualValues(t, 2, nodeprotocol.GetEpoch(f.Put(f.NewChunk(20, 30, 1)).Adds()[0].ID()))
 
-			worker, replaced := f.Register(workers[0].Name, workers[0].Operator, 100), f.Version(replacedID)
+			worker, replaced := f.Register(workers[0].Name(), workers[0].Operator(), 100), f.Version(replacedID)
 			f.RunCycle(f.NewOperation(placement.OpRecordUnknown, replaced, worker))
 			f.Connect(worker)
 			f.AdvanceWatermark()

@@ -22,16 +22,16 @@ type Checkpoint struct {
 	sequence uint64
 	header   *pb.CheckpointHeader
 	workers  []*pb.WorkerRecord
-	versions *btree.Map[uint64, *Version]
+	versions *btree.Map[uint64, Version]
 	// preserved holds the original of each version that has changed since.
-	preserved  map[*Version]versionCopy
+	preserved  map[Version]versionCopy
 	unarchived []*pb.CatalogRecord
 	staged     []*pb.StagedEffect
 }
 
 // versionCopy needs no lock: of the catalog's version, it reads only the ID, unless that is expired and so immutable.
 type versionCopy struct {
-	Version
+	versionRow
 	isExpired bool
 }
 
@@ -44,7 +44,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring,
 			Gateways: s.gateways, SilentGateways: s.silentGateways, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},
-		versions: s.versions.ordered.Copy(), preserved: map[*Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),
+		versions: s.versions.ordered.Copy(), preserved: map[Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),
 	}
 	if s.routedSettings != s.Settings() {
 		checkpoint.header.RoutedSettings = s.routedSettings.ToProto()
@@ -53,8 +53,8 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		checkpoint.workers = append(checkpoint.workers, worker.toRecord())
 	}
 	for change := range s.PendingChanges() {
-		if change.Started {
-			checkpoint.header.StartedChanges = append(checkpoint.header.StartedChanges, change.ID)
+		if change.started {
+			checkpoint.header.StartedChanges = append(checkpoint.header.StartedChanges, change.ID())
 		}
 	}
 	s.checkpoints = append(s.checkpoints, checkpoint)
@@ -101,10 +101,10 @@ func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CheckpointRecord] {
 	}
 }
 
-func (c *Checkpoint) preserveVersion(version *Version) {
+func (c *Checkpoint) preserveVersion(version Version) {
 	if _, isPreserved := c.preserved[version]; !isPreserved {
-		original := versionCopy{*version, version.Phase == catalog.Expired}
-		original.Replicas = slices.Clone(version.Replicas)
+		original := versionCopy{*version.versionRow, version.Phase() == catalog.Expired}
+		original.replicas = slices.Clone(version.replicas)
 		c.preserved[version] = original
 	}
 }
@@ -113,7 +113,7 @@ func (c *Checkpoint) preserveVersion(version *Version) {
 // an allocation under the lock would have to assist the garbage collector, and so delay Apply.
 type versionBatch struct {
 	versions []versionCopy
-	replicas []Replica
+	replicas []replicaRow
 }
 
 // readVersions replaces the batch by the next versions with IDs from first on.
@@ -121,13 +121,13 @@ func (c *Checkpoint) readVersions(lock sync.Locker, first uint64, batch *version
 	batch.versions, batch.replicas = batch.versions[:0], batch.replicas[:0]
 	lock.Lock()
 	defer lock.Unlock()
-	c.versions.Ascend(first, func(_ uint64, version *Version) bool {
+	c.versions.Ascend(first, func(_ uint64, version Version) bool {
 		copied, isPreserved := c.preserved[version]
 		if !isPreserved {
-			copied = versionCopy{*version, version.Phase == catalog.Expired}
+			copied = versionCopy{*version.versionRow, version.Phase() == catalog.Expired}
 			offset := len(batch.replicas)
-			batch.replicas = append(batch.replicas, version.Replicas...)
-			copied.Replicas = batch.replicas[offset:]
+			batch.replicas = append(batch.replicas, version.replicas...)
+			copied.replicas = batch.replicas[offset:]
 		}
 		batch.versions = append(batch.versions, copied)
 		return len(batch.versions) < encodeBatchSize
@@ -139,7 +139,7 @@ func (c *Checkpoint) emitPlacements(lock sync.Locker, emit func(*pb.CheckpointRe
 	var batch versionBatch
 	contents := &pb.PlacementRecord{}
 	record := &pb.CheckpointRecord{Record: &pb.CheckpointRecord_Placement{Placement: contents}}
-	for c.readVersions(lock, 0, &batch); len(batch.versions) > 0; c.readVersions(lock, batch.versions[len(batch.versions)-1].ID+1, &batch) {
+	for c.readVersions(lock, 0, &batch); len(batch.versions) > 0; c.readVersions(lock, batch.versions[len(batch.versions)-1].ID()+1, &batch) {
 		for i := range batch.versions {
 			if batch.versions[i].fillRecord(contents); !emit(record) {
 				return
@@ -151,33 +151,33 @@ func (c *Checkpoint) emitPlacements(lock sync.Locker, emit func(*pb.CheckpointRe
 // fillRecord reuses the record's replicas.
 func (v *versionCopy) fillRecord(record *pb.PlacementRecord) {
 	*record = pb.PlacementRecord{
-		Version: v.ID, ExtraReplicas: uint32(v.ExtraReplicas), SchedulerChecksObject: v.hasSchedulerCheck,
-		Replicas: slices.Grow(record.Replicas[:0], len(v.Replicas))[:len(v.Replicas)],
+		Version: v.ID(), ExtraReplicas: uint32(v.extraReplicas), SchedulerChecksObject: v.hasSchedulerCheck,
+		Replicas: slices.Grow(record.Replicas[:0], len(v.replicas))[:len(v.replicas)],
 	}
 	switch {
 	case !v.isExpired:
-	case v.Dataset == nil:
-		record.Expired = &pb.CatalogVersion{Size: v.Size}
+	case v.Dataset().IsZero():
+		record.Expired = &pb.CatalogVersion{Size: v.Size()}
 	default:
-		record.Expired = catalog.EncodeVersion(v.Version.Version)
+		record.Expired = catalog.EncodeVersion(v.catalogVersion)
 	}
-	for i, replica := range v.Replicas {
+	for i, replica := range v.replicas {
 		if record.Replicas[i] == nil {
 			record.Replicas[i] = &pb.ReplicaRecord{}
 		}
 		*record.Replicas[i] = pb.ReplicaRecord{
-			Worker: replica.Worker.ID, State: replica.State, Reason: replica.Reason, Since: replica.Since, SourceWorker: replica.Source,
+			Worker: replica.worker.id, State: replica.state, Reason: replica.reason, Since: replica.since, SourceWorker: replica.source,
 			SizeDifference: replica.sizeDifference,
 		}
 	}
 }
 
-func (w *Worker) toRecord() *pb.WorkerRecord {
+func (w Worker) toRecord() *pb.WorkerRecord {
 	return &pb.WorkerRecord{
-		Id: w.ID, Incarnation: w.Incarnation, Status: w.ToStatus(), LastRemoval: w.LastRemoval,
-		SuspectSince: w.suspectSince, SuspectNanoseconds: int64(w.SuspectDuration),
-		QuarantineCount: w.QuarantineCount, QuarantineChangedAtNanoseconds: int64(w.QuarantineChangedAt),
-		DrainStartedAtNanoseconds: int64(w.DrainStartedAt),
-		Registration:              &pb.Registration{Name: w.Name, Operator: w.Operator, Session: w.Session, Spec: w.Spec},
+		Id: w.id, Incarnation: w.incarnation, Status: w.ToStatus(), LastRemoval: w.lastRemoval,
+		SuspectSince: w.suspectSince, SuspectNanoseconds: int64(w.suspectDuration),
+		QuarantineCount: w.quarantineCount, QuarantineChangedAtNanoseconds: int64(w.quarantineChangedAt),
+		DrainStartedAtNanoseconds: int64(w.drainStartedAt),
+		Registration:              &pb.Registration{Name: w.name, Operator: w.operator, Session: w.session, Spec: w.spec},
 	}
 }

@@ -70,16 +70,16 @@ func (s *State) applyOperation(operation *pb.Operation, expiredNumber uint64) bo
 	switch {
 	case operation.GetChange() != 0:
 		change := s.PendingChange(operation.GetChange())
-		return change != nil && s.applyChangeOperation(operation, change)
+		return !change.IsZero() && s.applyChangeOperation(operation, change)
 	case operation.GetWorker() == 0 && operation.GetVersion() == 0:
 		return s.applyClusterOperation(operation, expiredNumber)
 	case operation.GetWorker() == 0:
 		version := s.Version(operation.GetVersion())
-		return version != nil && s.applyVersionOperation(operation, version, expiredNumber)
+		return !version.IsZero() && s.applyVersionOperation(operation, version, expiredNumber)
 	}
 	worker := s.Worker(operation.GetWorker())
 	switch {
-	case worker == nil:
+	case worker.IsZero():
 		return false
 	case operation.GetKind() == OpListInventory:
 		return s.listInventory(operation, worker)
@@ -89,7 +89,7 @@ func (s *State) applyOperation(operation *pb.Operation, expiredNumber uint64) bo
 		return s.recordUnknownCopy(operation, worker)
 	}
 	version := s.Version(operation.GetVersion())
-	return version != nil && s.applyReplicaOperation(operation, version, worker, expiredNumber)
+	return !version.IsZero() && s.applyReplicaOperation(operation, version, worker, expiredNumber)
 }
 
 func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uint64) bool {
@@ -106,17 +106,17 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 	return true
 }
 
-func (s *State) applyVersionOperation(operation *pb.Operation, version *Version, expiredNumber uint64) bool {
+func (s *State) applyVersionOperation(operation *pb.Operation, version Version, expiredNumber uint64) bool {
 	switch kind, amount := operation.GetKind(), operation.GetAmount(); {
-	case kind == OpExpireVersion && version.Phase == catalog.Replaced && version.ReplacedAt <= expiredNumber && !s.IsFormerHistoryRetained(expiredNumber):
-		return s.tryEffect(catalog.NewExpireEffect(version.ID))
+	case kind == OpExpireVersion && version.Phase() == catalog.Replaced && version.ReplacedAt() <= expiredNumber && !s.IsFormerHistoryRetained(expiredNumber):
+		return s.tryEffect(catalog.NewExpireEffect(version.ID()))
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:
 		s.touchVersion(version)
-		version.ExtraReplicas = uint16(amount)
+		version.extraReplicas = uint16(amount)
 	case kind == OpAcceptSchema:
 		return s.tryEffect(&pb.CatalogEffect{Effect: &pb.CatalogEffect_AcceptSchema{AcceptSchema: operation.GetSchema()}})
 	case kind == OpSetRoot:
-		return s.tryEffect(catalog.NewRootEffect(version.ID, operation.GetRoot(), operation.GetFormat()))
+		return s.tryEffect(catalog.NewRootEffect(version.ID(), operation.GetRoot(), operation.GetFormat()))
 	case kind == OpSetObjectState:
 		return s.setObjectState(version, operation.GetObjectState())
 	default:
@@ -125,49 +125,49 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version *Version,
 	return true
 }
 
-func (s *State) applyWorkerOperation(operation *pb.Operation, worker *Worker) bool {
-	isCurrent := operation.GetIncarnation() == worker.Incarnation
+func (s *State) applyWorkerOperation(operation *pb.Operation, worker Worker) bool {
+	isCurrent := operation.GetIncarnation() == worker.incarnation
 	switch kind := operation.GetKind(); {
 	case kind == OpSetLiveness:
 		return s.setLiveness(worker, operation.GetLiveness())
-	case kind == OpDrainWorker && !worker.Draining:
+	case kind == OpDrainWorker && !worker.draining:
 		s.setDraining(worker, true, true)
-	case kind == OpUndrainWorker && worker.DrainIsVoluntary:
+	case kind == OpUndrainWorker && worker.drainIsVoluntary:
 		s.setDraining(worker, false, false)
 	case kind == OpRemoveWorker:
 		return s.removeWorker(worker)
-	case kind == OpSetQuarantine && operation.GetMessage() != worker.QuarantineReason:
+	case kind == OpSetQuarantine && operation.GetMessage() != worker.quarantineReason:
 		s.touchStatus(worker)
-		worker.QuarantineReason, worker.QuarantineCount, worker.QuarantineChangedAt = operation.GetMessage(), uint32(operation.GetAmount()), s.elapsed
+		worker.quarantineReason, worker.quarantineCount, worker.quarantineChangedAt = operation.GetMessage(), uint32(operation.GetAmount()), s.elapsed
 	case kind == OpRecordProbe && isCurrent:
 		s.touchStatus(worker)
-		worker.Reachable, worker.ProbeError = operation.GetMessage() == "", operation.GetMessage()
-	case kind == OpReconcileWorker && isCurrent && worker.Liveness != Dead && operation.GetApplied() >= worker.LastRemoval:
+		worker.reachable, worker.probeError = operation.GetMessage() == "", operation.GetMessage()
+	case kind == OpReconcileWorker && isCurrent && worker.liveness != Dead && operation.GetApplied() >= worker.lastRemoval:
 		s.touchStatus(worker)
-		worker.Reconciled = true
+		worker.reconciled = true
 	default:
 		return false
 	}
 	return true
 }
 
-func (s *State) applyChangeOperation(operation *pb.Operation, change *Change) bool {
+func (s *State) applyChangeOperation(operation *pb.Operation, change Change) bool {
 	switch kind := operation.GetKind(); {
-	case kind == OpStartChange && !change.Started:
+	case kind == OpStartChange && !change.started:
 		s.touchChange(change)
-		change.Started = true
-	case kind == OpSuspendChange && change.Started:
+		change.started = true
+	case kind == OpSuspendChange && change.started:
 		s.touchChange(change)
-		change.Started = false
-		for _, version := range change.Adds {
+		change.started = false
+		for _, version := range change.adds {
 			s.releaseReplicas(version)
 		}
 	case kind == OpDecideChange && s.hasFloors(change):
-		return s.tryEffect(catalog.NewDecideEffect(change.ID))
-	case kind == OpPublishChange && s.catalog.CanPublish(change.Change, s.ArchivedSequence()) && s.hasFloors(change):
-		return s.tryEffect(catalog.NewPublishEffect(change.ID))
+		return s.tryEffect(catalog.NewDecideEffect(change.ID()))
+	case kind == OpPublishChange && s.catalog.CanPublish(change.catalogChange, s.ArchivedSequence()) && s.hasFloors(change):
+		return s.tryEffect(catalog.NewPublishEffect(change.ID()))
 	case kind == OpFailChange:
-		return s.tryEffect(catalog.NewFailEffect(change.ID, operation.GetMessage()))
+		return s.tryEffect(catalog.NewFailEffect(change.ID(), operation.GetMessage()))
 	default:
 		return false
 	}

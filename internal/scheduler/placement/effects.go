@@ -57,37 +57,37 @@ type catalogObserver struct {
 	*State
 }
 
-func (s catalogObserver) OnVersionAdded(stored *catalog.Version) {
+func (s catalogObserver) OnVersionAdded(stored catalog.Version) {
 	s.transaction.addedVersions = append(s.transaction.addedVersions, s.addVersion(stored))
 }
 
-func (s catalogObserver) OnVersionUpdating(stored *catalog.Version) {
-	s.touchVersion(s.Version(stored.ID))
+func (s catalogObserver) OnVersionUpdating(stored catalog.Version) {
+	s.touchVersion(s.Version(stored.ID()))
 }
 
-func (s catalogObserver) OnVersionUpdated(stored, previous *catalog.Version) {
-	version := s.Version(stored.ID)
+func (s catalogObserver) OnVersionUpdated(stored, previous catalog.Version) {
+	version := s.Version(stored.ID())
 	if previous.HasOtherRoot(version.RootBytes()) {
-		s.transaction.result.FalseRootVersions = append(s.transaction.result.FalseRootVersions, version.ID)
+		s.transaction.result.FalseRootVersions = append(s.transaction.result.FalseRootVersions, version.ID())
 	}
-	if version.Root != previous.Root || version.Format != previous.Format {
+	if version.Root() != previous.Root() || version.Format() != previous.Format() {
 		// The routing entry and the download orders describe the version.
 		s.transaction.numbered = true
-		for _, replica := range version.Replicas {
-			s.touchEntry(version, replica.Worker)
+		for _, replica := range version.replicas {
+			s.touchEntry(version, replica.worker)
 		}
 	}
-	if version.Phase != previous.Phase {
-		s.enterPhase(version, previous.Phase)
+	if version.Phase() != previous.Phase() {
+		s.enterPhase(version, previous.Phase())
 	}
 }
 
-func (s catalogObserver) OnChangeUpdated(stored *catalog.Change) {
-	change := s.PendingChange(stored.ID)
+func (s catalogObserver) OnChangeUpdated(stored catalog.Change) {
+	change := s.PendingChange(stored.ID())
 	switch {
-	case change == nil && !stored.IsPending():
+	case change.IsZero() && !stored.IsPending():
 		return
-	case change == nil:
+	case change.IsZero():
 		change = s.linkChange(stored)
 	case stored.IsPending():
 		s.indexDecision(change)
@@ -97,7 +97,7 @@ func (s catalogObserver) OnChangeUpdated(stored *catalog.Change) {
 	s.touchChange(change)
 }
 
-func (s catalogObserver) OnDatasetUpdated(dataset *catalog.Dataset) { s.touchDataset(dataset) }
+func (s catalogObserver) OnDatasetUpdated(dataset catalog.Dataset) { s.touchDataset(dataset) }
 
 func (s catalogObserver) OnSettingsUpdated() {
 	s.updateRoutedSettings()
@@ -107,7 +107,7 @@ func (s catalogObserver) OnSettingsUpdated() {
 func (s catalogObserver) OnNodeRevoked(name string) {
 	s.forgetSilentGateways(name)
 	s.touchSettings()
-	if worker := s.workersByName[name]; worker != nil {
+	if worker := s.workersByName[name]; !worker.IsZero() {
 		s.setLiveness(worker, Dead)
 	}
 }

@@ -41,7 +41,7 @@ func (s *State) addElapsedTime(interval time.Duration, since uint64) {
 	s.commitTimes = s.commitTimes[max(s.countExpiredCommitTimes()-1, 0):]
 	for worker := range s.suspects {
 		if worker.suspectSince <= since {
-			worker.SuspectDuration += interval
+			worker.suspectDuration += interval
 		}
 	}
 }

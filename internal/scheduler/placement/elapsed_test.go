@@ -22,12 +22,12 @@ func TestOnlyLaterIntervalsCountAndSurviveARestart(t *testing.T) {
 	f.SetLiveness(f.Worker(1), placement.Suspect)
 	commitInterval(f, f.Retention(), before)
 	assert.Equal(t, before, f.GetExpiredNumber())
-	assert.Zero(t, f.Worker(1).SuspectDuration)
+	assert.Zero(t, f.Worker(1).SuspectDuration())
 
 	commitInterval(f, f.Retention()-time.Second, f.Number())
 	reloadCheckpoint(f)
 	assert.Equal(t, before, f.GetExpiredNumber())
 	commitInterval(f, time.Second, f.Number())
 	assert.Equal(t, f.Number(), f.GetExpiredNumber())
-	assert.Equal(t, f.Retention(), f.Worker(1).SuspectDuration)
+	assert.Equal(t, f.Retention(), f.Worker(1).SuspectDuration())
 }

@@ -39,5 +39,5 @@ func copyCatalog(t require.TestingT, current *placement.State) *catalog.Catalog 
 func deleteDataset(f *placementtest.Fixture) bool {
 	outcome := f.RunEffect(&pb.CatalogEffect{Effect: &pb.CatalogEffect_DeleteDataset{DeleteDataset: &pb.DeleteDataset{Name: placementtest.DatasetName}}})
 	change := f.PendingChange(outcome.Change.GetId())
-	return change != nil && f.TryPublish(change)
+	return !change.IsZero() && f.TryPublish(change)
 }

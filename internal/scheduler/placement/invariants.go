@@ -20,7 +20,7 @@ type contentKey struct {
 	size   int64
 }
 
-func (v *Version) getContentKey() contentKey { return contentKey{v.SHA256, v.Size} }
+func (v Version) getContentKey() contentKey { return contentKey{v.SHA256(), v.Size()} }
 
 func (s *State) checkWorkers() error {
 	var totals Usage
@@ -28,22 +28,22 @@ func (s *State) checkWorkers() error {
 		var usage Usage
 		var checksum uint64
 		isCharged := map[contentKey]bool{}
-		for index, version := range worker.Versions {
+		for index, version := range worker.versions {
 			replica := version.FindReplica(worker)
-			if replica == nil || int(replica.index) != index || s.Version(version.ID) != version {
-				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.Name, version.ID)
+			if replica.IsZero() || int(replica.index) != index || s.Version(version.ID()) != version {
+				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.name, version.ID())
 			}
-			if version.Dataset == nil || !isCharged[version.getContentKey()] {
-				isCharged[version.getContentKey()] = isCharged[version.getContentKey()] || version.Dataset != nil
+			if version.Dataset().IsZero() || !isCharged[version.getContentKey()] {
+				isCharged[version.getContentKey()] = isCharged[version.getContentKey()] || !version.Dataset().IsZero()
 				usage.UsedBytes += version.getCopyCharge(replica)
 				totals.UsedBytes += version.getCopyCharge(replica)
 			}
 			usage.addRecord(version, replica, +1)
 			totals.addRecord(version, replica, +1)
-			checksum += version.hashEntry(replica.State)
+			checksum += version.hashEntry(replica.state)
 		}
-		if usage != worker.Usage || checksum != worker.checksum || s.workersByName[worker.Name] != worker {
-			return fmt.Errorf("worker %s has usage %v and checksum %x, expected %v and %x", worker.Name, worker.Usage, worker.checksum, usage, checksum)
+		if usage != worker.usage || checksum != worker.checksum || s.workersByName[worker.name] != worker {
+			return fmt.Errorf("worker %s has usage %v and checksum %x, expected %v and %x", worker.name, worker.usage, worker.checksum, usage, checksum)
 		}
 	}
 	if totals != s.totals {
@@ -54,20 +54,20 @@ func (s *State) checkWorkers() error {
 
 func (s *State) checkVersions() error {
 	for version := range s.Versions() {
-		_, isRetained := s.replaced.Get(version.ID)
+		_, isRetained := s.replaced.Get(version.ID())
 		switch {
-		case (version.Phase == catalog.Pending) != (version.Change != nil), version.Change != nil && !version.Change.IsPending():
-			return fmt.Errorf("%s version %d has a wrong change", version.Phase, version.ID)
-		case (version.Phase != catalog.Expired) != (s.catalog.Version(version.ID) == version.Version):
-			return fmt.Errorf("%s version %d differs from the catalog's", version.Phase, version.ID)
-		case version.Phase == catalog.Expired && len(version.Replicas) == 0, (version.Phase == catalog.Replaced) != isRetained:
-			return fmt.Errorf("%s version %d is in a wrong index", version.Phase, version.ID)
+		case (version.Phase() == catalog.Pending) != (!version.change.IsZero()), !version.change.IsZero() && !version.change.IsPending():
+			return fmt.Errorf("%s version %d has a wrong change", version.Phase(), version.ID())
+		case (version.Phase() != catalog.Expired) != (s.catalog.Version(version.ID()) == version.catalogVersion):
+			return fmt.Errorf("%s version %d differs from the catalog's", version.Phase(), version.ID())
+		case version.Phase() == catalog.Expired && len(version.replicas) == 0, (version.Phase() == catalog.Replaced) != isRetained:
+			return fmt.Errorf("%s version %d is in a wrong index", version.Phase(), version.ID())
 		}
-		for _, replica := range version.Replicas {
-			isActive := replica.State == Assigned || replica.State == Confirmed || replica.State == Listed
-			isStarted := version.Phase == catalog.Visible || (version.Phase == catalog.Pending && version.Change.Started) || (version.Phase == catalog.Replaced && replica.State == Assigned)
-			if (isActive && !isStarted) || (replica.State == Listed && version.Phase != catalog.Visible) || s.Worker(replica.Worker.ID) != replica.Worker {
-				return fmt.Errorf("%s version %d has a %s replica on worker %s", version.Phase, version.ID, replica.State, replica.Worker.Name)
+		for _, replica := range version.replicas {
+			isActive := replica.state == Assigned || replica.state == Confirmed || replica.state == Listed
+			isStarted := version.Phase() == catalog.Visible || (version.Phase() == catalog.Pending && version.change.started) || (version.Phase() == catalog.Replaced && replica.state == Assigned)
+			if (isActive && !isStarted) || (replica.state == Listed && version.Phase() != catalog.Visible) || s.Worker(replica.worker.id) != replica.worker {
+				return fmt.Errorf("%s version %d has a %s replica on worker %s", version.Phase(), version.ID(), replica.state, replica.worker.name)
 			}
 		}
 	}
@@ -75,7 +75,7 @@ func (s *State) checkVersions() error {
 }
 
 func (s *State) checkIrregular() error {
-	expected := slices.DeleteFunc(s.versions.ordered.Values(), func(version *Version) bool { return !version.isIrregular() })
+	expected := slices.DeleteFunc(s.versions.ordered.Values(), func(version Version) bool { return !version.isIrregular() })
 	if !slices.Equal(s.irregular.Values(), expected) {
 		return fmt.Errorf("the index of irregular versions has %d entries, which are not the expected %d", s.irregular.Len(), len(expected))
 	}
@@ -85,16 +85,16 @@ func (s *State) checkIrregular() error {
 func (s *State) checkChanges() error {
 	formerCount := 0
 	for stored := range s.catalog.PendingChanges() {
-		change := s.PendingChange(stored.ID)
-		_, isDecided := s.decidedChanges.Get(stored.ID)
-		if change == nil || isDecided != stored.IsDecided() ||
-			!slices.Equal(change.Adds, s.getVersions(stored.Adds)) || !slices.Equal(change.Removes, s.getVersions(stored.Removes)) {
-			return fmt.Errorf("change %d differs from the catalog's", stored.ID)
+		change := s.PendingChange(stored.ID())
+		_, isDecided := s.decidedChanges.Get(stored.ID())
+		if change.IsZero() || isDecided != stored.IsDecided() ||
+			!slices.Equal(change.adds, s.getVersions(stored.Adds())) || !slices.Equal(change.removes, s.getVersions(stored.Removes())) {
+			return fmt.Errorf("change %d differs from the catalog's", stored.ID())
 		}
-		formerCount += len(change.Removes)
+		formerCount += len(change.removes)
 	}
 	for version := range s.Versions() {
-		if !version.IsLive() && version.Dataset != nil {
+		if !version.IsLive() && !version.Dataset().IsZero() {
 			formerCount++
 		}
 	}

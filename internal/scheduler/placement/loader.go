@@ -21,7 +21,7 @@ func NewFromCatalog(stored *catalog.Catalog) *State {
 func (s *State) loadCatalog(stored *catalog.Catalog) {
 	*s = State{
 		catalog: stored, number: stored.LastNumber(), routedSettings: stored.Settings(),
-		suspects: map[*Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(), workersByName: map[string]*Worker{},
+		suspects: map[Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(), workersByName: map[string]Worker{},
 	}
 	stored.SetObserver(catalogObserver{State: s})
 	for version := range stored.Versions() {
@@ -84,10 +84,10 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.elapsed, s.commitTimes = time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	for _, id := range header.GetStartedChanges() {
 		change := s.PendingChange(id)
-		if change == nil {
+		if change.IsZero() {
 			return fmt.Errorf("the started change %d is not pending", id)
 		}
-		change.Started = true
+		change.started = true
 	}
 	if header.GetRoutedSettings() != nil {
 		s.routedSettings, err = settings.FromProto(header.GetRoutedSettings())
@@ -97,37 +97,37 @@ func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 
 func (s *State) loadPlacement(record *pb.PlacementRecord) error {
 	version := s.Version(record.GetVersion())
-	if (version == nil) == (record.GetExpired() == nil) {
+	if (version.IsZero()) == (record.GetExpired() == nil) {
 		return fmt.Errorf("version %d must be either in the catalog or expired", record.GetVersion())
 	}
-	if version == nil {
+	if version.IsZero() {
 		expired, err := s.decodeExpiredVersion(record.GetVersion(), record.GetExpired())
 		if err != nil {
 			return err
 		}
 		version = s.addVersion(expired)
 	}
-	version.ExtraReplicas, version.hasSchedulerCheck = uint16(record.GetExtraReplicas()), record.GetSchedulerChecksObject()
+	version.extraReplicas, version.hasSchedulerCheck = uint16(record.GetExtraReplicas()), record.GetSchedulerChecksObject()
 	for _, replica := range record.GetReplicas() {
 		worker := s.Worker(replica.GetWorker())
-		if worker == nil || replica.GetState() <= Gone || replica.GetState() > Dropping {
-			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID, replica.GetWorker())
+		if worker.IsZero() || replica.GetState() <= Gone || replica.GetState() > Dropping {
+			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID(), replica.GetWorker())
 		}
-		s.addRecord(version, Replica{
-			Worker: worker, State: replica.GetState(), Reason: replica.GetReason(), Since: replica.GetSince(), Source: replica.GetSourceWorker(),
+		s.addRecord(version, replicaRow{
+			worker: worker, state: replica.GetState(), reason: replica.GetReason(), since: replica.GetSince(), source: replica.GetSourceWorker(),
 			sizeDifference: replica.GetSizeDifference(),
 		})
 	}
 	return nil
 }
 
-func (s *State) decodeExpiredVersion(id uint64, record *pb.CatalogVersion) (*catalog.Version, error) {
+func (s *State) decodeExpiredVersion(id uint64, record *pb.CatalogVersion) (catalog.Version, error) {
 	if record.GetDataset() == 0 {
 		return catalog.NewUnknownVersion(id, record.GetSize()), nil
 	}
 	dataset := s.catalog.DatasetByID(record.GetDataset())
-	if dataset == nil {
-		return nil, fmt.Errorf("version %d has the unknown dataset %d", id, record.GetDataset())
+	if dataset.IsZero() {
+		return catalog.Version{}, fmt.Errorf("version %d has the unknown dataset %d", id, record.GetDataset())
 	}
 	record.Id, record.Phase = id, uint32(catalog.Expired)
 	return catalog.DecodeVersion(record, dataset)
@@ -135,19 +135,19 @@ func (s *State) decodeExpiredVersion(id uint64, record *pb.CatalogVersion) (*cat
 
 func (s *State) loadWorker(record *pb.WorkerRecord) error {
 	registration, status := record.GetRegistration(), record.GetStatus()
-	worker := &Worker{
-		ID: record.GetId(), Name: registration.GetName(), Operator: registration.GetOperator(), Spec: registration.GetSpec(),
-		Session: registration.GetSession(), Incarnation: record.GetIncarnation(), LastRemoval: record.GetLastRemoval(),
-		Liveness: status.GetLiveness(), Reconciled: status.GetReconciled(), Reachable: status.GetReachable(),
-		Draining: status.GetDraining(), DrainIsVoluntary: status.GetDrainIsVoluntary(), ProbeError: status.GetProbeError(),
-		QuarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), SuspectDuration: time.Duration(record.GetSuspectNanoseconds()),
-		QuarantineCount: record.GetQuarantineCount(), QuarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),
-		DrainStartedAt: time.Duration(record.GetDrainStartedAtNanoseconds()),
-	}
-	if worker.Liveness == Suspect {
+	worker := Worker{&workerRow{
+		id: record.GetId(), name: registration.GetName(), operator: registration.GetOperator(), spec: registration.GetSpec(),
+		session: registration.GetSession(), incarnation: record.GetIncarnation(), lastRemoval: record.GetLastRemoval(),
+		liveness: status.GetLiveness(), reconciled: status.GetReconciled(), reachable: status.GetReachable(),
+		draining: status.GetDraining(), drainIsVoluntary: status.GetDrainIsVoluntary(), probeError: status.GetProbeError(),
+		quarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), suspectDuration: time.Duration(record.GetSuspectNanoseconds()),
+		quarantineCount: record.GetQuarantineCount(), quarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),
+		drainStartedAt: time.Duration(record.GetDrainStartedAtNanoseconds()),
+	}}
+	if worker.liveness == Suspect {
 		s.suspects[worker] = true
 	}
-	s.workers.Set(worker.ID, worker)
-	s.workersByName[worker.Name] = worker
-	return ValidateWorkerSpec(worker.Spec)
+	s.workers.Set(worker.id, worker)
+	s.workersByName[worker.name] = worker
+	return ValidateWorkerSpec(worker.spec)
 }

@@ -23,7 +23,7 @@ type formerIndex struct{ entries *btree.BTreeG[formerEntry] }
 type formerEntry struct {
 	digest  [sha256.Size]byte
 	id      uint64
-	version *Version
+	version Version
 }
 
 func newFormerIndex() formerIndex {
@@ -33,17 +33,17 @@ func newFormerIndex() formerIndex {
 	return formerIndex{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
 }
 
-func (f formerIndex) addVersion(version *Version) {
-	f.entries.Set(formerEntry{version.SHA256, version.ID, version})
+func (f formerIndex) addVersion(version Version) {
+	f.entries.Set(formerEntry{version.SHA256(), version.ID(), version})
 }
 
-func (f formerIndex) removeVersion(version *Version) {
-	f.entries.Delete(formerEntry{digest: version.SHA256, id: version.ID})
+func (f formerIndex) removeVersion(version Version) {
+	f.entries.Delete(formerEntry{digest: version.SHA256(), id: version.ID()})
 }
 
 // listFormerVersions returns the newest former versions that have this hash.
-func (s *State) listFormerVersions(digest [sha256.Size]byte) []*Version {
-	var versions []*Version
+func (s *State) listFormerVersions(digest [sha256.Size]byte) []Version {
+	var versions []Version
 	s.former.entries.Descend(formerEntry{digest: digest, id: math.MaxUint64}, func(entry formerEntry) bool {
 		if entry.digest != digest {
 			return false
@@ -56,11 +56,11 @@ func (s *State) listFormerVersions(digest [sha256.Size]byte) []*Version {
 
 // iterateHolders yields the workers with a complete copy of a former version that has
 // this hash. A copy that is being dropped does not count.
-func (s *State) iterateHolders(digest [sha256.Size]byte) iter.Seq[*Worker] {
-	return func(yield func(*Worker) bool) {
+func (s *State) iterateHolders(digest [sha256.Size]byte) iter.Seq[Worker] {
+	return func(yield func(Worker) bool) {
 		for _, version := range s.listFormerVersions(digest) {
-			for _, replica := range version.Replicas {
-				if replica.isComplete() && !yield(replica.Worker) {
+			for _, replica := range version.replicas {
+				if (Replica{&replica}).isComplete() && !yield(replica.worker) {
 					return
 				}
 			}
@@ -70,35 +70,35 @@ func (s *State) iterateHolders(digest [sha256.Size]byte) iter.Seq[*Worker] {
 
 // LocalSource is a worker that needs less than the whole object to get a version.
 type LocalSource struct {
-	Worker *Worker
+	Worker Worker
 	// TransferSize is zero if it holds the same bytes, and otherwise the size of the patch.
 	TransferSize int64
 }
 
 // FindLocalSources returns each worker that can build version from its own copies,
 // whatever the worker's condition. The order is the same on every scheduler.
-func (s *State) FindLocalSources(version *Version) []LocalSource {
+func (s *State) FindLocalSources(version Version) []LocalSource {
 	var sources []LocalSource
-	addSource := func(worker *Worker, size int64) {
+	addSource := func(worker Worker, size int64) {
 		if !slices.ContainsFunc(sources, func(source LocalSource) bool { return source.Worker == worker }) {
 			sources = append(sources, LocalSource{worker, size})
 		}
 	}
 	if !s.needsObjectRead(version) {
-		for worker := range s.iterateHolders(version.SHA256) {
+		for worker := range s.iterateHolders(version.SHA256()) {
 			addSource(worker, 0)
 		}
 	}
-	if version.Patch == nil || version.Patch.Size >= version.Size {
+	if version.Patch() == nil || version.Patch().Size >= version.Size() {
 		return sources
 	}
-	holders := slices.Collect(s.iterateHolders(version.Patch.Bases[0]))
-	for _, base := range version.Patch.Bases[1:] {
+	holders := slices.Collect(s.iterateHolders(version.Patch().Bases[0]))
+	for _, base := range version.Patch().Bases[1:] {
 		others := slices.Collect(s.iterateHolders(base))
-		holders = slices.DeleteFunc(holders, func(worker *Worker) bool { return !slices.Contains(others, worker) })
+		holders = slices.DeleteFunc(holders, func(worker Worker) bool { return !slices.Contains(others, worker) })
 	}
 	for _, worker := range holders {
-		addSource(worker, version.Patch.Size)
+		addSource(worker, version.Patch().Size)
 	}
 	return sources
 }

@@ -4,15 +4,15 @@ import "github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 
 // IsAdoptionOnly reports whether a migration withholds the change's downloads. It
 // does not for a correction or an upload, whose bytes no worker can have yet.
-func (s *State) IsAdoptionOnly(change *Change) bool {
-	return s.Settings().Migrating && len(change.Removes) == 0 && !change.NewObjects
+func (s *State) IsAdoptionOnly(change Change) bool {
+	return s.Settings().Migrating && len(change.removes) == 0 && !change.HasNewObjects()
 }
 
 // beginFirstMigration starts a migration unless the cluster already serves chunks,
 // so that one volunteer's flag cannot pause a cluster that is in use.
 func (s *State) beginFirstMigration() {
 	for dataset := range s.Datasets() {
-		if dataset.VisibleChunks > 0 {
+		if dataset.VisibleChunks() > 0 {
 			return
 		}
 	}

@@ -32,11 +32,11 @@ func (s *subscriber) apply(t *rapid.T, result *placement.Result) {
 	s.routing, err = s.routing.Advance(result.Delta)
 	require.NoError(t, err)
 	for _, delta := range result.Assignments {
-		if s.entryHashes[delta.Worker.ID] == nil {
-			s.entryHashes[delta.Worker.ID] = map[uint64]uint64{}
+		if s.entryHashes[delta.Worker.ID()] == nil {
+			s.entryHashes[delta.Worker.ID()] = map[uint64]uint64{}
 		}
 		for _, entry := range delta.Assignment.GetEntries() {
-			s.entryHashes[delta.Worker.ID][entry.GetVersion()] = nodeprotocol.HashEntry(entry.GetVersion(), entry.GetState(), entry.GetReplaced())
+			s.entryHashes[delta.Worker.ID()][entry.GetVersion()] = nodeprotocol.HashEntry(entry.GetVersion(), entry.GetState(), entry.GetReplaced())
 		}
 	}
 }
@@ -56,7 +56,7 @@ func (s *subscriber) requireEqual(t *rapid.T, current *placement.State) {
 	}
 	for worker := range current.Workers() {
 		var checksum uint64
-		for _, hash := range s.entryHashes[worker.ID] {
+		for _, hash := range s.entryHashes[worker.ID()] {
 			checksum += hash
 		}
 		require.Equal(t, current.BuildFullAssignment(worker)[0].GetChecksum(), checksum)
@@ -68,12 +68,12 @@ func dumpState(current *placement.State) string {
 	var text bytes.Buffer
 	fmt.Fprintln(&text, current.Number(), current.ArchivedSequence(), current.Watermark(), current.Retention(), current.LastVersion(), *current.Totals())
 	for worker := range current.Workers() {
-		fmt.Fprintln(&text, worker.ID, worker.Name, worker.Incarnation, worker.LastRemoval, worker.ToStatus(), worker.Usage)
+		fmt.Fprintln(&text, worker.ID(), worker.Name(), worker.Incarnation(), worker.LastRemoval(), worker.ToStatus(), worker.Usage())
 	}
 	for version := range current.Versions() {
-		fmt.Fprintln(&text, version.ID, version.Phase, version.ToSpec(), version.VisibleFrom, version.ReplacedAt, version.ExtraReplicas)
-		for _, replica := range version.Replicas {
-			fmt.Fprintln(&text, replica.Worker.ID, replica.State, replica.Since, replica.Reason)
+		fmt.Fprintln(&text, version.ID(), version.Phase(), version.ToSpec(), version.VisibleFrom(), version.ReplacedAt(), version.ExtraReplicas())
+		for replica := range version.Replicas() {
+			fmt.Fprintln(&text, replica.Worker().ID(), replica.State(), replica.Since(), replica.Reason())
 		}
 	}
 	for id := range current.Catalog().RecentChangeIDs(0, false) {
@@ -119,7 +119,7 @@ func TestArbitraryCommands(t *testing.T) {
 		workers := f.AddWorkers(3, 1000)
 		checkpoint := f.BeginCheckpoint()
 		log = nil
-		drawChange := func(t *rapid.T) *placement.Change {
+		drawChange := func(t *rapid.T) placement.Change {
 			if f.PendingChangeCount() == 0 {
 				t.Skip()
 			}
@@ -131,7 +131,7 @@ func TestArbitraryCommands(t *testing.T) {
 			"complete change": func(t *rapid.T) {
 				change := drawChange(t)
 				f.Start(change)
-				for _, version := range change.Adds {
+				for _, version := range change.Adds() {
 					for _, worker := range workers {
 						f.TryCycle(f.NewOperation(placement.OpAssign, version, worker))
 						f.TryCycle(f.NewOperation(placement.OpRecordComplete, version, worker))
@@ -141,13 +141,13 @@ func TestArbitraryCommands(t *testing.T) {
 			},
 			"change operation": func(t *rapid.T) {
 				kind := rapid.Int32Range(int32(placement.OpStartChange), int32(placement.OpFailChange)).Draw(t, "kind")
-				f.TryCycle(&pb.Operation{Kind: pb.OperationKind(kind), Change: drawChange(t).ID})
+				f.TryCycle(&pb.Operation{Kind: pb.OperationKind(kind), Change: drawChange(t).ID()})
 			},
 			"replica operations": func(t *rapid.T) {
 				var operations []*pb.Operation
 				for range rapid.IntRange(1, 8).Draw(t, "count") {
 					kind := pb.OperationKind(rapid.Int32Range(int32(placement.OpRecordComplete), int32(placement.OpSetExtraReplicas)).Draw(t, "kind"))
-					operation := f.NewOperation(kind, nil, rapid.SampledFrom(workers).Draw(t, "worker"))
+					operation := f.NewOperation(kind, placement.Version{}, rapid.SampledFrom(workers).Draw(t, "worker"))
 					operation.Version, operation.Amount = rapid.Uint64Range(1, f.LastVersion()+1).Draw(t, "version"), 1
 					operations = append(operations, operation)
 					if kind >= placement.OpExpireVersion {
@@ -176,7 +176,7 @@ func TestArbitraryCommands(t *testing.T) {
 			"worker event": func(t *rapid.T) {
 				switch worker := rapid.SampledFrom(workers).Draw(t, "worker"); rapid.IntRange(0, 3).Draw(t, "event") {
 				case 0:
-					f.Register(worker.Name, worker.Operator, 1000)
+					f.Register(worker.Name(), worker.Operator(), 1000)
 				case 1:
 					f.SetLiveness(worker, placement.Dead)
 				default:
@@ -184,7 +184,7 @@ func TestArbitraryCommands(t *testing.T) {
 				}
 			},
 			"archive outage": func(*rapid.T) { f.IsArchiveDown = !f.IsArchiveDown },
-			"cancel":         func(t *rapid.T) { f.RunEffect(catalog.NewCancelEffect(drawChange(t).ID, "admin")) },
+			"cancel":         func(t *rapid.T) { f.RunEffect(catalog.NewCancelEffect(drawChange(t).ID(), "admin")) },
 			"pass time": func(*rapid.T) {
 				f.ExpiredNumber = f.Number()
 				f.AdvanceWatermark()

@@ -42,14 +42,14 @@ func (s *State) IsRestoring() bool { return s.restoring }
 
 // listInventory needs no eligible worker, because the lost history may have listed any of these copies.
 // The planner retires the surplus after the recovery.
-func (s *State) listInventory(operation *pb.Operation, worker *Worker) bool {
-	if !s.restoring || worker.Liveness == Dead || operation.GetIncarnation() != worker.Incarnation || operation.GetApplied() < worker.LastRemoval {
+func (s *State) listInventory(operation *pb.Operation, worker Worker) bool {
+	if !s.restoring || worker.liveness == Dead || operation.GetIncarnation() != worker.incarnation || operation.GetApplied() < worker.lastRemoval {
 		return false
 	}
 	for _, id := range operation.GetVersions() {
-		if version := s.Version(id); version != nil && version.Phase == catalog.Visible && version.FindReplica(worker) == nil {
+		if version := s.Version(id); !version.IsZero() && version.Phase() == catalog.Visible && version.FindReplica(worker).IsZero() {
 			s.touchEntry(version, worker)
-			s.addRecord(version, Replica{Worker: worker, State: Listed, Since: s.transaction.number})
+			s.addRecord(version, replicaRow{worker: worker, state: Listed, since: s.transaction.number})
 		}
 	}
 	return true

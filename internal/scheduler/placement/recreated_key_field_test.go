@@ -19,11 +19,11 @@ func recreateWithKeyField(f *placementtest.Fixture, keyField string) {
 func TestRepairOfADeletedDatasetIgnoresTheNewKeyField(t *testing.T) {
 	f := placementtest.New(t, nil)
 	workers, expected := f.AddWorkers(3, 1000), map[uint64]string{}
-	expected[f.AddVisible(0, 10, 1, workers...).ID] = "key"
+	expected[f.AddVisible(0, 10, 1, workers...).ID()] = "key"
 	for _, keyField := range []string{"other", "other", "third", "key"} {
 		recreateWithKeyField(f, "unused")
 		recreateWithKeyField(f, keyField)
-		expected[f.AddVisible(0, 10, 1, workers...).ID] = keyField
+		expected[f.AddVisible(0, 10, 1, workers...).ID()] = keyField
 	}
 	reloaded, restored := copyState(t, f.BeginCheckpoint()), placement.NewFromCatalog(copyCatalog(t, f.State))
 	for name, current := range map[string]*placement.State{"live": f.State, "checkpoint": reloaded, "backup": restored} {

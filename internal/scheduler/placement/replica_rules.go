@@ -7,20 +7,20 @@ import (
 
 // This file holds the transitions of a replica and their preconditions.
 
-func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version, worker *Worker, expiredNumber uint64) bool {
+func (s *State) applyReplicaOperation(operation *pb.Operation, version Version, worker Worker, expiredNumber uint64) bool {
 	replica := version.FindReplica(worker)
 	if operation.GetKind() == OpAssign {
 		return s.assignReplica(version, worker, replica, operation.GetReason(), operation.GetSourceWorker())
 	}
-	if replica == nil {
+	if replica.IsZero() {
 		return false
 	}
-	namesIncarnation := operation.GetIncarnation() == worker.Incarnation
+	namesIncarnation := operation.GetIncarnation() == worker.incarnation
 	// A report describes a record only if the worker had seen its current state.
-	isCurrentReport := namesIncarnation && operation.GetApplied() >= replica.Since
+	isCurrentReport := namesIncarnation && operation.GetApplied() >= replica.since
 
 	var next pb.ReplicaState
-	switch kind, current := operation.GetKind(), replica.State; {
+	switch kind, current := operation.GetKind(), replica.state; {
 	case kind == OpRecordComplete && isCurrentReport && current == Assigned && version.IsLive():
 		next = Confirmed
 	case kind == OpRecordComplete && isCurrentReport && (current == Assigned || current == Cancelling):
@@ -29,99 +29,99 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version *Version,
 		next = Gone
 	case kind == OpCancel && current == Assigned:
 		next = Cancelling
-	case kind == OpList && version.Phase == catalog.Visible && worker.IsEligible() && (current == Confirmed || current == Retired):
+	case kind == OpList && version.Phase() == catalog.Visible && worker.IsEligible() && (current == Confirmed || current == Retired):
 		next = Listed
 	case kind == OpRetire && (current == Confirmed || (current == Listed && CanUnlist(version, worker))):
 		next = Retired
 	case kind == OpDrop && namesIncarnation && s.CanDrop(version, replica, expiredNumber):
 		next = Dropping
-	case kind == OpForget && worker.Liveness == Dead && current != Listed:
+	case kind == OpForget && worker.liveness == Dead && current != Listed:
 		// The worker deletes nothing for lack of an entry. If it returns, it
 		// reports the copy, whose retention then starts again.
 		next = Gone
 	default:
 		return false
 	}
-	if operation.GetKind() == OpRecordComplete && worker.Spec.GetAdopts() {
+	if operation.GetKind() == OpRecordComplete && worker.spec.GetAdopts() {
 		s.recordAdoption(version)
 	}
 	s.setReplica(version, worker, next)
 	return true
 }
 
-func (s *State) assignReplica(version *Version, worker *Worker, replica *Replica, reason pb.Reason, source uint32) bool {
-	isPlaceable := version.Phase == catalog.Visible || (version.Phase == catalog.Pending && version.Change.Started) || version.Phase == catalog.Replaced
+func (s *State) assignReplica(version Version, worker Worker, replica Replica, reason pb.Reason, source uint32) bool {
+	isPlaceable := version.Phase() == catalog.Visible || (version.Phase() == catalog.Pending && version.change.started) || version.Phase() == catalog.Replaced
 	if !isPlaceable || !worker.IsEligible() {
 		return false
 	}
 	switch {
-	case replica == nil && s.hasSpace(worker, version), replica != nil && replica.State == Retired:
+	case replica.IsZero() && s.hasSpace(worker, version), !replica.IsZero() && replica.state == Retired:
 		s.setReplica(version, worker, Assigned)
-	case replica != nil && replica.State == Assigned && (replica.Reason != reason || replica.Source != source):
+	case !replica.IsZero() && replica.state == Assigned && (replica.reason != reason || replica.source != source):
 		s.touchEntry(version, worker)
 	default:
 		return false
 	}
 	replica = version.FindReplica(worker)
-	replica.Reason, replica.Source = reason, source
+	replica.reason, replica.source = reason, source
 	return true
 }
 
 // CanUnlist reports whether the worker's listed replica may be retired.
-func CanUnlist(version *Version, worker *Worker) bool {
+func CanUnlist(version Version, worker Worker) bool {
 	return isSurplus(version, worker) && keepsOperators(version, worker)
 }
 
 // keepsOperators reports whether the eligible listed replicas, without the worker's,
 // span as many operators as before, or enough: the floor. A drain may go down to two,
 // because no further operator may have space.
-func keepsOperators(version *Version, worker *Worker) bool {
-	isServing := func(replica *Replica) bool { return replica.State == Listed && replica.Worker.IsEligible() }
+func keepsOperators(version Version, worker Worker) bool {
+	isServing := func(replica Replica) bool { return replica.state == Listed && replica.worker.IsEligible() }
 	required := min(version.Floor(), version.CountOperators(isServing))
-	if worker.Draining {
+	if worker.draining {
 		required = min(required, 2)
 	}
-	return version.CountOperators(func(replica *Replica) bool { return replica.Worker != worker && isServing(replica) }) >= required
+	return version.CountOperators(func(replica Replica) bool { return replica.worker != worker && isServing(replica) }) >= required
 }
 
 // isSurplus reports whether the floor stays listed without the worker's replica. An
 // eligible replica goes only if the floor stays eligible.
-func isSurplus(version *Version, worker *Worker) bool {
+func isSurplus(version Version, worker Worker) bool {
 	if worker.IsEligible() {
 		return version.CountEligible(Listed) > version.Floor()
 	}
-	return version.count(func(replica *Replica) bool { return replica.State == Listed }) > version.Floor()
+	return version.count(func(replica Replica) bool { return replica.state == Listed }) > version.Floor()
 }
 
 // CanDrop checks the three conditions of a delete order. Commits up to
 // expiredNumber are older than the retention.
-func (s *State) CanDrop(version *Version, replica *Replica, expiredNumber uint64) bool {
+func (s *State) CanDrop(version Version, replica Replica, expiredNumber uint64) bool {
 	// A worker can have more copies outside the catalog than are recorded at once, and so
 	// completes its inventory only after deletions.
-	isInventorySufficient := replica.Worker.Reconciled || version.Dataset == nil
-	isSurplusCopy := replica.State == Retired && (version.Phase != catalog.Visible || version.CountEligible(Listed) >= version.Floor())
+	isInventorySufficient := replica.worker.reconciled || version.Dataset().IsZero()
+	isSurplusCopy := replica.state == Retired && (version.Phase() != catalog.Visible || version.CountEligible(Listed) >= version.Floor())
 	return isSurplusCopy && isInventorySufficient && !s.Settings().AreDeletionsPaused() && !s.IsFormerHistoryRetained(expiredNumber) &&
-		replica.Since <= expiredNumber &&
-		replica.Since <= s.watermark
+		replica.since <= expiredNumber &&
+		replica.since <= s.watermark
 }
 
 // recordUnknownCopy retires a copy that the records lack.
-func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool {
+func (s *State) recordUnknownCopy(operation *pb.Operation, worker Worker) bool {
 	id, size := operation.GetVersion(), operation.GetAmount()
-	if operation.GetIncarnation() != worker.Incarnation || operation.GetApplied() < worker.LastRemoval ||
+	if operation.GetIncarnation() != worker.incarnation || operation.GetApplied() < worker.lastRemoval ||
 		id > s.LastVersion() || size < 0 || size > catalog.MaxChunkSize {
 		return false
 	}
 	version := s.Version(id)
-	if version == nil {
+	if version.IsZero() {
 		version = s.addVersion(catalog.NewUnknownVersion(id, size))
-	} else if version.FindReplica(worker) != nil {
+	} else if !version.FindReplica(worker).IsZero() {
 		return false
 	}
 	s.recordAdoption(version)
-	record := Replica{Worker: worker, State: Retired, Since: s.transaction.number}
-	if version.Dataset == nil {
-		record.sizeDifference = size - version.Size
+	record := replicaRow{worker: worker, state: Retired, since: s.transaction.number}
+	if version.Dataset().IsZero() {
+		record.sizeDifference = size - version.Size()
 	}
 	s.touchEntry(version, worker)
 	s.addRecord(version, record)
@@ -130,12 +130,12 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker *Worker) bool 
 
 // hasFloors checks the visibility rule, at the decision and again at the publication: each
 // addition has its floor of confirmed replicas on eligible workers of distinct operators.
-func (s *State) hasFloors(change *Change) bool {
+func (s *State) hasFloors(change Change) bool {
 	if s.restoring {
 		return false
 	}
-	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed && replica.Worker.IsEligible() }
-	for _, version := range change.Adds {
+	isConfirmed := func(replica Replica) bool { return replica.state == Confirmed && replica.worker.IsEligible() }
+	for _, version := range change.adds {
 		if version.CountOperators(isConfirmed) < version.Floor() {
 			return false
 		}

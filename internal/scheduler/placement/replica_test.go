@@ -18,20 +18,20 @@ func TestCycleIsFencedByTermAndBase(t *testing.T) {
 	f := placementtest.New(t, nil)
 	worker := f.AddWorkers(1, 100)[0]
 	for _, cycle := range []*pb.Cycle{{Term: f.Term - 1, Base: f.Number()}, {Term: f.Term, Base: f.Number() - 1}} {
-		cycle.Operations = []*pb.Operation{f.NewOperation(placement.OpDrainWorker, nil, worker)}
+		cycle.Operations = []*pb.Operation{f.NewOperation(placement.OpDrainWorker, placement.Version{}, worker)}
 		result := f.Run(&pb.Command{Command: &pb.Command_Cycle{Cycle: cycle}})
 		require.ErrorContains(t, result.Err, "fenced")
 		assert.Nil(t, result.Delta)
-		assert.False(t, worker.Draining)
+		assert.False(t, worker.IsDraining())
 	}
 }
 
 func TestPublicationNeedsFloorOnConnectedWorkersOfDistinctOperators(t *testing.T) {
 	f := placementtest.New(t, nil)
 	workers := f.AddWorkers(3, 100)
-	sameOperator := f.Connect(f.Register("twin", workers[0].Operator, 100))
+	sameOperator := f.Connect(f.Register("twin", workers[0].Operator(), 100))
 	change := f.Put(f.NewChunk(0, 10, 10))
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	f.Start(change)
 
 	f.Place(version, workers[0], workers[1], sameOperator)
@@ -42,7 +42,7 @@ func TestPublicationNeedsFloorOnConnectedWorkersOfDistinctOperators(t *testing.T
 	f.SetLiveness(workers[2], placement.Suspect)
 	assert.False(t, f.TryPublish(change), "suspect worker")
 	f.SetLiveness(workers[2], placement.Alive)
-	f.Register(workers[2].Name, workers[2].Operator, 100)
+	f.Register(workers[2].Name(), workers[2].Operator(), 100)
 	assert.False(t, f.TryPublish(change), "restarted worker without an inventory")
 	f.Connect(workers[2])
 	assert.True(t, f.TryPublish(change))
@@ -58,7 +58,7 @@ func TestConfirmationMustNameIncarnationAndAssignment(t *testing.T) {
 	assert.False(t, f.TryCycle(beforeAssignment))
 
 	beforeRestart := f.NewOperation(placement.OpRecordComplete, version, workers[3])
-	f.Connect(f.Register(workers[3].Name, workers[3].Operator, 100))
+	f.Connect(f.Register(workers[3].Name(), workers[3].Operator(), 100))
 	assert.False(t, f.TryCycle(beforeRestart))
 	assert.True(t, f.TryCycle(f.NewOperation(placement.OpRecordComplete, version, workers[3])))
 }
@@ -70,11 +70,11 @@ func TestAssignmentCountsRetiredCopiesAgainstCapacity(t *testing.T) {
 	f.AddVisible(0, 10, 10, workers...)
 	change := f.Put(f.NewChunk(10, 20, 10))
 	f.Start(change)
-	assert.False(t, f.TryCycle(f.NewOperation(placement.OpAssign, change.Adds[0], workers[0])))
+	assert.False(t, f.TryCycle(f.NewOperation(placement.OpAssign, change.Adds()[0], workers[0])))
 }
 
 // newMovedVersion returns a version that has moved from workers[0] to workers[3].
-func newMovedVersion(t *testing.T) (*placementtest.Fixture, *placement.Version, []*placement.Worker) {
+func newMovedVersion(t *testing.T) (*placementtest.Fixture, placement.Version, []placement.Worker) {
 	f := placementtest.New(t, nil)
 	workers := f.AddWorkers(4, 100)
 	version := f.AddVisible(0, 10, 10, workers[:3]...)
@@ -101,7 +101,7 @@ func TestDropNeedsEveryCondition(t *testing.T) {
 			case "switch":
 				f.SetSetting("pause_deletions", "true")
 			case "incarnation":
-				f.Connect(f.Register(workers[0].Name, workers[0].Operator, 100))
+				f.Connect(f.Register(workers[0].Name(), workers[0].Operator(), 100))
 			}
 			assert.Equal(t, missing == "nothing", f.TryCycle(drop))
 		})
@@ -116,9 +116,9 @@ func TestDroppingReplicaIsNotReusedAndARestartWithdrawsTheOrder(t *testing.T) {
 	assert.False(t, f.TryCycle(f.NewOperation(placement.OpAssign, version, workers[0])))
 	assert.False(t, f.TryCycle(f.NewOperation(placement.OpList, version, workers[0])))
 
-	f.Register(workers[0].Name, workers[0].Operator, 100)
+	f.Register(workers[0].Name(), workers[0].Operator(), 100)
 	assert.Equal(t, placement.Retired, placementtest.GetReplicaState(version, workers[0]))
-	assert.Equal(t, f.Number(), version.FindReplica(workers[0]).Since, "the retention starts again")
+	assert.Equal(t, f.Number(), version.FindReplica(workers[0]).Since(), "the retention starts again")
 }
 
 func TestCopyThatFinishesAfterItsCancellationIsRetained(t *testing.T) {
@@ -126,7 +126,7 @@ func TestCopyThatFinishesAfterItsCancellationIsRetained(t *testing.T) {
 	workers := f.AddWorkers(4, 100)
 	version := f.AddVisible(0, 10, 10, workers[:3]...)
 	f.RunCycle(f.NewOperation(placement.OpAssign, version, workers[3]), f.NewOperation(placement.OpCancel, version, workers[3]))
-	assert.EqualValues(t, 10, workers[3].Usage.UsedBytes)
+	assert.EqualValues(t, 10, workers[3].Usage().UsedBytes)
 	f.RunCycle(f.NewOperation(placement.OpRecordComplete, version, workers[3]))
 	assert.Equal(t, placement.Retired, placementtest.GetReplicaState(version, workers[3]))
 }
@@ -157,8 +157,8 @@ func TestLoweredRetentionKeepsItsOldValueForOnePeriod(t *testing.T) {
 func TestEachWorkerIsChargedItsOwnSizeOfAnExpiredVersion(t *testing.T) {
 	f := placementtest.New(t, nil)
 	change := f.Put(f.NewChunk(0, 1, 24))
-	version := change.Adds[0]
-	f.RunCycle(&pb.Operation{Kind: placement.OpFailChange, Change: change.ID})
+	version := change.Adds()[0]
+	f.RunCycle(&pb.Operation{Kind: placement.OpFailChange, Change: change.ID()})
 	workers, sizes := f.AddWorkers(3, 100), []int64{1e9, 24, 0}
 	for i, worker := range workers {
 		operation := f.NewOperation(placement.OpRecordUnknown, version, worker)
@@ -167,7 +167,7 @@ func TestEachWorkerIsChargedItsOwnSizeOfAnExpiredVersion(t *testing.T) {
 	}
 	for range 2 {
 		for i, worker := range workers {
-			assert.Equal(t, sizes[i], f.Worker(worker.ID).Usage.UsedBytes)
+			assert.Equal(t, sizes[i], f.Worker(worker.ID()).Usage().UsedBytes)
 		}
 		reloadCheckpoint(f)
 	}
@@ -179,36 +179,36 @@ func TestDrainOutlastsTheRemovalOfADeadWorker(t *testing.T) {
 		f.MustRunEffect(catalog.NewDrainEffect(name, isDraining))
 	}
 	workers := f.AddWorkers(3, 100)
-	setDraining(workers[0].Name, true)
-	setDraining(workers[1].Name, true)
-	f.RunCycle(f.NewOperation(placement.OpDrainWorker, nil, workers[2]))
+	setDraining(workers[0].Name(), true)
+	setDraining(workers[1].Name(), true)
+	f.RunCycle(f.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[2]))
 	for _, worker := range workers {
 		f.SetLiveness(worker, placement.Dead)
-		f.RunCycle(f.NewOperation(placement.OpRemoveWorker, nil, worker))
+		f.RunCycle(f.NewOperation(placement.OpRemoveWorker, placement.Version{}, worker))
 	}
 	reloadCheckpoint(f)
-	assert.True(t, f.Register(workers[0].Name, "operator", 100).Draining)
-	setDraining(workers[1].Name, false)
-	assert.False(t, f.Register(workers[1].Name, "operator", 100).Draining)
-	assert.False(t, f.Register(workers[2].Name, "operator", 100).Draining, "a worker repeats its own request to leave")
+	assert.True(t, f.Register(workers[0].Name(), "operator", 100).IsDraining())
+	setDraining(workers[1].Name(), false)
+	assert.False(t, f.Register(workers[1].Name(), "operator", 100).IsDraining())
+	assert.False(t, f.Register(workers[2].Name(), "operator", 100).IsDraining(), "a worker repeats its own request to leave")
 }
 
 func TestRetirementKeepsTheOperators(t *testing.T) {
 	f := placementtest.New(t, nil)
 	workers := f.AddWorkers(3, 100)
 	version := f.AddVisible(0, 1, 1, workers...)
-	var siblings []*placement.Worker
+	var siblings []placement.Worker
 	for index := range 2 {
-		sibling := f.Connect(f.Register(fmt.Sprint("sibling-", index), workers[0].Operator, 100))
+		sibling := f.Connect(f.Register(fmt.Sprint("sibling-", index), workers[0].Operator(), 100))
 		f.Place(version, sibling)
 		f.RunCycle(f.NewOperation(placement.OpList, version, sibling))
 		siblings = append(siblings, sibling)
 	}
-	tryRetire := func(worker *placement.Worker) bool {
+	tryRetire := func(worker placement.Worker) bool {
 		return f.TryCycle(f.NewOperation(placement.OpRetire, version, worker))
 	}
 	assert.False(t, tryRetire(workers[1]))
-	f.RunCycle(f.NewOperation(placement.OpDrainWorker, nil, workers[1]), f.NewOperation(placement.OpDrainWorker, nil, workers[2]))
+	f.RunCycle(f.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[1]), f.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[2]))
 	assert.True(t, tryRetire(workers[1]), "a drain may leave two operators")
 	assert.False(t, tryRetire(workers[2]), "nothing may leave one")
 	assert.True(t, tryRetire(siblings[0]))

@@ -1,8 +1,7 @@
 // Package placement is the replicated state machine of the schedulers: the workers, their
 // replicas and the retention, on top of the catalog.
 //
-// It has no I/O and no clock. Apply is deterministic and is the only mutator;
-// callers treat every exported field as read-only. The planner only proposes:
+// It has no I/O and no clock. Apply is deterministic and is the only mutator. The planner only proposes:
 // each safety rule of the protocol is checked here, when the command is applied.
 package placement
 
@@ -39,21 +38,21 @@ type State struct {
 	// See elapsed.go. The elements of commitTimes are never modified.
 	elapsed     time.Duration
 	commitTimes []*pb.CommitTime
-	suspects    map[*Worker]bool
+	suspects    map[Worker]bool
 
-	versions     idMap[uint64, *Version]
-	replaced     btree.Map[uint64, *Version]
-	irregular    btree.Map[uint64, *Version] // see unsettled.go
-	former       formerIndex                 // see local_sources.go
-	contents     contentIndex                // see charge.go
+	versions     idMap[uint64, Version]
+	replaced     btree.Map[uint64, Version]
+	irregular    btree.Map[uint64, Version] // see unsettled.go
+	former       formerIndex                // see local_sources.go
+	contents     contentIndex               // see charge.go
 	historyStart uint64
 
-	pendingChanges btree.Map[uint64, *Change]
-	decidedChanges btree.Map[uint64, *Change]
+	pendingChanges btree.Map[uint64, Change]
+	decidedChanges btree.Map[uint64, Change]
 	staged         btree.Map[uint64, *pb.StagedEffect]
 
-	workers       idMap[uint32, *Worker]
-	workersByName map[string]*Worker
+	workers       idMap[uint32, Worker]
+	workersByName map[string]Worker
 	lastWorker    uint32
 	totals        Usage
 
@@ -104,29 +103,29 @@ func (s *State) SilentGateways() []string { return s.silentGateways }
 // Totals is the usage summed over all workers.
 func (s *State) Totals() *Usage { return &s.totals }
 
-// Dataset returns the named dataset, or nil.
-func (s *State) Dataset(name string) *Dataset { return s.catalog.Dataset(name) }
+// Dataset returns the named dataset, or zero.
+func (s *State) Dataset(name string) Dataset { return s.catalog.Dataset(name) }
 
 // Datasets iterates in name order over those that are not deleted.
-func (s *State) Datasets() iter.Seq[*Dataset] { return s.catalog.Datasets() }
+func (s *State) Datasets() iter.Seq[Dataset] { return s.catalog.Datasets() }
 
-// Version returns the version with this ID, or nil.
-func (s *State) Version(id uint64) *Version {
+// Version returns the version with this ID, or zero.
+func (s *State) Version(id uint64) Version {
 	version, _ := s.versions.Get(id)
 	return version
 }
 
-// Worker returns the worker with this ID, or nil.
-func (s *State) Worker(id uint32) *Worker {
+// Worker returns the worker with this ID, or zero.
+func (s *State) Worker(id uint32) Worker {
 	worker, _ := s.workers.Get(id)
 	return worker
 }
 
-// WorkerByName returns the named worker, or nil.
-func (s *State) WorkerByName(name string) *Worker { return s.workersByName[name] }
+// WorkerByName returns the named worker, or zero.
+func (s *State) WorkerByName(name string) Worker { return s.workersByName[name] }
 
-// PendingChange returns the pending change with this ID, or nil.
-func (s *State) PendingChange(id uint64) *Change {
+// PendingChange returns the pending change with this ID, or zero.
+func (s *State) PendingChange(id uint64) Change {
 	change, _ := s.pendingChanges.Get(id)
 	return change
 }
@@ -135,16 +134,16 @@ func (s *State) PendingChange(id uint64) *Change {
 func (s *State) PendingChangeCount() int { return s.pendingChanges.Len() }
 
 // Versions iterates in ID order.
-func (s *State) Versions() iter.Seq[*Version] { return iterateValues(s.versions.ordered.Scan) }
+func (s *State) Versions() iter.Seq[Version] { return iterateValues(s.versions.ordered.Scan) }
 
 // ReplacedVersions iterates over the retained replaced versions in ID order.
-func (s *State) ReplacedVersions() iter.Seq[*Version] { return iterateValues(s.replaced.Scan) }
+func (s *State) ReplacedVersions() iter.Seq[Version] { return iterateValues(s.replaced.Scan) }
 
 // Workers iterates in ID order.
-func (s *State) Workers() iter.Seq[*Worker] { return iterateValues(s.workers.ordered.Scan) }
+func (s *State) Workers() iter.Seq[Worker] { return iterateValues(s.workers.ordered.Scan) }
 
 // PendingChanges iterates in submission order.
-func (s *State) PendingChanges() iter.Seq[*Change] { return iterateValues(s.pendingChanges.Scan) }
+func (s *State) PendingChanges() iter.Seq[Change] { return iterateValues(s.pendingChanges.Scan) }
 
 func iterateValues[K, V any](scan func(func(K, V) bool)) iter.Seq[V] {
 	return func(yield func(V) bool) {

@@ -17,15 +17,15 @@ type transaction struct {
 	// unixMilliseconds is the command's time, for display only.
 	unixMilliseconds int64
 	result           *Result
-	workers          []*Worker
+	workers          []Worker
 	// addedVersions are those of the current effect.
-	addedVersions []*Version
+	addedVersions []Version
 	// routed holds the routing entry of each of result.Versions before the command.
 	routed []routingDigest
 }
 
 type workerDelta struct {
-	versions      []*Version
+	versions      []Version
 	statusChanged bool
 }
 
@@ -42,7 +42,7 @@ func (s *State) beginTransaction() *Result {
 	return s.transaction.result
 }
 
-func (s *State) touchVersion(version *Version) {
+func (s *State) touchVersion(version Version) {
 	if version.touched {
 		return
 	}
@@ -51,10 +51,10 @@ func (s *State) touchVersion(version *Version) {
 		checkpoint.preserveVersion(version)
 	}
 	s.transaction.result.Versions = append(s.transaction.result.Versions, version)
-	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase, version.listRoutingReplicas(), version.Root, version.Format})
+	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase(), version.listRoutingReplicas(), version.Root(), version.Format()})
 }
 
-func (s *State) touchWorker(worker *Worker) *workerDelta {
+func (s *State) touchWorker(worker Worker) *workerDelta {
 	s.transaction.numbered = true
 	if worker.delta == nil {
 		worker.delta = &workerDelta{}
@@ -63,7 +63,7 @@ func (s *State) touchWorker(worker *Worker) *workerDelta {
 	return worker.delta
 }
 
-func (s *State) touchEntry(version *Version, worker *Worker) {
+func (s *State) touchEntry(version Version, worker Worker) {
 	s.touchVersion(version)
 	delta := s.touchWorker(worker)
 	// A version can still appear twice. Both entries then show the final state.
@@ -72,13 +72,13 @@ func (s *State) touchEntry(version *Version, worker *Worker) {
 	}
 }
 
-func (s *State) touchStatus(worker *Worker) { s.touchWorker(worker).statusChanged = true }
+func (s *State) touchStatus(worker Worker) { s.touchWorker(worker).statusChanged = true }
 
-func (s *State) touchChange(change *Change) {
+func (s *State) touchChange(change Change) {
 	s.transaction.result.Changes = append(s.transaction.result.Changes, change)
 }
 
-func (s *State) touchDataset(dataset *Dataset) {
+func (s *State) touchDataset(dataset Dataset) {
 	s.transaction.numbered = true
 	if result := s.transaction.result; !slices.Contains(result.Datasets, dataset) {
 		result.Datasets = append(result.Datasets, dataset)
@@ -101,7 +101,7 @@ func (s *State) commitTransaction() {
 	s.indexIrregular(slices.Values(result.Versions))
 	for _, version := range result.Versions {
 		version.touched = false
-		if version.Phase == catalog.Expired && len(version.Replicas) == 0 {
+		if version.Phase() == catalog.Expired && len(version.replicas) == 0 {
 			s.removeVersion(version)
 		}
 	}

@@ -11,21 +11,21 @@ import (
 // isIrregular reports whether a version that is not pending differs from a visible
 // one with exactly its floor listed on distinct operators. It ignores the
 // condition of workers, so that a change of liveness updates no index.
-func (v *Version) isIrregular() bool {
-	if v.Phase != catalog.Visible {
-		return v.Phase == catalog.Replaced || v.Phase == catalog.Expired && len(v.Replicas) > 0
+func (v Version) isIrregular() bool {
+	if v.Phase() != catalog.Visible {
+		return v.Phase() == catalog.Replaced || v.Phase() == catalog.Expired && len(v.replicas) > 0
 	}
-	return v.ExtraReplicas > 0 || v.Object != catalog.ObjectVerified || v.NeedsRoot() || len(v.Replicas) != v.Floor() ||
-		v.CountOperators(func(replica *Replica) bool { return replica.State == Listed }) != v.Floor()
+	return v.extraReplicas > 0 || v.Object() != catalog.ObjectVerified || v.NeedsRoot() || len(v.replicas) != v.Floor() ||
+		v.CountOperators(func(replica Replica) bool { return replica.state == Listed }) != v.Floor()
 }
 
 // indexIrregular follows every change to an input of isIrregular.
-func (s *State) indexIrregular(versions iter.Seq[*Version]) {
+func (s *State) indexIrregular(versions iter.Seq[Version]) {
 	for version := range versions {
 		if version.isIrregular() {
-			s.irregular.Set(version.ID, version)
+			s.irregular.Set(version.ID(), version)
 		} else {
-			s.irregular.Delete(version.ID)
+			s.irregular.Delete(version.ID())
 		}
 	}
 }
@@ -34,15 +34,15 @@ func (s *State) indexIrregular(versions iter.Seq[*Version]) {
 // settled. A settled version is visible, has a root, a verified object and no extra replicas, and has exactly its
 // floor of records, all listed on eligible, non-draining workers of distinct
 // operators. The cost is proportional to the result, not to the catalog.
-func (s *State) UnsettledVersions() iter.Seq[*Version] {
-	var lists [][]*Version
+func (s *State) UnsettledVersions() iter.Seq[Version] {
+	var lists [][]Version
 	count := s.irregular.Len()
 	for change := range s.PendingChanges() {
-		lists, count = append(lists, change.Adds), count+len(change.Adds)
+		lists, count = append(lists, change.adds), count+len(change.adds)
 	}
 	for worker := range s.Workers() {
-		if !worker.IsEligible() || worker.Draining {
-			lists, count = append(lists, worker.Versions), count+len(worker.Versions)
+		if !worker.IsEligible() || worker.draining {
+			lists, count = append(lists, worker.versions), count+len(worker.versions)
 		}
 	}
 	// Above this share of the catalog, sorting costs more than a scan.
@@ -51,6 +51,6 @@ func (s *State) UnsettledVersions() iter.Seq[*Version] {
 		return s.Versions()
 	}
 	versions := slices.Concat(append(lists, s.irregular.Values())...)
-	slices.SortFunc(versions, func(a, b *Version) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(a.ID(), b.ID()) })
 	return slices.Values(slices.Compact(versions))
 }

@@ -12,9 +12,9 @@ import (
 // This file protects the versions whose object in the origin may be missing or wrong.
 
 // ExplainUnverified returns what a pending version lacks for its change's decision apart from replicas, or "".
-func (s *State) ExplainUnverified(version *Version) string {
+func (s *State) ExplainUnverified(version Version) string {
 	switch {
-	case version.Change != nil && version.Change.IsDecided():
+	case !version.change.IsZero() && version.change.IsDecided():
 	case version.HasRoot() && version.NeedsRoot():
 		return "its format is not yet detected"
 	case version.NeedsRoot():
@@ -29,59 +29,59 @@ func (s *State) ExplainUnverified(version *Version) string {
 
 // requireObjectCheck makes the schedulers check the object of a new version whose bytes workers
 // hold as a former one, since none of them may then read it.
-func (s *State) requireObjectCheck(version *Version) {
-	if len(s.listFormerVersions(version.SHA256)) == 0 || s.catalog.IsOwnUpload(version.URL) && s.wasObjectVerified(version) {
+func (s *State) requireObjectCheck(version Version) {
+	if len(s.listFormerVersions(version.SHA256())) == 0 || s.catalog.IsOwnUpload(version.URL()) && s.wasObjectVerified(version) {
 		return
 	}
 	version.hasSchedulerCheck = true
-	s.applyEffect(catalog.NewObjectStateEffect(version.ID, catalog.ObjectUnchecked))
+	s.applyEffect(catalog.NewObjectStateEffect(version.ID(), catalog.ObjectUnchecked))
 }
 
 // wasObjectVerified reports whether a former version has shown that the URL has these bytes.
-func (s *State) wasObjectVerified(version *Version) bool {
-	return !s.wasObjectFoundWrong(version) && slices.ContainsFunc(s.listFormerVersions(version.SHA256), func(former *Version) bool {
-		return former.URL == version.URL && former.Size == version.Size && former.VisibleFrom != 0 && former.Object == catalog.ObjectVerified
+func (s *State) wasObjectVerified(version Version) bool {
+	return !s.wasObjectFoundWrong(version) && slices.ContainsFunc(s.listFormerVersions(version.SHA256()), func(former Version) bool {
+		return former.URL() == version.URL() && former.Size() == version.Size() && former.VisibleFrom() != 0 && former.Object() == catalog.ObjectVerified
 	})
 }
 
 // needsObjectRead reports whether only a worker's download can show that the object exists.
 // A copy with the same bytes does not show it, and may have become a former version after requireObjectCheck.
-func (s *State) needsObjectRead(version *Version) bool {
+func (s *State) needsObjectRead(version Version) bool {
 	// A revert inherits its root.
-	wasHashed := version.RootSource == pb.RootSource_ROOT_SOURCE_ORIGIN && !version.HasPublishedBytes()
-	return version.Phase == catalog.Pending && !version.Change.IsDecided() && version.Object == catalog.ObjectVerified &&
+	wasHashed := version.RootSource() == pb.RootSource_ROOT_SOURCE_ORIGIN && !version.HasPublishedBytes()
+	return version.Phase() == catalog.Pending && !version.change.IsDecided() && version.Object() == catalog.ObjectVerified &&
 		!version.hasSchedulerCheck && !wasHashed && !s.wasObjectVerified(version)
 }
 
-func (s *State) setObjectState(version *Version, next pb.ObjectState) bool {
-	isBackward := next == catalog.ObjectUnchecked || (next == catalog.ObjectPresent && version.Object == catalog.ObjectVerified)
-	if !version.IsLive() || version.Object == next || isBackward {
+func (s *State) setObjectState(version Version, next pb.ObjectState) bool {
+	isBackward := next == catalog.ObjectUnchecked || (next == catalog.ObjectPresent && version.Object() == catalog.ObjectVerified)
+	if !version.IsLive() || version.Object() == next || isBackward {
 		return false
 	}
-	if next == catalog.ObjectPresent && version.Object != catalog.ObjectAdopted && s.wasObjectVerified(version) {
+	if next == catalog.ObjectPresent && version.Object() != catalog.ObjectAdopted && s.wasObjectVerified(version) {
 		// The bytes of a URL never change. An adopted version's root still needs its check.
 		next = catalog.ObjectVerified
 	}
-	return s.tryEffect(catalog.NewObjectStateEffect(version.ID, next))
+	return s.tryEffect(catalog.NewObjectStateEffect(version.ID(), next))
 }
 
 // NeedsObjectHash reports whether a scheduler's check must cover the object's bytes, and not only its size.
-func (s *State) NeedsObjectHash(version *Version) bool {
-	return version.Object == catalog.ObjectUnchecked && !s.wasObjectVerified(version)
+func (s *State) NeedsObjectHash(version Version) bool {
+	return version.Object() == catalog.ObjectUnchecked && !s.wasObjectVerified(version)
 }
 
-func (s *State) wasObjectFoundWrong(version *Version) bool {
-	return slices.ContainsFunc(s.listFormerVersions(version.SHA256), func(former *Version) bool {
-		return former.URL == version.URL && former.Object == catalog.ObjectWrong
+func (s *State) wasObjectFoundWrong(version Version) bool {
+	return slices.ContainsFunc(s.listFormerVersions(version.SHA256()), func(former Version) bool {
+		return former.URL() == version.URL() && former.Object() == catalog.ObjectWrong
 	})
 }
 
 // recordAdoption precedes the record of a copy that may not come from the origin. An
 // earlier confirmed copy has either shown that the object is right, or been recorded too.
-func (s *State) recordAdoption(version *Version) {
-	isConfirmed := func(replica *Replica) bool { return replica.State == Confirmed }
+func (s *State) recordAdoption(version Version) {
+	isConfirmed := func(replica Replica) bool { return replica.state == Confirmed }
 	if s.needsObjectRead(version) && version.count(isConfirmed) == 0 {
-		s.applyEffect(catalog.NewObjectStateEffect(version.ID, catalog.ObjectAdopted))
+		s.applyEffect(catalog.NewObjectStateEffect(version.ID(), catalog.ObjectAdopted))
 	}
 }
 
@@ -94,18 +94,18 @@ func (s *State) ExcludeRebuildSources(uploads []*pb.OriginObject) []*pb.OriginOb
 	}
 	digests, datasets := map[[32]byte]bool{}, map[string]bool{}
 	for version := range s.UnsettledVersions() {
-		if !version.IsLive() || version.Object == catalog.ObjectVerified {
+		if !version.IsLive() || version.Object() == catalog.ObjectVerified {
 			continue
 		}
-		digests[version.SHA256] = true
-		if version.Patch == nil {
+		digests[version.SHA256()] = true
+		if version.Patch() == nil {
 			continue
 		}
-		for _, base := range version.Patch.Bases {
+		for _, base := range version.Patch().Bases {
 			digests[base] = true
 		}
-		if version.Phase == catalog.Visible {
-			datasets[version.Dataset.Name] = true
+		if version.Phase() == catalog.Visible {
+			datasets[version.Dataset().Name()] = true
 		}
 	}
 	return slices.DeleteFunc(uploads, func(upload *pb.OriginObject) bool {

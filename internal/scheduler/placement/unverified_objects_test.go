@@ -19,13 +19,13 @@ func TestSourcesOfAnUnverifiedObjectAreNotCollected(t *testing.T) {
 	chunk, baseDigest, otherDigest := f.NewChunk(0, 1, 10), strings.Repeat("b", 64), strings.Repeat("c", 64)
 	chunk.Patch = &pb.Patch{BaseSha256: []string{baseDigest}, Url: "http://origin.test/patch", Size: 2}
 	change := f.Put(chunk)
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	var uploads []*pb.OriginObject
-	for _, key := range []string{"other/" + otherDigest, version.Dataset.Name + "/" + otherDigest, "other/" + baseDigest, "other/" + chunk.GetSha256() + "-1"} {
+	for _, key := range []string{"other/" + otherDigest, version.Dataset().Name() + "/" + otherDigest, "other/" + baseDigest, "other/" + chunk.GetSha256() + "-1"} {
 		uploads = append(uploads, &pb.OriginObject{Url: "s3://archive/" + key + ".token"})
 	}
 	setObjectState := func(next pb.ObjectState) {
-		f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: next})
+		f.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: next})
 	}
 	assert.Equal(t, uploads[:2], f.ExcludeRebuildSources(slices.Clone(uploads)))
 	f.Start(change)

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,6 +14,6 @@ func TestReplicaAboveTheFloorLeavesNoSpareCapacity(t *testing.T) {
 	workers := f.AddWorkers(4, 100)
 	version := f.AddVisible(0, 10, 10, workers[:3]...)
 	f.Place(version, workers[3])
-	assert.Len(t, version.Replicas, 4)
-	assert.Equal(t, 4, cap(version.Replicas))
+	assert.Len(t, slices.Collect(version.Replicas()), 4)
+	assert.Equal(t, 4, cap(slices.Collect(version.Replicas())))
 }

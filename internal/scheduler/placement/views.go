@@ -19,31 +19,33 @@ const (
 	routingPageChunks     = 16384
 )
 
-func (v *Version) isRouted() bool { return v.Phase == catalog.Visible || v.Phase == catalog.Replaced }
+func (v Version) isRouted() bool {
+	return v.Phase() == catalog.Visible || v.Phase() == catalog.Replaced
+}
 
-func (v *Version) listRoutingReplicas() []uint32 {
+func (v Version) listRoutingReplicas() []uint32 {
 	if !v.isRouted() {
 		return nil
 	}
 	served := Listed
-	if v.Phase == catalog.Replaced {
+	if v.Phase() == catalog.Replaced {
 		served = Retired
 	}
-	workerIDs := make([]uint32, 0, len(v.Replicas))
-	for _, replica := range v.Replicas {
-		if replica.State == served {
-			workerIDs = append(workerIDs, replica.Worker.ID)
+	workerIDs := make([]uint32, 0, len(v.replicas))
+	for _, replica := range v.replicas {
+		if replica.state == served {
+			workerIDs = append(workerIDs, replica.worker.id)
 		}
 	}
 	slices.Sort(workerIDs)
 	return workerIDs
 }
 
-func (v *Version) toRouting() *pb.RoutingChunk {
+func (v Version) toRouting() *pb.RoutingChunk {
 	chunk := &pb.RoutingChunk{
-		Version: v.ID, Dataset: v.Dataset.Name, Start: v.Start, End: v.End, Size: v.Size,
-		Replicas: v.listRoutingReplicas(), VisibleFrom: v.VisibleFrom, ReplacedAt: v.ReplacedAt,
-		Sha256: v.SHA256Bytes(), Format: v.Format,
+		Version: v.ID(), Dataset: v.Dataset().Name(), Start: v.Start(), End: v.End(), Size: v.Size(),
+		Replicas: v.listRoutingReplicas(), VisibleFrom: v.VisibleFrom(), ReplacedAt: v.ReplacedAt(),
+		Sha256: v.SHA256Bytes(), Format: v.Format(),
 	}
 	if v.HasRoot() {
 		chunk.Root = v.RootBytes()
@@ -58,13 +60,13 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 		delta.Settings, delta.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 	}
 	for _, dataset := range result.Datasets {
-		if s.catalog.RoutedDataset(dataset.Name, s.ArchivedSequence()) == dataset {
+		if s.catalog.RoutedDataset(dataset.Name(), s.ArchivedSequence()) == dataset {
 			delta.Datasets = append(delta.Datasets, dataset.ToProto())
 		}
 	}
 	for _, worker := range s.transaction.workers {
-		if s.Worker(worker.ID) == nil {
-			delta.RemovedWorkers = append(delta.RemovedWorkers, worker.ID)
+		if s.Worker(worker.id).IsZero() {
+			delta.RemovedWorkers = append(delta.RemovedWorkers, worker.id)
 		} else if worker.delta.statusChanged {
 			delta.Workers = append(delta.Workers, worker.ToRouting())
 		}
@@ -73,12 +75,12 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 		before := s.transaction.routed[i]
 		if version.isRouted() {
 			chunk := version.toRouting()
-			isDescribedAnew := version.Root != before.root || version.Format != before.format
-			if isDescribedAnew || version.Phase != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
+			isDescribedAnew := version.Root() != before.root || version.Format() != before.format
+			if isDescribedAnew || version.Phase() != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
 				delta.Chunks = append(delta.Chunks, chunk)
 			}
 		} else if before.phase == catalog.Replaced {
-			delta.ExpiredVersions = append(delta.ExpiredVersions, version.ID)
+			delta.ExpiredVersions = append(delta.ExpiredVersions, version.ID())
 		}
 	}
 	return delta
@@ -115,10 +117,10 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 
 // iterateRouted yields the visible versions in key order, and then the replaced ones. A snapshot
 // is built several times faster from chunks in key order.
-func (s *State) iterateRouted(yield func(*Version) bool) {
+func (s *State) iterateRouted(yield func(Version) bool) {
 	for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
 		for version := range dataset.IterateVisibleVersions(math.MinInt64, math.MaxInt64) {
-			if !yield(s.Version(version.ID)) {
+			if !yield(s.Version(version.ID())) {
 				return
 			}
 		}
@@ -139,17 +141,17 @@ func (s *State) buildAssignmentDeltas() []WorkerAssignment {
 }
 
 // BuildAssignment returns a delta with the worker's status and its entries for versions.
-func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignment {
+func (s *State) BuildAssignment(worker Worker, versions []Version) *pb.Assignment {
 	entries := make([]*pb.AssignmentEntry, len(versions))
 	for i, version := range versions {
-		entry := &pb.AssignmentEntry{Version: version.ID}
-		if replica := version.FindReplica(worker); replica != nil {
-			entry.State, entry.Replaced = replica.State, !version.IsLive()
-			if replica.State == Assigned {
-				entry.Download = version.ToDownloadOrder(replica.Reason, replica.Since)
+		entry := &pb.AssignmentEntry{Version: version.ID()}
+		if replica := version.FindReplica(worker); !replica.IsZero() {
+			entry.State, entry.Replaced = replica.state, !version.IsLive()
+			if replica.state == Assigned {
+				entry.Download = version.ToDownloadOrder(replica.reason, replica.since)
 				entry.Download.NeedsObjectRead = s.needsObjectRead(version)
 				entry.Download.NeedsRows = version.NeedsRows()
-				if source := s.Worker(replica.Source); source != nil {
+				if source := s.Worker(replica.source); !source.IsZero() {
 					entry.Download.Source = source.ToRouting()
 				}
 			}
@@ -157,16 +159,16 @@ func (s *State) BuildAssignment(worker *Worker, versions []*Version) *pb.Assignm
 		entries[i] = entry
 	}
 	return &pb.Assignment{
-		Number: s.number, Session: worker.Session, Incarnation: worker.Incarnation,
+		Number: s.number, Session: worker.session, Incarnation: worker.incarnation,
 		Entries: entries, Checksum: worker.checksum, Status: worker.ToStatus(), CommandVersion: CommandVersion,
 	}
 }
 
 // BuildFullAssignment returns the pages of the worker's full assignment.
-func (s *State) BuildFullAssignment(worker *Worker) []*pb.Assignment {
+func (s *State) BuildFullAssignment(worker Worker) []*pb.Assignment {
 	var pages []*pb.Assignment
 	encodedSettings := s.Settings().ToProto()
-	for rest := worker.Versions; len(rest) > 0 || len(pages) == 0; {
+	for rest := worker.versions; len(rest) > 0 || len(pages) == 0; {
 		count := min(len(rest), assignmentPageEntries)
 		page := s.BuildAssignment(worker, rest[:count])
 		rest = rest[count:]

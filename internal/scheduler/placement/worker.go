@@ -17,40 +17,42 @@ const (
 )
 
 // Worker is the committed record of a worker.
-type Worker struct {
-	ID             uint32
-	Name, Operator string
-	// Session identifies the process that commit Incarnation registered.
-	Session, Incarnation uint64
-	// Spec is replaced rather than modified.
-	Spec *pb.WorkerSpec
+type Worker struct{ *workerRow }
+
+type workerRow struct {
+	id             uint32
+	name, operator string
+	// session identifies the process that commit incarnation registered.
+	session, incarnation uint64
+	// spec is replaced rather than modified.
+	spec *pb.WorkerSpec
 
 	// See pb.WorkerStatus.
-	Liveness                        pb.Liveness
-	Reconciled, Reachable, Draining bool
-	ProbeError                      string
-	DrainIsVoluntary                bool
-	QuarantineReason                string
+	liveness                        pb.Liveness
+	reconciled, reachable, draining bool
+	probeError                      string
+	drainIsVoluntary                bool
+	quarantineReason                string
 
-	// DrainStartedAt is the elapsed time at which the last drain began. It is zero if that is unknown.
-	DrainStartedAt time.Duration
+	// drainStartedAt is the elapsed time at which the last drain began. It is zero if that is unknown.
+	drainStartedAt time.Duration
 
-	// QuarantineCount and the elapsed time QuarantineChangedAt determine the backoff of a release.
-	QuarantineCount     uint32
-	QuarantineChangedAt time.Duration
+	// quarantineCount and the elapsed time quarantineChangedAt determine the backoff of a release.
+	quarantineCount     uint32
+	quarantineChangedAt time.Duration
 
-	// SuspectDuration is the committed time since the commit suspectSince made the
+	// suspectDuration is the committed time since the commit suspectSince made the
 	// worker suspect. Both are zero for a worker that is not suspect.
-	SuspectDuration time.Duration
+	suspectDuration time.Duration
 	suspectSince    uint64
 
-	// Versions holds each version that has a record on this worker. Its order can
+	// versions holds each version that has a record on this worker. Its order can
 	// differ between schedulers, so Apply must not depend on it.
-	Versions []*Version
-	Usage    Usage
-	// LastRemoval is the last commit that removed one of the records. An earlier
+	versions []Version
+	usage    Usage
+	// lastRemoval is the last commit that removed one of the records. An earlier
 	// report cannot tell which copies the records lack.
-	LastRemoval uint64
+	lastRemoval uint64
 
 	checksum uint64
 	// delta collects the current transaction's changes, or is nil.
@@ -58,31 +60,31 @@ type Worker struct {
 }
 
 // IsEligible reports whether the worker's replicas count toward a floor.
-func (w *Worker) IsEligible() bool { return w.IsConnected() && !w.IsQuarantined() }
+func (w Worker) IsEligible() bool { return w.IsConnected() && !w.IsQuarantined() }
 
 // IsConnected reports whether the worker is alive, has sent its inventory and has been reached.
-func (w *Worker) IsConnected() bool { return w.Liveness == Alive && w.Reconciled && w.Reachable }
+func (w Worker) IsConnected() bool { return w.liveness == Alive && w.reconciled && w.reachable }
 
 // IsQuarantined reports whether the worker's copies are distrusted. They are replaced
 // like those of a dead worker, and stay listed until then.
-func (w *Worker) IsQuarantined() bool { return w.QuarantineReason != "" }
+func (w Worker) IsQuarantined() bool { return w.quarantineReason != "" }
 
 // IsMember reports whether the worker's replicas are expected to stay.
-func (w *Worker) IsMember() bool { return w.Liveness != Dead && !w.Draining && !w.IsQuarantined() }
+func (w Worker) IsMember() bool { return w.liveness != Dead && !w.draining && !w.IsQuarantined() }
 
 // ToStatus returns the worker's committed condition.
-func (w *Worker) ToStatus() *pb.WorkerStatus {
+func (w Worker) ToStatus() *pb.WorkerStatus {
 	return &pb.WorkerStatus{
-		Liveness: w.Liveness, Reconciled: w.Reconciled, Reachable: w.Reachable, ProbeError: w.ProbeError,
-		Draining: w.Draining, DrainIsVoluntary: w.DrainIsVoluntary, QuarantineReason: w.QuarantineReason,
+		Liveness: w.liveness, Reconciled: w.reconciled, Reachable: w.reachable, ProbeError: w.probeError,
+		Draining: w.draining, DrainIsVoluntary: w.drainIsVoluntary, QuarantineReason: w.quarantineReason,
 	}
 }
 
 // ToRouting returns the worker's entry in the routing snapshot.
-func (w *Worker) ToRouting() *pb.RoutingWorker {
+func (w Worker) ToRouting() *pb.RoutingWorker {
 	return &pb.RoutingWorker{
-		Id: w.ID, Name: w.Name, Address: w.Spec.GetAddress(), Liveness: w.Liveness,
-		Operator: w.Operator, Site: w.Spec.GetSite(), Quarantined: w.IsQuarantined(), FeatureLevel: w.Spec.GetFeatureLevel(),
+		Id: w.id, Name: w.name, Address: w.spec.GetAddress(), Liveness: w.liveness,
+		Operator: w.operator, Site: w.spec.GetSite(), Quarantined: w.IsQuarantined(), FeatureLevel: w.spec.GetFeatureLevel(),
 	}
 }
 
@@ -116,75 +118,75 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 		return false
 	}
 	worker := s.workersByName[name]
-	if worker == nil {
+	if worker.IsZero() {
 		s.lastWorker++
-		worker = &Worker{ID: s.lastWorker, Name: name, Liveness: Alive, Draining: s.catalog.IsDrained(name)}
-		s.workers.Set(worker.ID, worker)
+		worker = Worker{&workerRow{id: s.lastWorker, name: name, liveness: Alive, draining: s.catalog.IsDrained(name)}}
+		s.workers.Set(worker.id, worker)
 		s.workersByName[name] = worker
-	} else if worker.Session == registration.GetSession() {
+	} else if worker.session == registration.GetSession() {
 		return false
 	}
 	s.touchStatus(worker)
-	if worker.Operator != registration.GetOperator() {
-		worker.Operator = registration.GetOperator()
-		s.indexIrregular(slices.Values(worker.Versions))
+	if worker.operator != registration.GetOperator() {
+		worker.operator = registration.GetOperator()
+		s.indexIrregular(slices.Values(worker.versions))
 	}
-	if registration.GetSpec().GetAdopts() && !worker.Spec.GetAdopts() {
+	if registration.GetSpec().GetAdopts() && !worker.spec.GetAdopts() {
 		s.beginFirstMigration()
 	}
 	s.setSpec(worker, registration.GetSpec())
-	worker.Session, worker.Incarnation = registration.GetSession(), s.transaction.number
-	worker.Reconciled, worker.Reachable, worker.ProbeError = false, false, ""
+	worker.session, worker.incarnation = registration.GetSession(), s.transaction.number
+	worker.reconciled, worker.reachable, worker.probeError = false, false, ""
 	// A delete order names an incarnation, and the disk may have been swapped.
-	for _, version := range worker.Versions {
-		if version.FindReplica(worker).State == Dropping {
+	for _, version := range worker.versions {
+		if version.FindReplica(worker).state == Dropping {
 			s.setReplica(version, worker, Retired)
 		}
 	}
 	return true
 }
 
-func (s *State) setLiveness(worker *Worker, liveness pb.Liveness) bool {
-	if worker.Liveness == liveness || liveness < Alive || liveness > Dead || (liveness != Dead && s.IsRevoked(worker.Name)) {
+func (s *State) setLiveness(worker Worker, liveness pb.Liveness) bool {
+	if worker.liveness == liveness || liveness < Alive || liveness > Dead || (liveness != Dead && s.IsRevoked(worker.name)) {
 		return false
 	}
 	s.touchStatus(worker)
-	worker.Liveness, worker.suspectSince, worker.SuspectDuration = liveness, 0, 0
+	worker.liveness, worker.suspectSince, worker.suspectDuration = liveness, 0, 0
 	delete(s.suspects, worker)
 	if liveness == Suspect {
 		worker.suspectSince, s.suspects[worker] = s.transaction.number, true
 	}
 	if liveness == Dead {
 		// Its records may now be forgotten, so a return needs a new inventory.
-		worker.Reconciled = false
+		worker.reconciled = false
 	}
 	return true
 }
 
-func (s *State) setDraining(worker *Worker, draining, isVoluntary bool) {
-	if worker.Draining != draining || worker.DrainIsVoluntary != isVoluntary {
+func (s *State) setDraining(worker Worker, draining, isVoluntary bool) {
+	if worker.draining != draining || worker.drainIsVoluntary != isVoluntary {
 		s.touchStatus(worker)
-		if draining && !worker.Draining {
-			worker.DrainStartedAt = s.elapsed
+		if draining && !worker.draining {
+			worker.drainStartedAt = s.elapsed
 		}
-		worker.Draining, worker.DrainIsVoluntary = draining, isVoluntary
+		worker.draining, worker.drainIsVoluntary = draining, isVoluntary
 	}
 }
 
-func (s *State) removeWorker(worker *Worker) bool {
-	if worker.Liveness != Dead || len(worker.Versions) > 0 {
+func (s *State) removeWorker(worker Worker) bool {
+	if worker.liveness != Dead || len(worker.versions) > 0 {
 		return false
 	}
 	s.touchStatus(worker)
-	s.workers.Delete(worker.ID)
-	delete(s.workersByName, worker.Name)
+	s.workers.Delete(worker.id)
+	delete(s.workersByName, worker.name)
 	return true
 }
 
-func (s *State) requireWorker(name string) (*Worker, error) {
+func (s *State) requireWorker(name string) (Worker, error) {
 	worker := s.workersByName[name]
-	if worker == nil {
-		return nil, catalog.Errorf(catalog.NotFound, "worker %q is not registered", name)
+	if worker.IsZero() {
+		return Worker{}, catalog.Errorf(catalog.NotFound, "worker %q is not registered", name)
 	}
 	return worker, nil
 }
@@ -196,7 +198,7 @@ func (s *State) applySetDraining(effect *pb.CatalogEffect) catalog.Outcome {
 		effect = catalog.NewRefusalEffect(effect.GetCall(), err)
 	}
 	outcome := s.applyEffect(effect)
-	if outcome.Err == nil && !outcome.IsRepeated && worker != nil {
+	if outcome.Err == nil && !outcome.IsRepeated && !worker.IsZero() {
 		s.setDraining(worker, isDraining, false)
 	}
 	return outcome
@@ -211,7 +213,7 @@ func (s *State) checkMarkDead(names []string) error {
 		if err != nil {
 			return err
 		}
-		if worker.Liveness == Alive {
+		if worker.liveness == Alive {
 			return catalog.Errorf(catalog.Conflict, "worker %q is alive: drain or revoke it instead", name)
 		}
 	}
@@ -227,7 +229,7 @@ func (s *State) applyMarkDead(command *pb.MarkDead) error {
 	}
 	s.forgetSilentGateways(names...)
 	for worker := range s.Workers() {
-		if worker.Liveness == Suspect && (len(names) == 0 || slices.Contains(names, worker.Name)) {
+		if worker.liveness == Suspect && (len(names) == 0 || slices.Contains(names, worker.name)) {
 			s.setLiveness(worker, Dead)
 		}
 	}

@@ -31,36 +31,38 @@ func TestOnlyANewAdoptingWorkerOfAnEmptyClusterStartsAMigration(t *testing.T) {
 
 func TestWorkerEndsOnlyItsOwnDrain(t *testing.T) {
 	f := placementtest.New(t, nil)
-	id := f.AddWorkers(1, 100)[0].ID
-	tryOperation := func(kind pb.OperationKind) bool { return f.TryCycle(f.NewOperation(kind, nil, f.Worker(id))) }
+	id := f.AddWorkers(1, 100)[0].ID()
+	tryOperation := func(kind pb.OperationKind) bool {
+		return f.TryCycle(f.NewOperation(kind, placement.Version{}, f.Worker(id)))
+	}
 	require.True(t, tryOperation(placement.OpDrainWorker))
 	reloadCheckpoint(f)
 	require.True(t, tryOperation(placement.OpUndrainWorker))
-	assert.False(t, f.Worker(id).Draining)
+	assert.False(t, f.Worker(id).IsDraining())
 
 	require.True(t, tryOperation(placement.OpDrainWorker))
-	f.MustRunEffect(catalog.NewDrainEffect(f.Worker(id).Name, true))
+	f.MustRunEffect(catalog.NewDrainEffect(f.Worker(id).Name(), true))
 	assert.False(t, tryOperation(placement.OpUndrainWorker), "the administrator's drain came second")
 	assert.False(t, tryOperation(placement.OpDrainWorker))
 	assert.False(t, tryOperation(placement.OpUndrainWorker), "the administrator's drain came first")
-	assert.True(t, f.Worker(id).Draining)
+	assert.True(t, f.Worker(id).IsDraining())
 }
 
 func TestLateAttemptAffectsNoLaterFailureOrDrain(t *testing.T) {
 	f := placementtest.New(t, nil)
 	worker := f.AddWorkers(1, 100)[0]
 	newCall := func(key byte) *pb.Call { return &pb.Call{ReceiptKey: bytes.Repeat([]byte{key}, catalog.CallKeyBytes)} }
-	drain := catalog.NewDrainEffect(worker.Name, true)
+	drain := catalog.NewDrainEffect(worker.Name(), true)
 	drain.Call = newCall(1)
 	runAttempts := func() {
 		f.MustRun(&pb.Command{Command: &pb.Command_MarkDead{MarkDead: &pb.MarkDead{Call: newCall(2)}}})
 		f.MustRunEffect(drain)
 	}
 	runAttempts()
-	f.MustRunEffect(catalog.NewDrainEffect(worker.Name, false))
+	f.MustRunEffect(catalog.NewDrainEffect(worker.Name(), false))
 	f.SetLiveness(worker, placement.Suspect)
 	reloadCheckpoint(f)
 	runAttempts()
-	assert.Equal(t, placement.Suspect, f.Worker(worker.ID).Liveness)
-	assert.False(t, f.Worker(worker.ID).Draining)
+	assert.Equal(t, placement.Suspect, f.Worker(worker.ID()).Liveness())
+	assert.False(t, f.Worker(worker.ID()).IsDraining())
 }

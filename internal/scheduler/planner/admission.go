@@ -33,17 +33,17 @@ func (p *Planner) getSpareBytes(isBulk bool) int64 {
 }
 
 // getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
-func (p *Planner) getSpaceForChanges(change *placement.Change) int64 {
+func (p *Planner) getSpaceForChanges(change placement.Change) int64 {
 	return p.fleet.capacity - p.state.Totals().Charges[placement.Listed] - p.getHeadroom(change.IsBulk())
 }
 
 // getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.
-func (p *Planner) getSpaceAfterChange(change *placement.Change) int64 {
+func (p *Planner) getSpaceAfterChange(change placement.Change) int64 {
 	return p.getSpaceForChanges(change) - p.getFootprint(change)
 }
 
-func findLargestAddition(change *placement.Change) *placement.Version {
-	return slices.MaxFunc(change.Adds, func(a, b *placement.Version) int { return cmp.Compare(a.Size, b.Size) })
+func findLargestAddition(change placement.Change) placement.Version {
+	return slices.MaxFunc(change.Adds(), func(a, b placement.Version) int { return cmp.Compare(a.Size(), b.Size()) })
 }
 
 // changeReasons names the queue of demands for each index of admission.waiting.
@@ -83,25 +83,25 @@ func (p *Planner) retryPostponedChanges() {
 // startWaitingChanges starts no more of a dataset than the fleet can soon download. Each
 // dataset has its own limit, because the demands of another may wait for one stalled worker.
 func (p *Planner) startWaitingChanges(waiting waitingChanges, reason pb.Reason) {
-	minVisitsLeft, startedCounts := p.visitsLeft-admissionVisits, map[*placement.Dataset]int{}
-	isQueueFull := func(dataset *placement.Dataset) bool {
+	minVisitsLeft, startedCounts := p.visitsLeft-admissionVisits, map[placement.Dataset]int{}
+	isQueueFull := func(dataset placement.Dataset) bool {
 		return startedCounts[dataset]+p.queues[reason].counts[dataset] >= maxReviewsPerStep/2
 	}
 	// The queue does not drain while downloads are paused, but adoptions and links must go on.
-	isSkipped := func(dataset *placement.Dataset) bool {
+	isSkipped := func(dataset placement.Dataset) bool {
 		return isQueueFull(dataset) && (!p.settings.PauseDownloads || startedCounts[dataset] >= maxReviewsPerStep/2)
 	}
 	for current := range waiting.popOldest(isSkipped) {
 		change := current.change
-		if isQueueFull(change.Dataset) && len(change.Adds) > 0 && p.countHeldBytes(change) == 0 && !p.isContentHeld(change.Adds[0]) {
+		if isQueueFull(change.Dataset()) && len(change.Adds()) > 0 && p.countHeldBytes(change) == 0 && !p.isContentHeld(change.Adds()[0]) {
 			p.postponeChange(current, "queued behind changes that wait for downloads", p.settings.SilenceTimeout())
 		} else if blocker := p.findStartBlocker(current); blocker != "" {
 			p.postponeChange(current, blocker, p.settings.HeartbeatInterval)
 		} else {
 			p.startChange(current)
-			startedCounts[change.Dataset]++
+			startedCounts[change.Dataset()]++
 			if current.reason == reason {
-				startedCounts[change.Dataset] += len(change.Adds)
+				startedCounts[change.Dataset()] += len(change.Adds())
 			}
 		}
 		if p.visitsLeft <= minVisitsLeft || p.step.IsFull() {
@@ -132,7 +132,7 @@ func (p *Planner) startChange(current *changeTask) {
 // findStartBlocker returns why the change cannot start now, or "".
 func (p *Planner) findStartBlocker(current *changeTask) string {
 	a, change := &p.admission, current.change
-	if len(change.Adds) == 0 {
+	if len(change.Adds()) == 0 {
 		return ""
 	}
 	if p.state.IsAdoptionOnly(change) {
@@ -153,28 +153,28 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	if p.now < current.restartAt && p.getSpaceAfterChange(change) <= current.spaceAtSuspension && current.waitingReason != "" {
 		return current.waitingReason
 	}
-	if len(change.Adds) > 1 && !p.canSpreadOverOperators(change, nil) {
+	if len(change.Adds()) > 1 && !p.canSpreadOverOperators(change, nil) {
 		a.releaseClaim(current)
 		return cmp.Or(p.explainNoCapacity(change), fmt.Sprintf(noCapacityPrefix+"%d copies of %s do not fit on distinct operators",
-			change.Dataset.Replicas, units.FormatSize(change.AddedBytes)))
+			change.Dataset().Replicas(), units.FormatSize(change.AddedBytes())))
 	}
 	if a.starved != nil && a.starved.outranks(current) && p.areSpaceClaimsActive() {
-		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID)
+		return fmt.Sprintf("waiting for disk space, which change %d gets first", a.starved.change.ID())
 	}
 	largest := findLargestAddition(change)
 	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= candidate.worker.GetCharge(largest) }
 	// A change whose copies are all held takes none of the headroom.
-	if p.fitsInSpace(change, max(p.getSpareBytes(change.IsBulk()), 0)) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset.Replicas {
+	if p.fitsInSpace(change, max(p.getSpareBytes(change.IsBulk()), 0)) && p.countOperators(p.fleet.usable, change, hasSpace) >= change.Dataset().Replicas() {
 		return ""
 	}
 	if reason := p.explainNoCapacity(change); reason != "" {
 		a.releaseClaim(current)
 		return reason
 	}
-	if count := p.countOperatorsWithCapacity(p.fleet.usable, change); count < change.Dataset.Replicas {
+	if count := p.countOperatorsWithCapacity(p.fleet.usable, change); count < change.Dataset().Replicas() {
 		// It lacks a worker, which no disk space replaces.
 		a.releaseClaim(current)
-		return fmt.Sprintf("waiting for connected workers of %d operators with disk space; there are %d", change.Dataset.Replicas, count) + p.describeUnusableWorkers()
+		return fmt.Sprintf("waiting for connected workers of %d operators with disk space; there are %d", change.Dataset().Replicas(), count) + p.describeUnusableWorkers()
 	}
 	// Younger changes overtake it for one retention, in which the copies that
 	// are now retired are dropped. It gets the space that they free from then on.
@@ -183,7 +183,7 @@ func (p *Planner) findStartBlocker(current *changeTask) string {
 	} else if waited > p.state.Retention() {
 		p.updateStarved(current)
 	}
-	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(p.getFootprint(change)), change.Dataset.Replicas) +
+	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(p.getFootprint(change)), change.Dataset().Replicas()) +
 		p.describeUnusableWorkers()
 }
 
@@ -205,28 +205,28 @@ func (p *Planner) updateStarved(current *changeTask) {
 // noCapacityPrefix begins the waiting reason of a change that cannot fit in the present fleet.
 const noCapacityPrefix = "no capacity: "
 
-func (p *Planner) lacksCapacity(change *placement.Change) bool {
+func (p *Planner) lacksCapacity(change placement.Change) bool {
 	return strings.HasPrefix(p.admission.changes[change].waitingReason, noCapacityPrefix)
 }
 
 // countHeldBytes returns the size of the copies that the change can adopt.
-func (p *Planner) countHeldBytes(change *placement.Change) int64 {
+func (p *Planner) countHeldBytes(change placement.Change) int64 {
 	var size int64
-	for _, version := range change.Adds {
+	for _, version := range change.Adds() {
 		size += p.getCharge(version) * int64(min(version.CountEligible(placement.Retired), version.Floor()))
 	}
 	return size
 }
 
 // fitsInSpace reports whether spareBytes hold the replicas that the change has to download.
-func (p *Planner) fitsInSpace(change *placement.Change, spareBytes int64) bool {
+func (p *Planner) fitsInSpace(change placement.Change, spareBytes int64) bool {
 	if p.getFootprint(change) <= spareBytes+p.countHeldBytes(change) {
 		return true
 	}
 	if !p.fitsWithoutRetiredCopies(change) {
 		return false
 	}
-	for _, version := range change.Adds {
+	for _, version := range change.Adds() {
 		heldCount := version.CountEligible(placement.Retired) + len(listOperators(p.listUsableContentHolders(version)))
 		if spareBytes -= p.getCharge(version) * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
 			return false
@@ -237,17 +237,17 @@ func (p *Planner) fitsInSpace(change *placement.Change, spareBytes int64) bool {
 
 // countOperators counts, up to the change's floor, the operators that have a
 // matching worker in the index or a copy of its largest addition.
-func (p *Planner) countOperators(index nodeIndex, change *placement.Change, matches func(*node) bool) int {
+func (p *Planner) countOperators(index nodeIndex, change placement.Change, matches func(*node) bool) int {
 	largest := findLargestAddition(change)
 	operators := listOperators(p.listUsableContentHolders(largest))
-	addOperator := func(worker *placement.Worker) {
-		if !slices.Contains(operators, worker.Operator) {
-			operators = append(operators, worker.Operator)
+	addOperator := func(worker placement.Worker) {
+		if !slices.Contains(operators, worker.Operator()) {
+			operators = append(operators, worker.Operator())
 		}
 	}
-	for _, replica := range largest.Replicas {
-		if replica.State == placement.Retired && replica.Worker.IsMember() {
-			addOperator(replica.Worker)
+	for replica := range largest.Replicas() {
+		if replica.State() == placement.Retired && replica.Worker().IsMember() {
+			addOperator(replica.Worker())
 		}
 	}
 	index.Reverse(func(item indexItem) bool {
@@ -255,13 +255,13 @@ func (p *Planner) countOperators(index nodeIndex, change *placement.Change, matc
 		if matches(item.node) {
 			addOperator(item.node.worker)
 		}
-		return len(operators) < change.Dataset.Replicas
+		return len(operators) < change.Dataset().Replicas()
 	})
 	return len(operators)
 }
 
 // countOperatorsWithCapacity is countOperators as if only the listed replicas remained.
-func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *placement.Change) int {
+func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change placement.Change) int {
 	r := request{version: findLargestAddition(change)}
 	return p.countOperators(index, change, r.allowsAfterDrops)
 }
@@ -269,13 +269,13 @@ func (p *Planner) countOperatorsWithCapacity(index nodeIndex, change *placement.
 // canSpreadOverOperators is false if the change would not fit even if only the listed
 // replicas remained, because an operator can take at most one copy of it.
 // releasedBytes is deducted from each worker's listed replicas.
-func (p *Planner) canSpreadOverOperators(change *placement.Change, releasedBytes map[*node]int64) bool {
+func (p *Planner) canSpreadOverOperators(change placement.Change, releasedBytes map[*node]int64) bool {
 	missingBytes, takenBytes := p.getFootprint(change), map[string]int64{}
 	p.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
 		space := max(getUnlistedSpace(worker)+releasedBytes[item.node], 0)
-		taken := min(space, p.getAddedCharge(change)-takenBytes[worker.Operator])
-		takenBytes[worker.Operator] += taken
+		taken := min(space, p.getAddedCharge(change)-takenBytes[worker.Operator()])
+		takenBytes[worker.Operator()] += taken
 		missingBytes -= taken
 		p.visitsLeft--
 		return missingBytes > 0
@@ -285,10 +285,10 @@ func (p *Planner) canSpreadOverOperators(change *placement.Change, releasedBytes
 
 // explainNoCapacity returns why the change would not fit even if only the listed
 // replicas remained, or "". Such a change reserves nothing and blocks nothing.
-func (p *Planner) explainNoCapacity(change *placement.Change) string {
-	if count := p.countOperatorsWithCapacity(p.fleet.members, change); count < change.Dataset.Replicas {
+func (p *Planner) explainNoCapacity(change placement.Change) string {
+	if count := p.countOperatorsWithCapacity(p.fleet.members, change); count < change.Dataset().Replicas() {
 		return fmt.Sprintf(noCapacityPrefix+"a chunk of %s does not fit on workers of %d distinct operators, only of %d",
-			units.FormatSize(findLargestAddition(change).Size), change.Dataset.Replicas, count)
+			units.FormatSize(findLargestAddition(change).Size()), change.Dataset().Replicas(), count)
 	}
 	if space := p.getSpaceForChanges(change); p.getFootprint(change) > space {
 		return fmt.Sprintf(noCapacityPrefix+"the change needs %s and does not fit in the %s that the fleet has for changes",

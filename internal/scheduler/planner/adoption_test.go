@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,7 +14,7 @@ func TestPausedDownloadsDoNotKeepHeldChangesFromStarting(t *testing.T) {
 	h := newHarness(t)
 	h.SetSetting("pause_downloads", "true")
 	workers := h.AddWorkers(3, 10_000*chunkSize)
-	putChunks := func(first, count int64) *placement.Change {
+	putChunks := func(first, count int64) placement.Change {
 		var chunks []*pb.ChunkSpec
 		for key := first; key < first+count; key++ {
 			chunks = append(chunks, h.NewChunk(key, key+1, chunkSize))
@@ -28,7 +29,7 @@ func TestPausedDownloadsDoNotKeepHeldChangesFromStarting(t *testing.T) {
 	h.recordCopies(held, workers)
 	h.runUntilVisible(80, held)
 	assert.Empty(t, h.assignedCount)
-	assert.False(t, absent.Started, "a change without copies can still be superseded")
+	assert.False(t, absent.IsStarted(), "a change without copies can still be superseded")
 	assert.Contains(t, h.getWaitingReason(absent), "wait for downloads")
 }
 
@@ -42,18 +43,18 @@ func TestCopyOnALaggingWorkerIsAdoptedOnceItCatchesUp(t *testing.T) {
 	h.lagging[workers[0]] = true
 	h.recordCopies(change, workers)
 	h.runCycles(20)
-	assert.Equal(t, workers[:1], listWorkers(change.Adds[0], placement.Retired))
+	assert.Equal(t, workers[:1], listWorkers(change.Adds()[0], placement.Retired))
 	h.lagging[workers[0]] = false
 	h.runUntilVisible(20, change)
 	assert.Empty(t, h.assignedCount)
 }
 
 // recordCopies records that each worker has every addition of the change on disk.
-func (h *harness) recordCopies(change *placement.Change, workers []*placement.Worker) {
+func (h *harness) recordCopies(change placement.Change, workers []placement.Worker) {
 	for _, worker := range workers {
-		for _, version := range change.Adds {
+		for _, version := range change.Adds() {
 			operation := h.NewOperation(placement.OpRecordUnknown, version, worker)
-			operation.Amount = version.Size
+			operation.Amount = version.Size()
 			h.RunCycle(operation)
 		}
 	}
@@ -64,7 +65,7 @@ func TestMigrationDownloadsAndDeletesNothingUntilItFinishes(t *testing.T) {
 	h.SetSetting("migrating", "true")
 	workers := h.AddWorkers(5, 10*chunkSize)
 	held, partial, absent := h.Put(h.NewChunk(0, 1, chunkSize)), h.Put(h.NewChunk(1, 2, chunkSize)), h.Put(h.NewChunk(2, 3, chunkSize))
-	heldVersion := held.Adds[0]
+	heldVersion := held.Adds()[0]
 	h.recordCopies(partial, workers[:2])
 	for index := range 4 {
 		if held.IsPending() {
@@ -76,8 +77,8 @@ func TestMigrationDownloadsAndDeletesNothingUntilItFinishes(t *testing.T) {
 		h.changeLeader()
 	}
 	h.runCycles(100)
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, held.State)
-	assert.Len(t, heldVersion.Replicas, 4, "the surplus copy stays")
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, held.State())
+	assert.Len(t, slices.Collect(heldVersion.Replicas()), 4, "the surplus copy stays")
 	assert.Empty(t, h.assignedCount)
 	assert.Contains(t, h.getWaitingReason(partial), "migration finish")
 	assert.Contains(t, h.getWaitingReason(absent), "migration finish")
@@ -87,7 +88,7 @@ func TestMigrationDownloadsAndDeletesNothingUntilItFinishes(t *testing.T) {
 	h.runUntilVisible(60, partial)
 	h.runUntilVisible(60, absent)
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_CHANGE: 4}, h.assignedCount)
-	assert.Len(t, heldVersion.Replicas, 3)
+	assert.Len(t, slices.Collect(heldVersion.Replicas()), 3)
 }
 
 func TestMigrationDelaysNoRepairCorrectionOrUpload(t *testing.T) {
@@ -97,8 +98,8 @@ func TestMigrationDelaysNoRepairCorrectionOrUpload(t *testing.T) {
 	h.SetSetting("migrating", "true")
 	// The copies that this import lacks exceed the free disk space.
 	large := h.Put(h.NewChunk(100, 110, chunkSize), h.NewChunk(110, 120, 20*chunkSize))
-	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, large.Adds[0], workers[0]))
-	h.runUntil(10, func() bool { return large.Started })
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, large.Adds()[0], workers[0]))
+	h.runUntil(10, large.IsStarted)
 
 	upload, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(50, 60, chunkSize)}, NewObjects: true})
 	assert.NoError(t, err)

@@ -73,7 +73,7 @@ func (p *Planner) balanceFill() {
 	var failedOperators []string
 	moveCount := 0
 	for _, destination := range p.listMoveDestinations() {
-		operator := destination.worker.Operator
+		operator := destination.worker.Operator()
 		switch {
 		case p.step.IsFull() || len(failedOperators) > maxBlockedDemands:
 		case !destination.entry.isAvailable || slices.Contains(failedOperators, operator):
@@ -224,9 +224,9 @@ func (p *Planner) moveTo(destination *node) bool {
 
 // moveReplica tries the source's next maxReplicasTried replicas, and reports whether it started a move.
 func (p *Planner) moveReplica(source, destination *node) bool {
-	for range min(maxReplicasTried, len(source.worker.Versions)) {
-		source.moveCursor = (source.moveCursor + 1) % len(source.worker.Versions)
-		version := source.worker.Versions[source.moveCursor]
+	for range min(maxReplicasTried, source.worker.VersionCount()) {
+		source.moveCursor = (source.moveCursor + 1) % source.worker.VersionCount()
+		version := source.worker.VersionAt(source.moveCursor)
 		if p.canMove(version, source, destination) && p.startMove(version, source, destination) {
 			return true
 		}
@@ -257,12 +257,12 @@ func (p *Planner) getBandLimit(current *node) float64 {
 
 // startMove reports false if the copy would have to wait for a peer or for
 // origin_budget, or would take the space that a waiting demand needs.
-func (p *Planner) startMove(version *placement.Version, source, destination *node) bool {
+func (p *Planner) startMove(version placement.Version, source, destination *node) bool {
 	freeBytes, blockedSize := destination.getFreeBytes(), p.balancer.largestBlockedSize
 	if freeBytes >= blockedSize && freeBytes-destination.worker.GetCharge(version) < blockedSize {
 		return false
 	}
-	quoted := p.fleet.model.quoteDownload(balance, destination, float64(version.Size))
+	quoted := p.fleet.model.quoteDownload(balance, destination, float64(version.Size()))
 	peer, isWorthWaiting := p.selectSource(version, balance, &quoted)
 	if isWorthWaiting || !p.canUseSource(&quoted, peer) {
 		return false
@@ -276,32 +276,32 @@ func (p *Planner) startMove(version *placement.Version, source, destination *nod
 }
 
 // keepsSites reports whether the move leaves the version's sites no worse.
-func (p *Planner) keepsSites(version *placement.Version, source, destination *node) bool {
+func (p *Planner) keepsSites(version placement.Version, source, destination *node) bool {
 	if source.entry.site == destination.entry.site {
 		return true
 	}
 	holders := listHolders(version)
-	moved := p.getSiteSpread(version, removeWorker(holders, source.worker), []*placement.Worker{destination.worker})
+	moved := p.getSiteSpread(version, removeWorker(holders, source.worker), []placement.Worker{destination.worker})
 	return moved.misplacedCount <= p.getSiteSpread(version, holders).misplacedCount
 }
 
 // isBetterPlacement accepts only a move that keeps the version's operators and sites, and
 // leaves the destination no fuller than the source, so moves end and never reverse. A source
 // above its capacity sheds to any destination with room.
-func (p *Planner) isBetterPlacement(version *placement.Version, source, destination *node) bool {
+func (p *Planner) isBetterPlacement(version placement.Version, source, destination *node) bool {
 	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
 	tolerance := 1e-6 * min(source.getCopyShare(version), destination.getCopyShare(version))
 	destinationFill, sourceFill := destination.entry.fill+destination.getCopyShare(version), source.entry.fill-source.getCopyShare(version)
-	if version.Size == 0 || destinationFill > sourceFill+tolerance && !source.isAboveCapacity() {
+	if version.Size() == 0 || destinationFill > sourceFill+tolerance && !source.isAboveCapacity() {
 		return false
 	}
 	otherOperators := listOperators(removeWorker(listHolders(version), source.worker))
-	return !slices.Contains(otherOperators, destination.worker.Operator) && p.keepsSites(version, source, destination)
+	return !slices.Contains(otherOperators, destination.worker.Operator()) && p.keepsSites(version, source, destination)
 }
 
-func (p *Planner) canMove(version *placement.Version, source, destination *node) bool {
-	isMovable := p.tasks[version] == nil && version.Phase == catalog.Visible && (version.ExtraReplicas == 0 || source.isAboveCapacity())
-	if !isMovable || version.FindReplica(source.worker).State != placement.Listed || !p.isBetterPlacement(version, source, destination) {
+func (p *Planner) canMove(version placement.Version, source, destination *node) bool {
+	isMovable := p.tasks[version] == nil && version.Phase() == catalog.Visible && (version.ExtraReplicas() == 0 || source.isAboveCapacity())
+	if !isMovable || version.FindReplica(source.worker).State() != placement.Listed || !p.isBetterPlacement(version, source, destination) {
 		return false
 	}
 	// The source keeps its copy for a retention, so a move takes spare capacity.

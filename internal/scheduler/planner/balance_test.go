@@ -10,7 +10,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func (h *harness) addWorkersOfOperator(operator string, count int, capacity int64) (workers []*placement.Worker) {
+func (h *harness) addWorkersOfOperator(operator string, count int, capacity int64) (workers []placement.Worker) {
 	for range count {
 		name := fmt.Sprint(operator, "-", h.Number())
 		workers = append(workers, h.Connect(h.Register(name, operator, capacity)))
@@ -30,7 +30,7 @@ func TestBalanceContinuesIfTheFullestWorkersCannotShed(t *testing.T) {
 			}
 			h.addWorkersOfOperator("a", 3, 140*chunkSize)
 			// The mean fill is 200/660, so the band ends at 46 chunks.
-			h.runUntil(200, func() bool { return source.Usage.ActiveBytes() <= 46*chunkSize })
+			h.runUntil(200, func() bool { return source.Usage().ActiveBytes() <= 46*chunkSize })
 			h.runCycles(200)
 			assert.LessOrEqual(t, h.assignedCount[pb.Reason_REASON_BALANCE], 75)
 			assert.NoError(t, h.planner.CheckSettled())
@@ -49,7 +49,7 @@ func TestBalanceContinuesIfTheEmptiestWorkersCannotReceive(t *testing.T) {
 			for index := range 30 {
 				h.addWorkersOfOperator(fmt.Sprint(index%operatorCount), 1, chunkSize/2)
 			}
-			h.runUntil(400, func() bool { return workers[0].Usage.ActiveBytes() <= 21*chunkSize })
+			h.runUntil(400, func() bool { return workers[0].Usage().ActiveBytes() <= 21*chunkSize })
 		})
 	}
 }

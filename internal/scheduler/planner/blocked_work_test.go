@@ -17,13 +17,13 @@ func TestRetryingBulkDownloadsBlockNoRepairOrCorrection(t *testing.T) {
 	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(200, 30), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 	require.NoError(t, err)
 	backfill := h.PendingChange(status.GetId())
-	h.retrying = backfill.Adds
+	h.retrying = backfill.Adds()
 	h.runCycles(5)
 
 	h.SetLiveness(workers[0], placement.Dead)
 	// With a healthy origin, the repairs take 387 cycles.
 	h.runUntil(400, func() bool {
-		return !slices.ContainsFunc(versions, func(version *placement.Version) bool { return version.CountEligible(placement.Listed) < 3 })
+		return !slices.ContainsFunc(versions, func(version placement.Version) bool { return version.CountEligible(placement.Listed) < 3 })
 	})
 	for range 30 {
 		h.runUntilVisible(30, h.Put(h.NewChunk(0, 10, chunkSize)))
@@ -40,7 +40,7 @@ func TestInheritedExtrasLeaveSpaceForTheFloor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			version := h.addChunks(1, h.AddWorkers(6, 100*chunkSize))[0]
-			h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: testCase.inheritedCount})
+			h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: testCase.inheritedCount})
 			request := &pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: 0, End: 10}}, BasedOn: new(h.Number())}
 			for start := range int64(8) {
 				request.Add = append(request.Add, h.NewChunk(start, start+1, 19500))
@@ -48,14 +48,14 @@ func TestInheritedExtrasLeaveSpaceForTheFloor(t *testing.T) {
 			status, err := h.Submit(request)
 			require.NoError(t, err)
 			change := h.PendingChange(status.GetId())
-			for _, added := range change.Adds {
-				h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID, Amount: testCase.staleCount})
+			for _, added := range change.Adds() {
+				h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID(), Amount: testCase.staleCount})
 			}
 			h.runUntil(2000, func() bool {
-				for _, added := range change.Adds {
+				for _, added := range change.Adds() {
 					require.LessOrEqual(t, len(listWorkers(added, placement.Confirmed)), 3)
 				}
-				return change.State == pb.ChangeState_CHANGE_STATE_VISIBLE
+				return change.State() == pb.ChangeState_CHANGE_STATE_VISIBLE
 			})
 		})
 	}
@@ -66,11 +66,11 @@ func TestDrainOfAQuarantinedWorkerRetiresItsConfirmedCopy(t *testing.T) {
 	workers := h.AddWorkers(3, 10*chunkSize)
 	h.stalled[workers[1]] = true
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
-	h.runUntil(20, func() bool { return slices.Contains(listWorkers(change.Adds[0], placement.Confirmed), workers[0]) })
-	h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: workers[0].ID, Message: "invalid proof"})
+	h.runUntil(20, func() bool { return slices.Contains(listWorkers(change.Adds()[0], placement.Confirmed), workers[0]) })
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: workers[0].ID(), Message: "invalid proof"})
 	clear(h.stalled)
 	h.AddWorkers(1, 10*chunkSize)
 	h.runUntilVisible(100, change)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
-	h.runUntil(200, func() bool { return len(workers[0].Versions) == 0 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
+	h.runUntil(200, func() bool { return workers[0].VersionCount() == 0 })
 }

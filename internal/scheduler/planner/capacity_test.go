@@ -14,14 +14,14 @@ import (
 // These tests are about small or nearly full fleets, where one chunk matters.
 
 // fillWorker lists count chunks of floor 1 on the worker, from key start on.
-func (h *harness) fillWorker(worker *placement.Worker, start, count int64) {
+func (h *harness) fillWorker(worker placement.Worker, start, count int64) {
 	for key := start; key < start+count; key++ {
 		h.AddVisible(key, key+1, chunkSize, worker)
 	}
 }
 
 // putChunks submits one change that adds count chunks, from key start on.
-func (h *harness) putChunks(start, count, size int64) *placement.Change {
+func (h *harness) putChunks(start, count, size int64) placement.Change {
 	var chunks []*pb.ChunkSpec
 	for key := start; key < start+count; key++ {
 		chunks = append(chunks, h.NewChunk(key, key+1, size))
@@ -43,13 +43,13 @@ func TestBalanceMovesEnd(t *testing.T) {
 }
 
 // newFragmentedChange starts a change of which two of the three chunks fit.
-func newFragmentedChange(t *testing.T) (*harness, *placement.Change) {
+func newFragmentedChange(t *testing.T) (*harness, placement.Change) {
 	h := newHarness(t)
 	h.SetFloor(1)
 	h.AddWorkers(2, 19*chunkSize/10)
 	change := h.putChunks(0, 3, chunkSize)
 	h.runCycles(1)
-	require.True(t, change.Started)
+	require.True(t, change.IsStarted())
 	return h, change
 }
 
@@ -59,7 +59,7 @@ func TestSuspensionReleasesTheSpaceOfAChange(t *testing.T) {
 	workers := h.AddWorkers(3, 19*chunkSize/10)
 	change := h.putChunks(0, 3, chunkSize)
 	h.runCycles(2)
-	require.True(t, change.Started)
+	require.True(t, change.IsStarted())
 	h.SetLiveness(workers[0], placement.Dead)
 	h.SetLiveness(workers[1], placement.Dead)
 	h.runUntil(100, func() bool { return h.Totals().UsedBytes == 0 })
@@ -67,7 +67,7 @@ func TestSuspensionReleasesTheSpaceOfAChange(t *testing.T) {
 
 func TestSuspendedChangeStartsOnceCapacityIsAdded(t *testing.T) {
 	h, change := newFragmentedChange(t)
-	h.runUntil(300, func() bool { return !change.Started })
+	h.runUntil(300, func() bool { return !change.IsStarted() })
 	h.AddWorkers(1, 2*chunkSize)
 	h.runUntilVisible(30, change)
 }
@@ -80,9 +80,9 @@ func TestChangeThatNoLongerFitsGivesItsSpaceToADrain(t *testing.T) {
 	h.AddWorkers(2, 19*chunkSize/10)
 	change := h.putChunks(0, 3, chunkSize)
 	h.runCycles(15)
-	require.True(t, change.Started)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, leaving))
-	h.runUntil(300, func() bool { return len(leaving.Versions) == 0 })
+	require.True(t, change.IsStarted())
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, leaving))
+	h.runUntil(300, func() bool { return leaving.VersionCount() == 0 })
 }
 
 func TestChangeThatOneOperatorHasNoSpaceForDoesNotStart(t *testing.T) {
@@ -119,10 +119,10 @@ func TestSupersededChangeDoesNotBlockItsSuccessor(t *testing.T) {
 			h.AddWorkers(1, 15*chunkSize/10)
 			first := h.putChunks(0, 1, size)
 			h.runCycles(2)
-			status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize)}, Supersede: first.ID})
+			status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{h.NewChunk(0, 1, chunkSize)}, Supersede: first.ID()})
 			require.NoError(t, err)
 			h.runUntilVisible(20, h.PendingChange(status.GetId()))
-			assert.Equal(t, pb.ChangeState_CHANGE_STATE_CANCELLED, first.State)
+			assert.Equal(t, pb.ChangeState_CHANGE_STATE_CANCELLED, first.State())
 		})
 	}
 }

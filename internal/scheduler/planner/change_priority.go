@@ -26,23 +26,23 @@ func (p *Planner) classifyChange(current *changeTask) pb.Reason {
 // isNearlyPlaced reports whether the unready versions need at most half of the workers.
 func (p *Planner) isNearlyPlaced(current *changeTask) bool {
 	change := current.change
-	versionCount := current.transferShare * float64(int64(len(change.Adds))-current.readyCount)
+	versionCount := current.transferShare * float64(int64(len(change.Adds()))-current.readyCount)
 	if current.isAppend {
 		versionCount += float64(p.admission.appendCount - 1)
 	}
-	return versionCount*float64(change.Dataset.Replicas) <= float64(max(len(p.fleet.nodes)/2, minLargeReplicas))
+	return versionCount*float64(change.Dataset().Replicas()) <= float64(max(len(p.fleet.nodes)/2, minLargeReplicas))
 }
 
 // getTransferShare returns the share of the change's bytes that local builds do not save.
-func (p *Planner) getTransferShare(change *placement.Change) float64 {
+func (p *Planner) getTransferShare(change placement.Change) float64 {
 	var savedBytes int64
-	for _, version := range change.Adds {
+	for _, version := range change.Adds() {
 		sources := p.state.FindLocalSources(version)
 		for _, source := range sources[:min(len(sources), version.Floor())] {
-			savedBytes += version.Size - source.TransferSize
+			savedBytes += version.Size() - source.TransferSize
 		}
 	}
-	return 1 - float64(savedBytes)/float64(max(change.AddedBytes*int64(change.Dataset.Replicas), 1))
+	return 1 - float64(savedBytes)/float64(max(change.AddedBytes()*int64(change.Dataset().Replicas()), 1))
 }
 
 // updatePriority follows a change of the number of ready versions.
@@ -58,7 +58,7 @@ func (p *Planner) updatePriority(current *changeTask) {
 }
 
 func (p *Planner) reviewUnready(current *changeTask) {
-	for _, version := range current.change.Adds {
+	for _, version := range current.change.Adds() {
 		if task := p.tasks[version]; task != nil && !task.isReady {
 			p.markDirty(task)
 		}

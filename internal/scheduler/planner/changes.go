@@ -20,7 +20,7 @@ const maxExtraWaitCycles = 3
 
 // changeTask is the planner's bookkeeping for one pending change.
 type changeTask struct {
-	change *placement.Change
+	change placement.Change
 	// reason is that of its downloads, and spareReason that of its spares, if it has any.
 	reason, spareReason pb.Reason
 	// replicaCount and footprint are what it adds to the sums of admission, and
@@ -42,7 +42,7 @@ type changeTask struct {
 	// retryAt is the end of its last postponement.
 	retryAt time.Duration
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
-	inheritedExtras map[*placement.Version]int
+	inheritedExtras map[placement.Version]int
 	// hadExtras means that an earlier start gave it some.
 	hadExtras bool
 
@@ -68,7 +68,7 @@ type changeSet = btree.Map[uint64, *changeTask]
 
 // admission tracks the pending changes and the disk space reserved for them.
 type admission struct {
-	changes     map[*placement.Change]*changeTask
+	changes     map[placement.Change]*changeTask
 	appendCount int64
 	started     changeSet
 	// waiting holds the unstarted changes to consider: corrections, appends and bulk
@@ -92,7 +92,7 @@ type admission struct {
 }
 
 func newAdmission() admission {
-	return admission{changes: map[*placement.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals()}
+	return admission{changes: map[placement.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals()}
 }
 
 // getUnplacedBytes returns the size of the replicas that pending changes have yet to be assigned.
@@ -103,7 +103,7 @@ func (p *Planner) updateSums(current *changeTask) {
 	a, change := &p.admission, current.change
 	var replicaCount, footprint, waitingBytes int64
 	if change.IsPending() && (current.isStarted || p.getFootprint(change) <= p.fleet.freeBytes) {
-		replicaCount, footprint = int64(len(change.Adds)*change.Dataset.Replicas), p.getFootprint(change)
+		replicaCount, footprint = int64(len(change.Adds())*change.Dataset().Replicas()), p.getFootprint(change)
 	}
 	if !current.isStarted && current.waitingReason == "" {
 		waitingBytes = footprint
@@ -130,7 +130,7 @@ func (a *admission) getWaiting(current *changeTask) waitingChanges {
 
 // findStarted returns the bookkeeping of the change if it is started. Otherwise
 // it releases what the version's task has counted toward a change.
-func (a *admission) findStarted(change *placement.Change, task *task) *changeTask {
+func (a *admission) findStarted(change placement.Change, task *task) *changeTask {
 	if current := a.changes[change]; current != nil && current.isStarted {
 		return current
 	}
@@ -156,7 +156,7 @@ func (p *Planner) reserveReplicas(task *task, replicaCount int) {
 }
 
 // observeChange brings the bookkeeping in line with the committed change.
-func (p *Planner) observeChange(change *placement.Change) {
+func (p *Planner) observeChange(change placement.Change) {
 	a := &p.admission
 	current := a.changes[change]
 	if !change.IsPending() {
@@ -173,15 +173,15 @@ func (p *Planner) observeChange(change *placement.Change) {
 	if current == nil {
 		current = &changeTask{change: change}
 		a.changes[change] = current
-		setCountedFlag(&current.isAppend, &a.appendCount, !change.IsBulk() && len(change.Removes) == 0)
+		setCountedFlag(&current.isAppend, &a.appendCount, !change.IsBulk() && len(change.Removes()) == 0)
 	}
-	p.setStarted(current, change.Started)
+	p.setStarted(current, change.IsStarted())
 	p.updateSums(current)
-	if change.Started {
+	if change.IsStarted() {
 		// It may have been decided.
-		a.publishable.Set(change.ID, current)
+		a.publishable.Set(change.ID(), current)
 	}
-	if !change.Started && current.waitingReason == "" {
+	if !change.IsStarted() && current.waitingReason == "" {
 		a.getWaiting(current).addChange(current)
 	}
 }
@@ -197,14 +197,14 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	if isStarted {
 		current.transferShare = p.getTransferShare(change)
 		current.reason, current.waitingReason, current.noSpaceSince = p.classifyChange(current), "", 0
-		a.started.Set(change.ID, current)
-		a.publishable.Set(change.ID, current)
+		a.started.Set(change.ID(), current)
+		a.publishable.Set(change.ID(), current)
 		a.getWaiting(current).removeChange(change)
 	} else {
-		a.started.Delete(change.ID)
+		a.started.Delete(change.ID())
 	}
 	// The largest go first, so that the small ones can even out the workers' finish times.
-	largestFirst := slices.SortedStableFunc(slices.Values(change.Adds), func(a, b *placement.Version) int { return cmp.Compare(b.Size, a.Size) })
+	largestFirst := slices.SortedStableFunc(slices.Values(change.Adds()), func(a, b placement.Version) int { return cmp.Compare(b.Size(), a.Size()) })
 	for _, version := range largestFirst {
 		task := p.getTask(version)
 		p.markDirty(task)
@@ -214,13 +214,13 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 			a.missing.setReplicas(task, p.getCharge(version), version.Floor(), nil)
 		}
 		if isStarted && current.reason == smallChange {
-			p.changeSizes.addSize(version.Size)
+			p.changeSizes.addSize(version.Size())
 		}
 	}
 }
 
 func (p *Planner) proposeOnChange(current *changeTask, kind pb.OperationKind, message string) {
-	p.step.Add(&pb.Operation{Kind: kind, Change: current.change.ID, Message: message})
+	p.step.Add(&pb.Operation{Kind: kind, Change: current.change.ID(), Message: message})
 	current.proposedIn = p.stepCount
 	p.admission.proposed = append(p.admission.proposed, current)
 }
@@ -230,7 +230,7 @@ func (p *Planner) resynchronizeChanges() {
 	for _, current := range p.admission.proposed {
 		p.observeChange(current.change)
 		if current.isStarted {
-			p.admission.publishable.Set(current.change.ID, current)
+			p.admission.publishable.Set(current.change.ID(), current)
 		}
 	}
 	p.admission.proposed = nil
@@ -244,7 +244,7 @@ func (p *Planner) failChange(task *task, message string) {
 // updateReadiness counts a pending version toward its change.
 func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	version, current := task.version, task.change
-	var confirmed []*placement.Worker
+	var confirmed []placement.Worker
 	for _, worker := range slices.Concat(c.holders, c.drainingHolders) {
 		if !p.fleet.getNode(worker).isHeard {
 			// It may have died while there was no leader.
@@ -267,8 +267,8 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
 	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
 	p.admission.missing.setReplicas(task, p.getCharge(version), version.Floor()-len(operators), operators)
-	if current.readyCount == int64(len(current.change.Adds)) {
-		p.admission.publishable.Set(current.change.ID, current)
+	if current.readyCount == int64(len(current.change.Adds())) {
+		p.admission.publishable.Set(current.change.ID(), current)
 	}
 }
 
@@ -280,7 +280,7 @@ func (p *Planner) publishChanges() {
 	for a.publishable.Len() > 0 && !p.step.IsFull() && !p.step.WithholdsPublications {
 		_, current, _ := a.publishable.PopMin()
 		change := current.change
-		if !current.isStarted || current.readyCount < int64(len(change.Adds)) {
+		if !current.isStarted || current.readyCount < int64(len(change.Adds())) {
 			continue
 		}
 		if current.readySince == 0 {
@@ -296,16 +296,16 @@ func (p *Planner) publishChanges() {
 		}
 	}
 	for _, current := range deferred {
-		a.publishable.Set(current.change.ID, current)
+		a.publishable.Set(current.change.ID(), current)
 	}
 }
 
 // isAwaitingExtras reports whether an extra replica is about to be complete.
 func (p *Planner) isAwaitingExtras(current *changeTask) bool {
 	for version := range current.inheritedExtras {
-		for i := range version.Replicas {
-			entry := p.findDownload(version, version.Replicas[i].Worker)
-			isRunning := entry != nil && p.getState(version, &version.Replicas[i]) == placement.Assigned
+		for replica := range version.Replicas() {
+			entry := p.findDownload(version, replica.Worker())
+			isRunning := entry != nil && p.getState(version, replica) == placement.Assigned
 			if isRunning && p.fleet.isAboutToIdle(entry.finishAt-p.now.Seconds()) {
 				return true
 			}

@@ -20,7 +20,7 @@ func TestCorrectionTakesOneTransferAndTheOldCopiesGoAfterTheRetention(t *testing
 	h.runCycles(39)
 	assert.Len(t, listWorkers(old, placement.Retired), 3)
 	h.runCycles(4)
-	assert.Nil(t, h.Version(old.ID))
+	assert.Zero(t, h.Version(old.ID()))
 	assert.Empty(t, h.planCycle().Operations)
 }
 
@@ -39,7 +39,7 @@ func TestStalledAndLaggingDownloadsAreReplaced(t *testing.T) {
 	h := newHarness(t)
 	h.AddWorkers(6, 10*chunkSize)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	h.runCycles(1)
 	first := listWorkers(version, placement.Assigned)
 	h.stalled[first[0]], h.stalled[first[1]], h.lagging[first[1]] = true, true, true
@@ -54,10 +54,10 @@ func TestFaultyObjectFailsTheChange(t *testing.T) {
 	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "origin answered 404"}
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runUntil(5, func() bool { return !change.IsPending() })
-	status, err := h.Catalog().GetChange(change.ID)
+	status, err := h.Catalog().GetChange(change.ID())
 	require.NoError(t, err)
 	assert.Contains(t, status.GetError(), "origin answered 404")
-	assert.Equal(t, catalog.Visible, old.Phase)
+	assert.Equal(t, catalog.Visible, old.Phase())
 }
 
 func TestChangeThatCanNeverFitBlocksNothing(t *testing.T) {
@@ -75,7 +75,7 @@ func TestChangeThatCanNeverFitBlocksNothing(t *testing.T) {
 func TestChangesThatFitOnlyOneAtATimeAllFinish(t *testing.T) {
 	h := newHarness(t)
 	h.addChunks(6, h.AddWorkers(3, 9*chunkSize))
-	var changes []*placement.Change
+	var changes []placement.Change
 	for start := int64(0); start < 60; start += 20 {
 		changes = append(changes, h.Put(h.NewChunk(start, start+10, chunkSize), h.NewChunk(start+10, start+20, chunkSize)))
 	}
@@ -89,10 +89,10 @@ func TestChangesThatFitOnlyOneAtATimeAllFinish(t *testing.T) {
 func TestLargeChangeIsNotStarvedByAStreamOfSmallOnes(t *testing.T) {
 	h := newHarness(t)
 	h.addChunks(5, h.AddWorkers(3, 10*chunkSize))
-	var correction *placement.Change
+	var correction placement.Change
 	correctLast := func() {
 		for range 15 {
-			if correction == nil || !correction.IsPending() {
+			if correction.IsZero() || !correction.IsPending() {
 				correction = h.Put(h.NewChunk(40, 50, chunkSize))
 			}
 			h.runCycles(1)
@@ -103,7 +103,7 @@ func TestLargeChangeIsNotStarvedByAStreamOfSmallOnes(t *testing.T) {
 	for i := 0; i < 20 && large.IsPending(); i++ {
 		correctLast()
 	}
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, large.State)
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, large.State())
 }
 
 func TestCorrectionOvertakesABackfill(t *testing.T) {
@@ -116,7 +116,7 @@ func TestCorrectionOvertakesABackfill(t *testing.T) {
 	h.runCycles(3)
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.Len(t, listWorkers(correction.Adds[0], placement.Assigned), 3)
+	assert.Len(t, listWorkers(correction.Adds()[0], placement.Assigned), 3)
 	assert.Less(t, h.Totals().Count[placement.Assigned], int64(10), "queues stay short")
 }
 
@@ -140,7 +140,7 @@ func TestCorrectionOvertakesABurstOfAppends(t *testing.T) {
 	h.runCycles(3)
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.Len(t, listWorkers(correction.Adds[0], placement.Assigned), 3)
+	assert.Len(t, listWorkers(correction.Adds()[0], placement.Assigned), 3)
 }
 
 func TestWaitingReasonNamesUnusableWorkers(t *testing.T) {
@@ -154,10 +154,10 @@ func TestWaitingReasonNamesUnusableWorkers(t *testing.T) {
 func TestCorrectionAvoidsAWorkerWhoseAssignmentsArriveLate(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(4, 10*chunkSize)
-	h.delays = map[*placement.Worker]time.Duration{workers[0]: 5 * time.Second}
+	h.delays = map[placement.Worker]time.Duration{workers[0]: 5 * time.Second}
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.ElementsMatch(t, workers[1:], listWorkers(change.Adds[0], placement.Assigned))
+	assert.ElementsMatch(t, workers[1:], listWorkers(change.Adds()[0], placement.Assigned))
 }
 
 func TestDecidedChangeThatLosesAReplicaIsRepairedBeforeItsPublication(t *testing.T) {
@@ -165,7 +165,7 @@ func TestDecidedChangeThatLosesAReplicaIsRepairedBeforeItsPublication(t *testing
 	h.AddWorkers(8, 10*chunkSize)
 	h.IsArchiveDown = true
 	change := h.putChunks(0, 1, chunkSize)
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	h.runUntil(15, change.IsDecided)
 	assert.Contains(t, h.getWaitingReason(change), "archive")
 	for _, worker := range listWorkers(version, placement.Confirmed) {
@@ -196,11 +196,11 @@ func TestTinyChunksArePlacedByTheirBlocks(t *testing.T) {
 	h.runUntilVisible(45, fitting)
 	assert.Contains(t, h.getWaitingReason(oversized), "no capacity")
 	assert.EqualValues(t, 3*60*charge, h.Totals().UsedBytes)
-	h.MustRunEffect(catalog.NewCancelEffect(oversized.ID, "admin"))
+	h.MustRunEffect(catalog.NewCancelEffect(oversized.ID(), "admin"))
 	addWorkers(3)
 	h.runCycles(300)
 	for worker := range h.Workers() {
-		assert.InDelta(t, 20, len(worker.Versions), 4)
+		assert.InDelta(t, 20, worker.VersionCount(), 4)
 	}
 	assert.NoError(t, h.planner.CheckSettled())
 }

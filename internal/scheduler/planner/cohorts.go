@@ -13,11 +13,11 @@ import (
 const cohortCommits = 32
 
 // listJoiners returns the underfilled workers among those of a small change's version.
-func (p *Planner) listJoiners(r *request, c *replicaSummary) []*placement.Worker {
+func (p *Planner) listJoiners(r *request, c *replicaSummary) []placement.Worker {
 	if r.reason != smallChange || p.fleet.hasSites() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Concat(c.holders, c.incoming), func(worker *placement.Worker) bool {
+	return slices.DeleteFunc(slices.Concat(c.holders, c.incoming), func(worker placement.Worker) bool {
 		return !p.fleet.isUnderfilled(p.fleet.getNode(worker))
 	})
 }
@@ -28,9 +28,9 @@ func (f *fleet) isUnderfilled(current *node) bool {
 
 // repeatsCohort reports whether the candidate has joined together with one of r.joiners.
 func (p *Planner) repeatsCohort(r *request, candidate *node) bool {
-	incarnation := candidate.worker.Incarnation
-	isNear := func(joiner *placement.Worker) bool {
-		return max(incarnation, joiner.Incarnation)-min(incarnation, joiner.Incarnation) <= cohortCommits
+	incarnation := candidate.worker.Incarnation()
+	isNear := func(joiner placement.Worker) bool {
+		return max(incarnation, joiner.Incarnation())-min(incarnation, joiner.Incarnation()) <= cohortCommits
 	}
 	return slices.ContainsFunc(r.joiners, isNear) && p.fleet.isUnderfilled(candidate)
 }

@@ -13,15 +13,15 @@ type Collector struct {
 	state *placement.State
 	// retired and replaced are keyed by the commit from which the retention counts.
 	retired  priorityQueue[uint64, retiredCopy]
-	replaced priorityQueue[uint64, *placement.Version]
+	replaced priorityQueue[uint64, placement.Version]
 	// retries and expiryRetries hold what was due, until it is seen to be done.
 	retries       timerQueue[retiredCopy]
-	expiryRetries []*placement.Version
+	expiryRetries []placement.Version
 }
 
 type retiredCopy struct {
-	version *placement.Version
-	worker  *placement.Worker
+	version placement.Version
+	worker  placement.Worker
 	since   uint64
 }
 
@@ -45,14 +45,14 @@ func (c *Collector) ObserveCommit(result *placement.Result) {
 }
 
 // trackVersion tracks what was retired or replaced by commit first or later.
-func (c *Collector) trackVersion(version *placement.Version, first uint64) {
-	for i := range version.Replicas {
-		if replica := &version.Replicas[i]; replica.State == placement.Retired && replica.Since >= first {
-			c.retired.push(replica.Since, retiredCopy{version, replica.Worker, replica.Since})
+func (c *Collector) trackVersion(version placement.Version, first uint64) {
+	for replica := range version.Replicas() {
+		if replica.State() == placement.Retired && replica.Since() >= first {
+			c.retired.push(replica.Since(), retiredCopy{version, replica.Worker(), replica.Since()})
 		}
 	}
-	if version.Phase == catalog.Replaced && version.ReplacedAt >= first {
-		c.replaced.push(version.ReplacedAt, version)
+	if version.Phase() == catalog.Replaced && version.ReplacedAt() >= first {
+		c.replaced.push(version.ReplacedAt(), version)
 	}
 }
 
@@ -84,13 +84,13 @@ func (c *Collector) Plan(step *Step) {
 
 func (c *Collector) expireVersions(step *Step) {
 	for _, version := range c.expiryRetries {
-		if version.Phase == catalog.Replaced {
-			c.replaced.push(version.ReplacedAt, version)
+		if version.Phase() == catalog.Replaced {
+			c.replaced.push(version.ReplacedAt(), version)
 		}
 	}
 	c.expiryRetries = nil
 	for version := range c.replaced.popDue(step.ExpiredNumber) {
-		step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID})
+		step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID()})
 		c.expiryRetries = append(c.expiryRetries, version)
 		if step.IsFull() {
 			return
@@ -101,19 +101,19 @@ func (c *Collector) expireVersions(step *Step) {
 func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	version, worker := entry.version, entry.worker
 	replica := version.FindReplica(worker)
-	if replica == nil || replica.State != placement.Retired || replica.Since != entry.since {
+	if replica.IsZero() || replica.State() != placement.Retired || replica.Since() != entry.since {
 		return
 	}
 	c.retries.push(step.Now+c.state.Settings().SilenceTimeout(), entry)
-	operation := &pb.Operation{Version: version.ID, Worker: worker.ID, Incarnation: worker.Incarnation}
+	operation := &pb.Operation{Version: version.ID(), Worker: worker.ID(), Incarnation: worker.Incarnation()}
 	switch {
-	case worker.Liveness == placement.Dead && isRetained(version, replica):
+	case worker.Liveness() == placement.Dead && isRetained(version, replica):
 		operation.Kind = placement.OpForget
 	case isNeededRoute(version, replica, step.ExpiredNumber):
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = placement.OpDrop
-	case version.Phase == catalog.Visible && worker.IsEligible() && needsRelisting(version, worker):
+	case version.Phase() == catalog.Visible && worker.IsEligible() && needsRelisting(version, worker):
 		operation.Kind = placement.OpList
 	default:
 		return
@@ -123,13 +123,13 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 
 // needsRelisting reports whether the worker's retired copy returns to a version below its floor. That restarts
 // its retention, so a draining worker's copy waits if silent holders and downloads would meet the floor.
-func needsRelisting(version *placement.Version, worker *placement.Worker) bool {
+func needsRelisting(version placement.Version, worker placement.Worker) bool {
 	expectedCount := 0
-	for _, replica := range version.Replicas {
-		isActive := replica.State == placement.Assigned || replica.State == placement.Confirmed || replica.State == placement.Listed
-		if isActive && replica.Worker.IsMember() {
+	for replica := range version.Replicas() {
+		isActive := replica.State() == placement.Assigned || replica.State() == placement.Confirmed || replica.State() == placement.Listed
+		if isActive && replica.Worker().IsMember() {
 			expectedCount++
 		}
 	}
-	return version.CountEligible(placement.Listed) < version.Floor() && (!worker.Draining || expectedCount < version.Floor())
+	return version.CountEligible(placement.Listed) < version.Floor() && (!worker.IsDraining() || expectedCount < version.Floor())
 }

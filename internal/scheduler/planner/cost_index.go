@@ -42,7 +42,7 @@ func (h *costHeap) Swap(i, j int) {
 func (h *costHeap) Push(added any) {
 	current := added.(*node)
 	current.heapIndexes[h.reason] = int32(len(h.items))
-	h.items = append(h.items, indexItem{key: math.Inf(1), rank: getRank(current.worker.ID), node: current})
+	h.items = append(h.items, indexItem{key: math.Inf(1), rank: getRank(current.worker.ID()), node: current})
 }
 
 func (h *costHeap) Pop() any {

@@ -59,7 +59,7 @@ func TestDrainEndsWhileCorrectionsSaturateEveryWorker(t *testing.T) {
 	for _, chunk := range h.newChunks(0, 200) {
 		h.Put(chunk)
 	}
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[4]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[4]))
 	h.runUntil(400, func() bool { return !slices.Contains(listWorkers(version, placement.Listed), workers[4]) })
 	assert.Greater(t, h.PendingChangeCount(), 100)
 }
@@ -70,10 +70,10 @@ func TestWorkerWithAgedDownloadsDelaysNoRepairOnOthers(t *testing.T) {
 	workers := h.AddWorkers(10, 200*chunkSize)
 	h.addChunks(300, workers)
 	h.AddWorkers(1, 200*chunkSize)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 	h.runCycles(2)
 	h.SetLiveness(workers[5], placement.Dead)
-	h.runUntil(200, func() bool { return len(workers[5].Versions) == 0 })
+	h.runUntil(200, func() bool { return workers[5].VersionCount() == 0 })
 }
 
 func TestWorkersThatJoinTogetherGetOneReplicaOfACorrection(t *testing.T) {
@@ -82,7 +82,7 @@ func TestWorkersThatJoinTogetherGetOneReplicaOfACorrection(t *testing.T) {
 	h.addChunks(400, h.AddWorkers(60, 40*chunkSize))
 	joiners := h.AddWorkers(3, 40*chunkSize)
 	h.runUntilVisible(13, h.Put(h.NewChunk(0, 10, chunkSize)))
-	assert.Equal(t, 1, len(joiners[0].Versions)+len(joiners[1].Versions)+len(joiners[2].Versions))
+	assert.Equal(t, 1, joiners[0].VersionCount()+joiners[1].VersionCount()+joiners[2].VersionCount())
 }
 
 func TestOnlyALargeCorrectionGoesToFastWorkersThatWouldShedIt(t *testing.T) {
@@ -90,9 +90,9 @@ func TestOnlyALargeCorrectionGoesToFastWorkersThatWouldShedIt(t *testing.T) {
 	h.SetSetting("pause_rebalance", "true")
 	fast, slow := h.addCurrentWorkers(3, "", 40*chunkSize, 150), h.addUnrelatedWorkers(3, 40*chunkSize)
 	h.addChunks(20, fast)
-	placeCorrection := func(size int64) []*placement.Worker {
+	placeCorrection := func(size int64) []placement.Worker {
 		change := h.Put(h.NewChunk(0, 10, size))
-		version := change.Adds[0]
+		version := change.Adds()[0]
 		h.runUntilVisible(20, change)
 		return listWorkers(version, placement.Listed)
 	}
@@ -108,21 +108,21 @@ func TestMassRepairLeavesFastWorkersSpaceForCorrectionsUntilItStalls(t *testing.
 	fast := h.addCurrentWorkers(1, "", 50*chunkSize, 500)[0]
 	h.SetLiveness(slow[0], placement.Dead)
 	h.runCycles(290)
-	assert.InDelta(t, 32*chunkSize, fast.Usage.UsedBytes, 7*chunkSize)
-	h.runUntil(100, func() bool { return fast.Usage.UsedBytes == 50*chunkSize })
+	assert.InDelta(t, 32*chunkSize, fast.Usage().UsedBytes, 7*chunkSize)
+	h.runUntil(100, func() bool { return fast.Usage().UsedBytes == 50*chunkSize })
 }
 
 func TestStalledRepairRepeatsAnOperatorUntilASlowOneHasItsCopies(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(3, 100*chunkSize)
 	h.addChunks(20, workers)
-	sibling := h.Connect(h.Register("sibling", workers[1].Operator, 100*chunkSize))
+	sibling := h.Connect(h.Register("sibling", workers[1].Operator(), 100*chunkSize))
 	slow := h.registerWorker("slow", "", 100*chunkSize, 10)
 	h.SetSetting("pause_rebalance", "true")
 	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(290)
-	assert.Empty(t, sibling.Versions)
-	h.runUntil(400, func() bool { return sibling.Usage.Count[placement.Listed]+slow.Usage.Count[placement.Listed] == 20 })
+	assert.Empty(t, slices.Collect(sibling.Versions()))
+	h.runUntil(400, func() bool { return sibling.Usage().Count[placement.Listed]+slow.Usage().Count[placement.Listed] == 20 })
 	h.SetSetting("pause_rebalance", "false")
-	h.runUntil(2000, func() bool { return slow.Usage.Bytes[placement.Listed] == 20*chunkSize })
+	h.runUntil(2000, func() bool { return slow.Usage().Bytes[placement.Listed] == 20*chunkSize })
 }

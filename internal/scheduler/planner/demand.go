@@ -41,7 +41,7 @@ var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, large
 type demandQueue struct {
 	demands []demand
 	// counts holds the number of demands of each dataset that has any.
-	counts map[*placement.Dataset]int
+	counts map[placement.Dataset]int
 	// resumeIndex is where the next step continues behind the blocked demands, because
 	// those there may need other workers.
 	resumeIndex int
@@ -50,7 +50,7 @@ type demandQueue struct {
 // demand is obsolete unless its task's queuedAs names its queue.
 type demand struct {
 	task    *task
-	dataset *placement.Dataset
+	dataset placement.Dataset
 	// holderCheckAt is when serveHeldContents, having found no worker with its bytes, searches again.
 	holderCheckAt time.Duration
 	// readRate is the version's reported reads per second when it was queued.
@@ -68,7 +68,7 @@ func (q *demandQueue) insert(added demand) {
 	index := sort.Search(len(q.demands), func(i int) bool { return compareDemands(q.demands[i], added) > 0 })
 	q.demands = slices.Insert(q.demands, index, added)
 	if q.counts == nil {
-		q.counts = map[*placement.Dataset]int{}
+		q.counts = map[placement.Dataset]int{}
 	}
 	q.counts[added.dataset]++
 }
@@ -81,15 +81,15 @@ func (q *demandQueue) countRemoval(removed demand) {
 
 func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 	// A worker runs the downloads of one commit in the order of their IDs.
-	added := demand{task: task, dataset: task.version.Dataset, readRate: p.hotspots.rates[task.version.ID], batch: p.stepCount, rank: task.version.ID}
+	added := demand{task: task, dataset: task.version.Dataset(), readRate: p.hotspots.rates[task.version.ID()], batch: p.stepCount, rank: task.version.ID()}
 	switch {
 	case isSpare:
 		added.batch, added.rank = math.MaxUint64, 0
 	case reason == smallChange:
 		// The largest chunks of a burst get the fastest workers.
-		added.rank = uint64(math.MaxInt64 - task.version.Size)
+		added.rank = uint64(math.MaxInt64 - task.version.Size())
 	case task.change != nil:
-		added.batch, added.rank = task.change.change.ID, 0
+		added.batch, added.rank = task.change.change.ID(), 0
 	default:
 		// A version keeps its position when it returns from a backoff or from another queue.
 		added.batch = uint64(task.firstQueuedAt)
@@ -98,7 +98,7 @@ func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 }
 
 func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
-	if task.version.Phase != catalog.Pending {
+	if task.version.Phase() != catalog.Pending {
 		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, p.now)
 	}
 	isSpare := p.needsOnlySpare(task, c)
@@ -129,7 +129,7 @@ func (p *Planner) isDeferred(reason pb.Reason) bool {
 func (p *Planner) serveQueue(reason pb.Reason) {
 	queue := &p.queues[reason]
 	var total, resumed blockedWork
-	byDataset := map[*placement.Dataset]blockedWork{}
+	byDataset := map[placement.Dataset]blockedWork{}
 	// The demands that stay are collected at the start of the queue.
 	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
 	for index < len(queue.demands) && p.canContinue() {
@@ -220,7 +220,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 		}
 		task.reviewedIn, task.planned = p.stepCount, nil
 	}
-	if version.Phase != catalog.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.awaitsAdoption(task, reason)) {
+	if version.Phase() != catalog.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.awaitsAdoption(task, reason)) {
 		return demandEnded
 	}
 	c := p.classifyReplicas(task)

@@ -11,9 +11,9 @@ import (
 
 // request describes one replica to place.
 type request struct {
-	version           *placement.Version
+	version           placement.Version
 	reason            pb.Reason
-	excludedWorkers   []*placement.Worker
+	excludedWorkers   []placement.Worker
 	excludedOperators []string
 	// partition, if not nil, excludes the workers that its gateways cannot reach.
 	partition       *sitePartition
@@ -27,7 +27,7 @@ type request struct {
 	// acceptsFailing, it goes to none of failedOn, and to no worker that has a penalty
 	// or has lost a copy of the version.
 	requiredOperator      string
-	failedOn              []*placement.Worker
+	failedOn              []placement.Worker
 	isHot, acceptsFailing bool
 	// acceptsDraining lets a draining holder build the replica locally.
 	acceptsDraining bool
@@ -45,7 +45,7 @@ type request struct {
 	// spread describes the sites of the version's other replicas.
 	spread siteSpread
 	// joiners holds the workers of those replicas whose cohort counts as a site.
-	joiners []*placement.Worker
+	joiners []placement.Worker
 	// freeSeconds of a transfer cost nothing, because the rest of its queue takes longer.
 	// So slow workers take part in a large job, but not in its end.
 	freeSeconds float64
@@ -73,7 +73,7 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	if r.isExtra && reason == hot {
 		p.restrictToPartition(&r, slices.Concat(c.holders, c.incoming))
 	}
-	if version.Phase == catalog.Pending && !r.isExtra {
+	if version.Phase() == catalog.Pending && !r.isExtra {
 		r.requiredOperator = p.findRequiredOperator(&r)
 	}
 	return r
@@ -100,20 +100,20 @@ func (r *request) allowsWorker(candidate *node) bool {
 		return false
 	}
 	// A flapping worker's copy counts only until its change is visible.
-	if slices.Contains(r.excludedOperators, worker.Operator) || candidate.connection.isFlapping && r.version.Phase != catalog.Pending {
+	if slices.Contains(r.excludedOperators, worker.Operator()) || candidate.connection.isFlapping && r.version.Phase() != catalog.Pending {
 		return false
 	}
 	isFailing := candidate.health.penalty > 0 || candidate.connection.isFlapping || slices.Contains(r.failedOn, worker) || candidate.hasLost(r.version)
-	return r.version.FindReplica(worker) == nil && !slices.Contains(r.excludedWorkers, worker) && (r.acceptsFailing || !isFailing)
+	return r.version.FindReplica(worker).IsZero() && !slices.Contains(r.excludedWorkers, worker) && (r.acceptsFailing || !isFailing)
 }
 
 // canHold checks the rules and preferences that waiting for a download slot does not lift.
 func (p *Planner) canHold(r *request, candidate *node) bool {
 	p.visitsLeft--
-	if r.requiredOperator != "" && r.requiredOperator != candidate.worker.Operator {
+	if r.requiredOperator != "" && r.requiredOperator != candidate.worker.Operator() {
 		return false
 	}
-	return r.allows(candidate) && (!r.isHot || p.hasQueryHeadroom(candidate)) && p.canOperatorSpareSpace(r, candidate.worker.Operator)
+	return r.allows(candidate) && (!r.isHot || p.hasQueryHeadroom(candidate)) && p.canOperatorSpareSpace(r, candidate.worker.Operator())
 }
 
 // relaxUntilFeasible drops preferences until some usable worker, busy or not, can
@@ -155,7 +155,7 @@ func (p *Planner) relaxPlacement(r *request) bool {
 }
 
 func (p *Planner) canRepeatOperator(r *request) bool {
-	if r.version.Phase == catalog.Pending {
+	if r.version.Phase() == catalog.Pending {
 		// Its publication needs distinct operators, so that copy would release no draining holder.
 		return false
 	}
@@ -181,9 +181,9 @@ func (p *Planner) canAwaitOperator(r *request) bool {
 // getDrainAge extends request.age to the committed start of the drain, which survives a change of the leader.
 func (p *Planner) getDrainAge(r *request) float64 {
 	age := r.age
-	for _, replica := range r.version.Replicas {
-		if replica.State == placement.Listed && replica.Worker.Draining {
-			age = max(age, (p.state.Elapsed() - replica.Worker.DrainStartedAt).Seconds())
+	for replica := range r.version.Replicas() {
+		if replica.State() == placement.Listed && replica.Worker().IsDraining() {
+			age = max(age, (p.state.Elapsed() - replica.Worker().DrainStartedAt()).Seconds())
 		}
 	}
 	return age
@@ -192,11 +192,11 @@ func (p *Planner) getDrainAge(r *request) float64 {
 // allowsAfterDrops reports whether the candidate could take the replica once its retired copies are dropped.
 func (r *request) allowsAfterDrops(candidate *node) bool {
 	worker := candidate.worker
-	return getUnlistedSpace(worker) >= worker.GetCharge(r.version) && !slices.Contains(r.excludedOperators, worker.Operator)
+	return getUnlistedSpace(worker) >= worker.GetCharge(r.version) && !slices.Contains(r.excludedOperators, worker.Operator())
 }
 
-func getUnlistedSpace(worker *placement.Worker) int64 {
-	return worker.Spec.GetCapacity() - worker.Usage.Charges[placement.Listed]
+func getUnlistedSpace(worker placement.Worker) int64 {
+	return worker.Spec().GetCapacity() - worker.Usage().Charges[placement.Listed]
 }
 
 func (p *Planner) containsNode(index nodeIndex, matches func(*node) bool) (isFound bool) {
@@ -211,9 +211,9 @@ func (p *Planner) containsNode(index nodeIndex, matches func(*node) bool) (isFou
 func (p *Planner) isFeasible(r *request) (isFeasible bool) {
 	p.fleet.usable.Reverse(func(item indexItem) bool {
 		isFeasible = p.canHold(r, item.node)
-		return !isFeasible && item.key >= float64(r.version.Size)
+		return !isFeasible && item.key >= float64(r.version.Size())
 	})
-	return isFeasible || slices.ContainsFunc(p.listUsableContentHolders(r.version), func(worker *placement.Worker) bool {
+	return isFeasible || slices.ContainsFunc(p.listUsableContentHolders(r.version), func(worker placement.Worker) bool {
 		return p.canBuildLocally(r, placement.LocalSource{Worker: worker})
 	})
 }
@@ -231,7 +231,7 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	}
 	for _, source := range p.state.FindLocalSources(r.version) {
 		if p.canBuildLocally(r, source) {
-			considerOffer(model.quoteLocalBuild(r.reason, p.fleet.getNode(source.Worker), r.version.Size, source.TransferSize))
+			considerOffer(model.quoteLocalBuild(r.reason, p.fleet.getNode(source.Worker), r.version.Size(), source.TransferSize))
 		}
 	}
 	if cheapest.node != nil {
@@ -243,12 +243,12 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		if r.needsIdleWorker && candidate.loads[r.reason].ownCount > 0 {
 			return false
 		}
-		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!needsOriginShare || p.isWithinOriginBudget(candidate, r.version.Size))
+		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!needsOriginShare || p.isWithinOriginBudget(candidate, r.version.Size()))
 	}
 	matchesOutsideCohort := func(candidate *node) bool { return matches(candidate) && !p.repeatsCohort(r, candidate) }
 	considerDownload := func(candidate *node) {
 		if candidate != nil {
-			considerOffer(model.quoteDownload(r.reason, candidate, float64(r.version.Size)))
+			considerOffer(model.quoteDownload(r.reason, candidate, float64(r.version.Size())))
 		}
 	}
 	orders := []pb.Reason{r.reason}
@@ -273,8 +273,8 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 func (p *Planner) canBuildLocally(r *request, source placement.LocalSource) bool {
 	worker, holder := source.Worker, p.fleet.getNode(source.Worker)
 	// The worker stores the patch until it has built the copy.
-	hasSpace := holder.getFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && p.canOperatorSpareSpace(r, worker.Operator) ||
+	hasSpace := holder.getFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && p.canOperatorSpareSpace(r, worker.Operator()) ||
 		slices.Contains(p.state.ListContentHolders(r.version), worker)
 	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
-	return isWorking && (!worker.Draining || r.acceptsDraining) && hasSpace && r.allowsWorker(holder)
+	return isWorking && (!worker.IsDraining() || r.acceptsDraining) && hasSpace && r.allowsWorker(holder)
 }

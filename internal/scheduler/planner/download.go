@@ -12,7 +12,7 @@ import (
 
 // download is the planner's bookkeeping for one assigned replica.
 type download struct {
-	version *placement.Version
+	version placement.Version
 	// size repeats the version's, which spares each report a cache miss.
 	size        int64
 	destination *node
@@ -92,7 +92,7 @@ func (d *download) isExpedited() bool {
 
 // compareDownloads orders downloads as a worker does.
 func compareDownloads(a, b *download) int {
-	return cmp.Or(comparePriorities(a, b), cmp.Compare(a.number, b.number), cmp.Compare(a.version.ID, b.version.ID))
+	return cmp.Or(comparePriorities(a, b), cmp.Compare(a.number, b.number), cmp.Compare(a.version.ID(), b.version.ID()))
 }
 
 func comparePriorities(a, b *download) int {
@@ -106,7 +106,7 @@ func comparePriorities(a, b *download) int {
 	}
 }
 
-func (n *node) findDownload(version *placement.Version) *download {
+func (n *node) findDownload(version placement.Version) *download {
 	for _, entry := range n.downloads {
 		if entry.version == version {
 			return entry
@@ -115,7 +115,7 @@ func (n *node) findDownload(version *placement.Version) *download {
 	return nil
 }
 
-func (p *Planner) findDownload(version *placement.Version, worker *placement.Worker) *download {
+func (p *Planner) findDownload(version placement.Version, worker placement.Worker) *download {
 	if current := p.fleet.nodes[worker]; current != nil {
 		return current.findDownload(version)
 	}
@@ -129,20 +129,20 @@ func (n *node) hasOriginDownload() bool {
 }
 
 // addDownload queues the download that an offer describes.
-func (p *Planner) addDownload(version *placement.Version, reason pb.Reason, accepted *offer, source *node) *download {
+func (p *Planner) addDownload(version placement.Version, reason pb.Reason, accepted *offer, source *node) *download {
 	current := accepted.node
 	if len(current.downloads) == 0 {
 		current.health.completedAt = p.now
 	}
 	entry := &download{
-		version: version, size: version.Size, destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
+		version: version, size: version.Size(), destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
 		assignedAt: p.now, comparedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize,
 	}
-	if replica := version.FindReplica(current.worker); replica != nil {
-		entry.number = replica.Since
+	if replica := version.FindReplica(current.worker); !replica.IsZero() {
+		entry.number = replica.Since()
 	}
 	p.setSource(entry, source)
-	p.copyBytes[reason] += version.Size
+	p.copyBytes[reason] += version.Size()
 	duration := entry.getDuration(&p.fleet.model)
 	entry.shiftFinishTime(p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration)
 	current.insertDownload(entry, &p.fleet.model)
@@ -171,28 +171,28 @@ func (n *node) insertDownload(entry *download, model *costModel) {
 }
 
 // observeDownload brings the bookkeeping in line with an ASSIGNED record.
-func (p *Planner) observeDownload(version *placement.Version, replica *placement.Replica) {
-	current := p.fleet.getNode(replica.Worker)
+func (p *Planner) observeDownload(version placement.Version, replica placement.Replica) {
+	current := p.fleet.getNode(replica.Worker())
 	if entry := current.findDownload(version); entry != nil {
-		if entry.reason != replica.Reason {
+		if entry.reason != replica.Reason() {
 			// Another worker may be cheaper for the new reason.
-			entry.reason, entry.dueAt = replica.Reason, p.now.Seconds()
+			entry.reason, entry.dueAt = replica.Reason(), p.now.Seconds()
 			slices.SortStableFunc(current.downloads, compareDownloads)
 		}
 		return
 	}
-	if p.adopting[replicaKey{version.ID, current.worker.ID}] {
-		quoted := p.fleet.model.quoteLocalBuild(replica.Reason, current, version.Size, 0)
-		p.addDownload(version, replica.Reason, &quoted, nil)
+	if p.adopting[replicaKey{version.ID(), current.worker.ID()}] {
+		quoted := p.fleet.model.quoteLocalBuild(replica.Reason(), current, version.Size(), 0)
+		p.addDownload(version, replica.Reason(), &quoted, nil)
 		return
 	}
 	var source *node
-	if worker := p.state.Worker(replica.Source); worker != nil {
+	if worker := p.state.Worker(replica.Source()); !worker.IsZero() {
 		source = p.fleet.getNode(worker)
 	}
 	// If it is a local build, the worker's first report says so.
-	quoted := p.fleet.model.quoteDownload(replica.Reason, current, float64(version.Size))
-	entry := p.addDownload(version, replica.Reason, &quoted, source)
+	quoted := p.fleet.model.quoteDownload(replica.Reason(), current, float64(version.Size()))
+	entry := p.addDownload(version, replica.Reason(), &quoted, source)
 	entry.dueAt, entry.isInherited = p.now.Seconds(), true
 }
 
@@ -212,14 +212,14 @@ func (p *Planner) setSource(entry *download, source *node) {
 func (p *Planner) pruneDownloads(current *node) {
 	current.downloads = slices.DeleteFunc(current.downloads, func(entry *download) bool {
 		replica := entry.version.FindReplica(current.worker)
-		if replica != nil && replica.State == placement.Assigned {
+		if !replica.IsZero() && replica.State() == placement.Assigned {
 			return false
 		}
-		if replica != nil && (replica.State == placement.Confirmed || replica.State == placement.Listed || replica.State == placement.Retired) {
+		if !replica.IsZero() && (replica.State() == placement.Confirmed || replica.State() == placement.Listed || replica.State() == placement.Retired) {
 			p.recordCompletion(entry)
 		}
 		p.setSource(entry, nil)
-		p.copyBytes[entry.firstReason] -= entry.version.Size
+		p.copyBytes[entry.firstReason] -= entry.version.Size()
 		return true
 	})
 	if len(current.downloads) == 0 {

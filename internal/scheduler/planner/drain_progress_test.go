@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -18,14 +19,14 @@ func TestDrainEndsWhileAChangeIsPending(t *testing.T) {
 	change := h.putChunks(0, 1, chunkSize)
 	h.runCycles(20)
 	holder := workers[0]
-	if len(holder.Versions) == 0 {
+	if holder.VersionCount() == 0 {
 		holder = workers[1]
 	}
-	require.Len(t, holder.Versions, 1)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
+	require.Len(t, slices.Collect(holder.Versions()), 1)
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
 	h.runCycles(300)
 	require.True(t, change.IsPending())
-	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
+	assert.Zero(t, holder.Usage().ActiveBytes(), "the drained worker has replicas")
 }
 
 func TestDrainWaitsForASecondOperator(t *testing.T) {
@@ -34,12 +35,12 @@ func TestDrainWaitsForASecondOperator(t *testing.T) {
 	workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
 	holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
 	h.AddVisible(0, 10, chunkSize, workers[0], holder)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
 	h.runCycles(300)
-	require.Len(t, workers[1].Versions, 1)
-	require.NotZero(t, holder.Usage.ActiveBytes(), "engine queries need two operators")
+	require.Len(t, slices.Collect(workers[1].Versions()), 1)
+	require.NotZero(t, holder.Usage().ActiveBytes(), "engine queries need two operators")
 	h.addWorkersOfOperator("c", 1, 10*chunkSize)
-	h.runUntil(300, func() bool { return holder.Usage.UsedBytes == 0 })
+	h.runUntil(300, func() bool { return holder.Usage().UsedBytes == 0 })
 }
 
 func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
@@ -50,7 +51,7 @@ func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
 			workers := h.addWorkersOfOperator("a", 2, 10*chunkSize)
 			holder := h.addWorkersOfOperator("b", 1, 10*chunkSize)[0]
 			version := h.AddVisible(0, 10, chunkSize, workers[0], holder)
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
 			h.runCycles(400)
 			require.Contains(t, listWorkers(version, placement.Listed), holder, "require_agreement needs two operators")
 			assert.Contains(t, h.planner.ExplainVersion(version), "outside the operators [a]")
@@ -59,14 +60,14 @@ func TestDrainKeepsTheSecondOperatorUntilAnotherHasSpace(t *testing.T) {
 			} else {
 				h.SetLiveness(holder, placement.Dead)
 			}
-			h.runUntil(100, func() bool { return len(holder.Versions) == 0 })
+			h.runUntil(100, func() bool { return holder.VersionCount() == 0 })
 		})
 	}
 }
 
 // newStalledChange returns a change of floor 2 whose first chunk is confirmed on two
 // workers of distinct operators, and whose second chunk's downloads never end.
-func newStalledChange(t *testing.T, priority pb.ChangePriority) (*harness, *placement.Change, []*placement.Worker) {
+func newStalledChange(t *testing.T, priority pb.ChangePriority) (*harness, placement.Change, []placement.Worker) {
 	h := newHarness(t)
 	h.SetFloor(2)
 	holders, stalled := h.AddWorkers(2, chunkSize), h.AddWorkers(2, 5*chunkSize)
@@ -74,7 +75,7 @@ func newStalledChange(t *testing.T, priority pb.ChangePriority) (*harness, *plac
 	require.NoError(t, err)
 	change := h.PendingChange(status.GetId())
 	h.Start(change)
-	h.Place(change.Adds[0], holders...)
+	h.Place(change.Adds()[0], holders...)
 	h.stalled[stalled[0]], h.stalled[stalled[1]] = true, true
 	h.runCycles(5)
 	return h, change, holders
@@ -85,10 +86,10 @@ func TestDrainReplacesACopyOfAPendingVersionThatHasItsFloor(t *testing.T) {
 		t.Run(priority.String(), func(t *testing.T) {
 			h, change, holders := newStalledChange(t, priority)
 			h.AddWorkers(1, chunkSize)
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holders[0]))
 			h.runUntil(100, func() bool {
-				require.GreaterOrEqual(t, change.Adds[0].CountEligible(placement.Confirmed), 2)
-				return len(holders[0].Versions) == 0
+				require.GreaterOrEqual(t, change.Adds()[0].CountEligible(placement.Confirmed), 2)
+				return holders[0].VersionCount() == 0
 			})
 			require.True(t, change.IsPending())
 			assert.Equal(t, 1, h.assignedCount[pb.Reason_REASON_DRAIN])
@@ -100,22 +101,22 @@ func TestDrainReplacesACopyOfAPendingVersionThatHasItsFloor(t *testing.T) {
 
 func TestChangeIsPublishedOnADrainingHolderWithoutAReplacement(t *testing.T) {
 	h, change, holders := newStalledChange(t, pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED)
-	h.addWorkersOfOperator(holders[1].Operator, 1, chunkSize)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
+	h.addWorkersOfOperator(holders[1].Operator(), 1, chunkSize)
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holders[0]))
 	for range 400 {
 		h.runCycles(1)
-		require.True(t, change.Started)
-		require.ElementsMatch(t, holders, listWorkers(change.Adds[0], placement.Confirmed))
+		require.True(t, change.IsStarted())
+		require.ElementsMatch(t, holders, listWorkers(change.Adds()[0], placement.Confirmed))
 	}
 	clear(h.stalled)
 	h.runUntilVisible(200, change)
 }
 
 // runUntilVisibleWithoutSuspension requires that the change is started in every cycle.
-func (h *harness) runUntilVisibleWithoutSuspension(maxCycles int, change *placement.Change) {
+func (h *harness) runUntilVisibleWithoutSuspension(maxCycles int, change placement.Change) {
 	h.runUntil(maxCycles, func() bool {
-		require.True(h.t, change.Started || !change.IsPending(), "the change is suspended")
-		return change.State == pb.ChangeState_CHANGE_STATE_VISIBLE
+		require.True(h.t, change.IsStarted() || !change.IsPending(), "the change is suspended")
+		return change.State() == pb.ChangeState_CHANGE_STATE_VISIBLE
 	})
 }
 
@@ -126,7 +127,7 @@ func TestDrainLeavesTheSpaceThatAPendingChangeHasReserved(t *testing.T) {
 	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(0, 155), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 	require.NoError(t, err)
 	h.runCycles(350)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 	h.runUntilVisibleWithoutSuspension(2000, h.PendingChange(status.GetId()))
 	assert.NotZero(t, h.assignedCount[pb.Reason_REASON_DRAIN], "the drain uses the spare space")
 }
@@ -140,10 +141,10 @@ func TestDrainLeavesTheSpaceThatAPendingChangeNeedsAtOneOperator(t *testing.T) {
 	require.NoError(t, err)
 	change := h.PendingChange(status.GetId())
 	h.Start(change)
-	for _, version := range change.Adds[:10] {
+	for _, version := range change.Adds()[:10] {
 		h.Place(version, large, draining)
 	}
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, draining))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, draining))
 	h.runUntilVisibleWithoutSuspension(2000, change)
 }
 
@@ -156,50 +157,50 @@ func TestDrainUsesAnOperatorThatThePendingChangeNoLongerNeeds(t *testing.T) {
 	require.NoError(t, err)
 	change := h.PendingChange(status.GetId())
 	h.Start(change)
-	for _, version := range change.Adds {
+	for _, version := range change.Adds() {
 		h.Place(version, workers[0])
 	}
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
-	h.runUntil(400, func() bool { return len(workers[0].Versions) == 0 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
+	h.runUntil(400, func() bool { return workers[0].VersionCount() == 0 })
 	assert.True(t, change.IsPending())
 }
 
 func TestChangeWithADrainingHolderIsNotSuspendedForAnExtraReplica(t *testing.T) {
 	h, change, holders := newStalledChange(t, pb.ChangePriority_CHANGE_PRIORITY_UNSPECIFIED)
-	h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: change.Adds[0].ID, Amount: 1}, h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: change.Adds()[0].ID(), Amount: 1}, h.NewOperation(placement.OpDrainWorker, placement.Version{}, holders[0]))
 	for range 400 {
 		h.runCycles(1)
-		require.True(t, change.Started, h.getWaitingReason(change))
+		require.True(t, change.IsStarted(), h.getWaitingReason(change))
 	}
-	require.EqualValues(t, 1, change.Adds[0].ExtraReplicas)
+	require.EqualValues(t, 1, change.Adds()[0].ExtraReplicas())
 	clear(h.stalled)
 	h.runUntilVisible(200, change)
 }
 
 // newDrainDuringMigration drains the only holder of a chunk of an incomplete import.
-func newDrainDuringMigration(t *testing.T) (*harness, *placement.Worker) {
+func newDrainDuringMigration(t *testing.T) (*harness, placement.Worker) {
 	h := newHarness(t)
 	h.SetFloor(1)
 	h.SetSetting("migrating", "true")
 	holder := h.AddWorkers(2, 10*chunkSize)[0]
-	version := h.putChunks(0, 2, chunkSize).Adds[0]
+	version := h.putChunks(0, 2, chunkSize).Adds()[0]
 	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, version, holder))
 	h.runUntil(30, func() bool { return version.CountEligible(placement.Confirmed) == 1 })
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
 	h.runCycles(300)
 	return h, holder
 }
 
 func TestDrainReplacesAnAdoptedCopyDuringAMigration(t *testing.T) {
 	_, holder := newDrainDuringMigration(t)
-	assert.Zero(t, holder.Usage.ActiveBytes(), "the drained worker has replicas")
+	assert.Zero(t, holder.Usage().ActiveBytes(), "the drained worker has replicas")
 }
 
 func TestDrainEndsOnceTheMigrationDoes(t *testing.T) {
 	h, holder := newDrainDuringMigration(t)
-	require.NotZero(t, holder.Usage.UsedBytes, "a migration pauses deletions")
+	require.NotZero(t, holder.Usage().UsedBytes, "a migration pauses deletions")
 	h.SetSetting("migrating", "false")
-	h.runUntil(300, func() bool { return holder.Usage.UsedBytes == 0 })
+	h.runUntil(300, func() bool { return holder.Usage().UsedBytes == 0 })
 }
 
 func TestDrainLeavesTheSpaceForLaterAdoptions(t *testing.T) {
@@ -208,21 +209,21 @@ func TestDrainLeavesTheSpaceForLaterAdoptions(t *testing.T) {
 	h.SetSetting("migrating", "true")
 	workers := h.AddWorkers(2, chunkSize)
 	change := h.putChunks(0, 2, chunkSize)
-	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[0], workers[0]))
-	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(placement.Confirmed) == 1 })
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds()[0], workers[0]))
+	h.runUntil(30, func() bool { return change.Adds()[0].CountEligible(placement.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 	h.runCycles(100)
 	h.changeLeader()
 	h.runCycles(100)
 	require.Empty(t, h.assignedCount)
-	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[1], workers[1]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds()[1], workers[1]))
 	h.runUntilVisibleWithoutSuspension(30, change)
 }
 
 func TestDrainEndsAfterAMigration(t *testing.T) {
 	h, holder := newDrainDuringMigration(t)
 	h.SetSetting("migrating", "false")
-	h.runUntil(150, func() bool { return len(holder.Versions) == 0 && h.PendingChangeCount() == 0 })
+	h.runUntil(150, func() bool { return holder.VersionCount() == 0 && h.PendingChangeCount() == 0 })
 }
 
 func TestImportReadoptsADrainedCopyWhoseReplacementIsLost(t *testing.T) {
@@ -231,14 +232,14 @@ func TestImportReadoptsADrainedCopyWhoseReplacementIsLost(t *testing.T) {
 	h.SetSetting("migrating", "true")
 	workers := h.AddWorkers(2, 10*chunkSize)
 	change := h.putChunks(0, 2, chunkSize)
-	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[0], workers[0]))
-	h.runUntil(30, func() bool { return change.Adds[0].CountEligible(placement.Confirmed) == 1 })
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
-	h.runUntil(60, func() bool { return workers[0].Usage.ActiveBytes() == 0 })
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds()[0], workers[0]))
+	h.runUntil(30, func() bool { return change.Adds()[0].CountEligible(placement.Confirmed) == 1 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
+	h.runUntil(60, func() bool { return workers[0].Usage().ActiveBytes() == 0 })
 	h.SetLiveness(workers[1], placement.Dead)
 	h.runCycles(5)
-	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds[1], h.AddWorkers(1, 10*chunkSize)[0]))
+	h.RunCycle(h.NewOperation(placement.OpRecordUnknown, change.Adds()[1], h.AddWorkers(1, 10*chunkSize)[0]))
 	h.runUntilVisible(60, change)
 	h.SetSetting("migrating", "false")
-	h.runUntil(100, func() bool { return len(workers[0].Versions) == 0 })
+	h.runUntil(100, func() bool { return workers[0].VersionCount() == 0 })
 }

@@ -12,9 +12,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func listDownloadReasons(version *placement.Version) (reasons []pb.Reason) {
+func listDownloadReasons(version placement.Version) (reasons []pb.Reason) {
 	for _, worker := range listWorkers(version, placement.Assigned) {
-		reasons = append(reasons, version.FindReplica(worker).Reason)
+		reasons = append(reasons, version.FindReplica(worker).Reason())
 	}
 	return reasons
 }
@@ -26,7 +26,7 @@ func (h *harness) reportReads(reads ...*pb.VersionReads) {
 func TestUnavailableChunksGetTheirFirstCopyBeforeAnySecondCopy(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(7, 40*chunkSize)
-	var unavailable []*placement.Version
+	var unavailable []placement.Version
 	for index := range int64(23) {
 		if index < 20 {
 			h.AddVisible(index, index+1, chunkSize, workers[0], workers[1], workers[3])
@@ -52,7 +52,7 @@ func TestMostReadUnavailableChunkIsRestoredFirst(t *testing.T) {
 	workers := h.AddWorkers(4, 40*chunkSize)
 	versions := h.addChunks(30, workers[:3])
 	h.SetSetting("pause_rebalance", "true")
-	h.reportReads(&pb.VersionReads{Version: versions[10].ID, ReadCount: 1}, &pb.VersionReads{Version: versions[20].ID, ReadCount: 2})
+	h.reportReads(&pb.VersionReads{Version: versions[10].ID(), ReadCount: 1}, &pb.VersionReads{Version: versions[20].ID(), ReadCount: 2})
 	h.runCycles(2)
 	for _, worker := range workers[:3] {
 		h.SetLiveness(worker, placement.Suspect)
@@ -108,7 +108,7 @@ func TestLastCopyPreemptsNoChangeWhileAWorkerIsIdle(t *testing.T) {
 	h.runCycles(1)
 	destinations := listWorkers(version, placement.Assigned)
 	require.Len(t, destinations, 1)
-	assert.Contains(t, []uint32{workers[3].ID, workers[4].ID, workers[5].ID}, destinations[0].ID)
+	assert.Contains(t, []uint32{workers[3].ID(), workers[4].ID(), workers[5].ID()}, destinations[0].ID())
 }
 
 func TestFirstCopiesOfSmallChunksAreSpreadEvenly(t *testing.T) {
@@ -121,7 +121,7 @@ func TestFirstCopiesOfSmallChunksAreSpreadEvenly(t *testing.T) {
 	h.setOverdue(true, workers[:3]...)
 	h.runCycles(1)
 	for _, worker := range workers[3:] {
-		assert.EqualValues(t, 5, worker.Usage.Count[placement.Assigned], worker.Name)
+		assert.EqualValues(t, 5, worker.Usage().Count[placement.Assigned], worker.Name())
 	}
 }
 
@@ -129,7 +129,7 @@ func TestMostReadChunkIsRepairedFirst(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(4, 40*chunkSize)
 	version := h.addChunks(30, workers[:3])[20]
-	h.reportReads(&pb.VersionReads{Version: version.ID, ReadCount: 1})
+	h.reportReads(&pb.VersionReads{Version: version.ID(), ReadCount: 1})
 	h.runCycles(2)
 	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(1)

@@ -20,29 +20,29 @@ func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
 
 // ListEndangered returns up to limit of the chunks that CountEndangered counts,
 // those with the fewest replicas first.
-func (p *Planner) ListEndangered(limit int) []*placement.Version {
-	var versions []*placement.Version
+func (p *Planner) ListEndangered(limit int) []placement.Version {
+	var versions []placement.Version
 	for version, task := range p.tasks {
-		if task.isBelowFloor && version.Phase == catalog.Visible {
+		if task.isBelowFloor && version.Phase() == catalog.Visible {
 			versions = append(versions, version)
 		}
 	}
-	slices.SortFunc(versions, func(a, b *placement.Version) int {
-		return cmp.Or(cmp.Compare(a.CountEligible(placement.Listed), b.CountEligible(placement.Listed)), cmp.Compare(a.ID, b.ID))
+	slices.SortFunc(versions, func(a, b placement.Version) int {
+		return cmp.Or(cmp.Compare(a.CountEligible(placement.Listed), b.CountEligible(placement.Listed)), cmp.Compare(a.ID(), b.ID()))
 	})
 	return versions[:min(limit, len(versions))]
 }
 
 // GetRemainingBytes returns the bytes that remain to be copied until a visible version has its floor.
-func (p *Planner) GetRemainingBytes(version *placement.Version) int64 {
-	if version.Phase != catalog.Visible {
+func (p *Planner) GetRemainingBytes(version placement.Version) int64 {
+	if version.Phase() != catalog.Visible {
 		return 0
 	}
 	missingCount := max(version.Floor()-version.CountEligible(placement.Listed)-version.CountEligible(placement.Confirmed), 0)
-	remainingBytes := int64(missingCount) * version.Size
-	for _, replica := range version.Replicas {
-		entry := p.findDownload(version, replica.Worker)
-		if entry != nil && replica.Worker.IsEligible() && missingCount > 0 {
+	remainingBytes := int64(missingCount) * version.Size()
+	for replica := range version.Replicas() {
+		entry := p.findDownload(version, replica.Worker())
+		if entry != nil && replica.Worker().IsEligible() && missingCount > 0 {
 			remainingBytes -= entry.written
 			missingCount--
 		}
@@ -61,12 +61,12 @@ func (p *Planner) SumRemainingBytes() (remainingBytes int64) {
 }
 
 // ExplainWorker returns why the worker's start or downloads keep failing, or "". It takes constant time.
-func (p *Planner) ExplainWorker(worker *placement.Worker) string {
+func (p *Planner) ExplainWorker(worker placement.Worker) string {
 	if current := p.fleet.nodes[worker]; current != nil {
-		if current.hasStartTimedOut && worker.Liveness == placement.Alive {
+		if current.hasStartTimedOut && worker.Liveness() == placement.Alive {
 			return startTimeoutReason
 		}
-		if current.connection.isFlapping && worker.Liveness != placement.Dead {
+		if current.connection.isFlapping && worker.Liveness() != placement.Dead {
 			return flappingReason
 		}
 		return current.health.describeFailures()
@@ -75,7 +75,7 @@ func (p *Planner) ExplainWorker(worker *placement.Worker) string {
 }
 
 // GetDownloadRate returns the worker's last observed bytes per second.
-func (p *Planner) GetDownloadRate(worker *placement.Worker) (rate float64, isMeasured bool) {
+func (p *Planner) GetDownloadRate(worker placement.Worker) (rate float64, isMeasured bool) {
 	if current := p.fleet.nodes[worker]; current != nil {
 		return current.throughput.rate, current.throughput.isMeasured
 	}
@@ -84,7 +84,7 @@ func (p *Planner) GetDownloadRate(worker *placement.Worker) (rate float64, isMea
 
 // ExplainChange returns how many additions of a pending change have their floor,
 // and what the change waits for.
-func (p *Planner) ExplainChange(change *placement.Change) (readyCount int, reason string) {
+func (p *Planner) ExplainChange(change placement.Change) (readyCount int, reason string) {
 	current := p.admission.changes[change]
 	switch {
 	case p.state.IsRestoring():
@@ -95,9 +95,9 @@ func (p *Planner) ExplainChange(change *placement.Change) (readyCount int, reaso
 		return 0, current.waitingReason
 	}
 	readyCount = int(current.readyCount)
-	for _, version := range change.Adds {
+	for _, version := range change.Adds() {
 		if task := p.tasks[version]; task != nil && !task.isReady {
-			return readyCount, fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, p.ExplainVersion(version))
+			return readyCount, fmt.Sprintf("chunk %d:%d: %s", version.Start(), version.End(), p.ExplainVersion(version))
 		}
 	}
 	if change.IsDecided() {
@@ -107,16 +107,16 @@ func (p *Planner) ExplainChange(change *placement.Change) (readyCount int, reaso
 }
 
 // ExplainVersion returns what a version waits for, or "" if it needs nothing.
-func (p *Planner) ExplainVersion(version *placement.Version) string {
-	if version.Phase == catalog.Pending && !version.Change.Started {
-		if current := p.admission.changes[version.Change]; current != nil && current.waitingReason != "" {
+func (p *Planner) ExplainVersion(version placement.Version) string {
+	if version.Phase() == catalog.Pending && !version.Change().IsStarted() {
+		if current := p.admission.changes[version.Change()]; current != nil && current.waitingReason != "" {
 			return current.waitingReason
 		}
 		return "queued"
 	}
 	task := p.tasks[version]
 	switch {
-	case task == nil || version.Phase == catalog.Expired:
+	case task == nil || version.Phase() == catalog.Expired:
 		return ""
 	case task.queuedAs != noReason && p.settings.PauseDownloads:
 		return "downloads are paused"
@@ -133,7 +133,7 @@ func (p *Planner) ExplainVersion(version *placement.Version) string {
 		return downloads
 	case task.failureMessage != "" && p.now < task.retryAt:
 		return task.describeFailure()
-	case version.Phase == catalog.Pending:
+	case version.Phase() == catalog.Pending:
 		return p.state.ExplainUnverified(version)
 	case task.isBelowFloor:
 		return "waiting for silent workers to return, or for repair_delay"
@@ -142,18 +142,18 @@ func (p *Planner) ExplainVersion(version *placement.Version) string {
 }
 
 // describeDownloads describes one of the version's downloads, preferably one with an error.
-func (p *Planner) describeDownloads(version *placement.Version) (text string) {
-	for _, replica := range version.Replicas {
-		entry := p.findDownload(version, replica.Worker)
+func (p *Planner) describeDownloads(version placement.Version) (text string) {
+	for replica := range version.Replicas() {
+		entry := p.findDownload(version, replica.Worker())
 		if entry != nil && (text == "" || entry.lastError != "") {
-			text = fmt.Sprintf("worker %s is %s", replica.Worker.Name, p.ExplainDownload(version, replica.Worker))
+			text = fmt.Sprintf("worker %s is %s", replica.Worker().Name(), p.ExplainDownload(version, replica.Worker()))
 		}
 	}
 	return text
 }
 
 // ExplainDownload describes the progress of an assigned replica.
-func (p *Planner) ExplainDownload(version *placement.Version, worker *placement.Worker) string {
+func (p *Planner) ExplainDownload(version placement.Version, worker placement.Worker) string {
 	entry := p.findDownload(version, worker)
 	if entry == nil {
 		return "downloading"
@@ -165,9 +165,9 @@ func (p *Planner) ExplainDownload(version *placement.Version, worker *placement.
 	case entry.isLocal:
 		activity = "reusing a copy with the same bytes"
 	case entry.source != nil:
-		activity = "downloading from " + entry.source.worker.Name
+		activity = "downloading from " + entry.source.worker.Name()
 	}
-	text := fmt.Sprintf("%s, %s of %s", activity, units.FormatSize(entry.written), units.FormatSize(version.Size))
+	text := fmt.Sprintf("%s, %s of %s", activity, units.FormatSize(entry.written), units.FormatSize(version.Size()))
 	if entry.lastError != "" {
 		text += ": " + entry.lastError
 	}

@@ -44,16 +44,16 @@ func (p *Planner) countExtraBytes() map[*node]int64 {
 	for _, tracked := range p.hotspots.tracked.Values() {
 		version := tracked.version
 		var holders []*node
-		for _, replica := range version.Replicas {
-			if replica.State == placement.Listed {
-				holders = append(holders, p.fleet.getNode(replica.Worker))
+		for replica := range version.Replicas() {
+			if replica.State() == placement.Listed {
+				holders = append(holders, p.fleet.getNode(replica.Worker()))
 			}
 		}
 		slices.SortStableFunc(holders, func(a, b *node) int { return cmp.Compare(getFill(a), getFill(b)) })
 		var operators []string
 		for _, holder := range holders {
-			if len(operators) < version.Floor() && !slices.Contains(operators, holder.worker.Operator) {
-				operators = append(operators, holder.worker.Operator)
+			if len(operators) < version.Floor() && !slices.Contains(operators, holder.worker.Operator()) {
+				operators = append(operators, holder.worker.Operator())
 			} else {
 				e.bytesByNode[holder] += holder.worker.GetCharge(version)
 			}
@@ -63,8 +63,8 @@ func (p *Planner) countExtraBytes() map[*node]int64 {
 }
 
 // claimWorkersForChange is called at each postponement of the change.
-func (p *Planner) claimWorkersForChange(change *placement.Change) {
-	if !p.canReduceExtras() || len(change.Adds) == 0 || !p.lacksCapacity(change) {
+func (p *Planner) claimWorkersForChange(change placement.Change) {
+	if !p.canReduceExtras() || len(change.Adds()) == 0 || !p.lacksCapacity(change) {
 		return
 	}
 	largest := findLargestAddition(change)
@@ -72,8 +72,8 @@ func (p *Planner) claimWorkersForChange(change *placement.Change) {
 		return getUnlistedSpace(candidate.worker)+p.countExtraBytes()[candidate] >= candidate.worker.GetCharge(largest)
 	}
 	if p.getClaimedBytes(change) <= p.hotspots.spaceAboveFloors && p.canSpreadOverOperators(change, p.countExtraBytes()) &&
-		p.countOperators(p.fleet.members, change, hasSpace) >= change.Dataset.Replicas &&
-		(p.countOperatorsWithCapacity(p.fleet.members, change) < change.Dataset.Replicas || !p.canSpreadOverOperators(change, nil)) {
+		p.countOperators(p.fleet.members, change, hasSpace) >= change.Dataset().Replicas() &&
+		(p.countOperatorsWithCapacity(p.fleet.members, change) < change.Dataset().Replicas() || !p.canSpreadOverOperators(change, nil)) {
 		p.reduceExtras()
 	}
 }

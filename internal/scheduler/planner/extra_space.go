@@ -22,18 +22,18 @@ type spaceClaim struct {
 func (p *Planner) getSpaceAboveFloors() int64 {
 	space := p.fleet.capacity - p.getHeadroom(false)
 	for dataset := range p.state.Datasets() {
-		space -= p.estimateVisibleCharge(dataset) * int64(dataset.Replicas)
+		space -= p.estimateVisibleCharge(dataset) * int64(dataset.Replicas())
 	}
 	return space
 }
 
 // getClaimedBytes returns the part of spaceAboveFloors that the change needs.
-func (p *Planner) getClaimedBytes(change *placement.Change) int64 {
+func (p *Planner) getClaimedBytes(change placement.Change) int64 {
 	return p.getFootprint(change) + p.getHeadroom(change.IsBulk()) - p.getHeadroom(false)
 }
 
 // claimExtraSpace is called at each postponement of the change.
-func (p *Planner) claimExtraSpace(change *placement.Change) {
+func (p *Planner) claimExtraSpace(change placement.Change) {
 	h, byteCount := &p.hotspots, p.getClaimedBytes(change)
 	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || p.now >= h.claim.expiresAt) {
 		h.claim = spaceClaim{byteCount, p.now + 2*p.settings.SilenceTimeout() + 2*p.settings.Cycle}
@@ -52,11 +52,11 @@ func (p *Planner) limitExtraSpace() bool {
 		limit = min(limit, p.extraReduction.limitBytes)
 	}
 	limit = max(limit, 0)
-	var visible []*placement.Version
+	var visible []placement.Version
 	var usedBytes int64
 	for _, tracked := range h.tracked.Values() {
-		if version := tracked.version; version.Phase == catalog.Visible && version.ExtraReplicas > 0 {
-			visible, usedBytes = append(visible, version), usedBytes+p.getCharge(version)*int64(version.ExtraReplicas)
+		if version := tracked.version; version.Phase() == catalog.Visible && version.ExtraReplicas() > 0 {
+			visible, usedBytes = append(visible, version), usedBytes+p.getCharge(version)*int64(version.ExtraReplicas())
 		}
 	}
 	p.extraReduction.usedBytes, p.extraReduction.bytesByNode = usedBytes, nil
@@ -64,8 +64,8 @@ func (p *Planner) limitExtraSpace() bool {
 		return false
 	}
 	for _, version := range visible {
-		extraCount := int64(float64(version.ExtraReplicas) * float64(limit) / float64(usedBytes))
-		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: extraCount})
+		extraCount := int64(float64(version.ExtraReplicas()) * float64(limit) / float64(usedBytes))
+		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extraCount})
 	}
 	return true
 }
@@ -74,29 +74,29 @@ func (p *Planner) limitExtraSpace() bool {
 // extra replicas without a destination. The current step must not have resized any extras.
 func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
 	h, replicaLoad := &p.hotspots, p.getReplicaLoad()
-	var unplaceable []*placement.Version
+	var unplaceable []placement.Version
 	var unplaceableBytes int64
 	for _, tracked := range h.tracked.Values() {
 		version, task := tracked.version, p.tasks[tracked.version]
-		if task == nil || !task.lacksReachableDestination || version.Phase != catalog.Visible {
+		if task == nil || !task.lacksReachableDestination || version.Phase() != catalog.Visible {
 			continue
 		}
-		if target := getTarget(version); version.CountEligible(placement.Listed) < target && h.rates[version.ID]/replicaLoad <= float64(target-1) {
+		if target := getTarget(version); version.CountEligible(placement.Listed) < target && h.rates[version.ID()]/replicaLoad <= float64(target-1) {
 			unplaceable, unplaceableBytes = append(unplaceable, version), unplaceableBytes+p.getCharge(version)
 		}
 	}
 	for _, id := range busyIDs {
 		version, needed := p.state.Version(id), h.rates[id]/replicaLoad
-		if version == nil || version.Phase != catalog.Visible || h.unusedBytes+unplaceableBytes < p.getCharge(version) {
+		if version.IsZero() || version.Phase() != catalog.Visible || h.unusedBytes+unplaceableBytes < p.getCharge(version) {
 			continue
 		}
-		if min(needed, float64(p.fleet.members.Len())) <= float64(getTarget(version)) || version.ExtraReplicas >= maxExtraReplicas {
+		if min(needed, float64(p.fleet.members.Len())) <= float64(getTarget(version)) || version.ExtraReplicas() >= maxExtraReplicas {
 			continue
 		}
 		for ; h.unusedBytes < p.getCharge(version); unplaceable = unplaceable[1:] {
 			reduced := unplaceable[0]
 			h.unusedBytes, unplaceableBytes = h.unusedBytes+p.getCharge(reduced), unplaceableBytes-p.getCharge(reduced)
-			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: reduced.ID, Amount: int64(reduced.ExtraReplicas) - 1})
+			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: reduced.ID(), Amount: int64(reduced.ExtraReplicas()) - 1})
 		}
 		p.resizeExtras(version, needed)
 	}
@@ -106,14 +106,14 @@ func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
 // space must be reserved already. Pending extras never shrink, so it gets none if they need over half of
 // the spare space, or if an earlier start had some, which may have caused its suspension.
 func (p *Planner) inheritExtras(current *changeTask) {
-	change, extras := current.change, map[*placement.Version]int{}
+	change, extras := current.change, map[placement.Version]int{}
 	var extraBytes int64
-	for _, removed := range change.Removes {
+	for _, removed := range change.Removes() {
 		extraCount := p.countInheritedExtras(removed)
 		if extraCount == 0 {
 			continue
 		}
-		successors := placement.FindOverlapping(change.Adds, removed.Start, removed.End)
+		successors := placement.FindOverlapping(change.Adds(), removed.Start(), removed.End())
 		for _, added := range successors {
 			p.hotspots.trackSuccessor(added, removed)
 			count := (extraCount + len(successors) - 1) / len(successors)
@@ -121,14 +121,14 @@ func (p *Planner) inheritExtras(current *changeTask) {
 			extraBytes += int64(count) * p.getCharge(added)
 		}
 	}
-	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds, func(added *placement.Version) bool { return added.ExtraReplicas > 0 })
+	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds(), func(added placement.Version) bool { return added.ExtraReplicas() > 0 })
 	if len(extras) == 0 || current.hadExtras || extraBytes > p.getSpareBytes(change.IsBulk())/2 {
 		extras = nil
 	}
 	current.inheritedExtras = extras
-	for _, added := range change.Adds {
-		if extras[added] != int(added.ExtraReplicas) {
-			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID, Amount: int64(extras[added])})
+	for _, added := range change.Adds() {
+		if extras[added] != int(added.ExtraReplicas()) {
+			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID(), Amount: int64(extras[added])})
 		}
 	}
 }

@@ -22,7 +22,7 @@ func TestExtraReplicasYieldTheirSpace(t *testing.T) {
 			workers := h.AddWorkers(12, 20*chunkSize)
 			var reads []*pb.VersionReads
 			for _, version := range h.addChunks(60, workers)[:12] {
-				reads = append(reads, &pb.VersionReads{Version: version.ID, ReadCount: 200})
+				reads = append(reads, &pb.VersionReads{Version: version.ID(), ReadCount: 200})
 			}
 			runWithReads := func(cycleCount int) {
 				for range cycleCount {
@@ -56,7 +56,7 @@ func TestExtraReplicasYieldSmallWorkersBesideALargeOne(t *testing.T) {
 			var reads []*pb.VersionReads
 			for index := range int64(30) {
 				version := h.AddVisible(10*index, 10*index+10, chunkSize, large, workers[2*index%8], workers[(2*index+1)%8])
-				reads = append(reads, &pb.VersionReads{Version: version.ID, ReadCount: 200})
+				reads = append(reads, &pb.VersionReads{Version: version.ID(), ReadCount: 200})
 			}
 			runWithReads := func() {
 				for range 150 {
@@ -86,7 +86,7 @@ func TestExtraReplicasYieldSmallWorkersBesideALargeOne(t *testing.T) {
 			require.Zero(t, belowFloorCount)
 			require.Zero(t, h.PendingChangeCount())
 			runWithReads()
-			require.NotZero(t, h.Version(reads[0].GetVersion()).ExtraReplicas)
+			require.NotZero(t, h.Version(reads[0].GetVersion()).ExtraReplicas())
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -31,7 +30,7 @@ func (p *Planner) observeConnection(current *node) {
 	}
 	if h.isConnected = !h.isConnected; !h.isConnected {
 		uptime := p.now - h.changedAt
-		if current.worker.Liveness != placement.Alive {
+		if current.worker.Liveness() != placement.Alive {
 			uptime = max(uptime-p.settings.SilenceTimeout(), 0)
 		}
 		h.changedAt, h.excessDowntime = h.changedAt+uptime, max(h.excessDowntime-uptime, 0)
@@ -51,12 +50,12 @@ func (p *Planner) observeConnection(current *node) {
 }
 
 // isUnreliable reports whether the worker's copy of the task's version is to be replaced, although it serves.
-func (p *Planner) isUnreliable(task *task, worker *placement.Worker) bool {
+func (p *Planner) isUnreliable(task *task, worker placement.Worker) bool {
 	return p.fleet.getNode(worker).connection.isFlapping || worker == task.unreliableHolder && hasDrainingCopy(task.version)
 }
 
-func hasDrainingCopy(version *placement.Version) bool {
-	return slices.ContainsFunc(version.Replicas, func(replica placement.Replica) bool { return replica.Worker.Draining })
+func hasDrainingCopy(version placement.Version) bool {
+	return version.HasReplica(func(replica placement.Replica) bool { return replica.Worker().IsDraining() })
 }
 
 func (p *Planner) expireFlapping() {

@@ -9,11 +9,11 @@ import (
 
 // fleet indexes the workers, so that a destination is found without a scan.
 type fleet struct {
-	nodes map[*placement.Worker]*node
+	nodes map[placement.Worker]*node
 	// stale holds the nodes whose index entries may be out of date.
 	stale []*node
 	// overdue holds the workers that have missed a report, until their next one.
-	overdue map[*placement.Worker]bool
+	overdue map[placement.Worker]bool
 	model   costModel
 
 	// members holds the workers whose replicas are expected to stay, by fill.
@@ -55,13 +55,13 @@ type indexEntry struct {
 
 func newFleet() fleet {
 	return fleet{
-		nodes: map[*placement.Worker]*node{}, overdue: map[*placement.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
+		nodes: map[placement.Worker]*node{}, overdue: map[placement.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
 		members: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex(), sites: newSiteTable(), operators: newOperatorTable(),
 		blockSizes: blockSizes{memberCounts: map[uint32]int64{}, typical: &pb.WorkerSpec{}},
 	}
 }
 
-func (f *fleet) getNode(worker *placement.Worker) *node {
+func (f *fleet) getNode(worker placement.Worker) *node {
 	current := f.nodes[worker]
 	if current == nil {
 		current = &node{worker: worker, condition: getCondition(worker)}
@@ -120,7 +120,7 @@ func (p *Planner) refreshFleet() {
 	for _, current := range f.stale {
 		current.isStale, current.hasProposals, current.plannedBytes, current.relistedBytes = false, false, 0, 0
 		f.reindex(current)
-		if p.state.Worker(current.worker.ID) == nil {
+		if p.state.Worker(current.worker.ID()).IsZero() {
 			delete(f.nodes, current.worker)
 			delete(f.overdue, current.worker)
 		}
@@ -148,13 +148,13 @@ func (f *fleet) buildEntry(current *node) indexEntry {
 	entry := indexEntry{
 		isMember:      worker.IsMember(),
 		originRate:    f.model.getOriginRate(current, 0),
-		site:          f.sites.getSite(worker.Spec.GetSite()),
-		operator:      worker.Operator,
-		blockSize:     worker.Spec.GetBlockSize(),
-		budget:        worker.Spec.GetDownloadBudget(),
-		queryCapacity: worker.Spec.GetQueryCapacity(),
-		capacity:      worker.Spec.GetCapacity(),
-		activeBytes:   worker.Usage.ActiveBytes() + current.plannedBytes + current.relistedBytes - current.outgoingBytes,
+		site:          f.sites.getSite(worker.Spec().GetSite()),
+		operator:      worker.Operator(),
+		blockSize:     worker.Spec().GetBlockSize(),
+		budget:        worker.Spec().GetDownloadBudget(),
+		queryCapacity: worker.Spec().GetQueryCapacity(),
+		capacity:      worker.Spec().GetCapacity(),
+		activeBytes:   worker.Usage().ActiveBytes() + current.plannedBytes + current.relistedBytes - current.outgoingBytes,
 		freeBytes:     max(current.getFreeBytes(), 0),
 	}
 	entry.fill = current.getShare(entry.activeBytes)

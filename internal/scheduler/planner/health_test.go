@@ -46,7 +46,7 @@ func TestFaultyObjectFailsItsChangeInALargeFleetAndBlamesNoWorker(t *testing.T) 
 	workers := h.AddWorkers(30, 10*chunkSize)
 	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "wrong SHA-256"}
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
-	h.runUntil(5, func() bool { return change.State == pb.ChangeState_CHANGE_STATE_FAILED })
+	h.runUntil(5, func() bool { return change.State() == pb.ChangeState_CHANGE_STATE_FAILED })
 	assert.Equal(t, 6, h.assignedCount[pb.Reason_REASON_CHANGE])
 	for _, worker := range workers {
 		assert.Empty(t, h.planner.ExplainWorker(worker))
@@ -74,12 +74,12 @@ func TestQuarantinedWorkerLosesItsReplicasAndGetsNoDownload(t *testing.T) {
 	h := newHarness(t)
 	workers := h.addCurrentWorkers(5, "", 10*chunkSize, 100)
 	version := h.addChunks(1, workers)[0]
-	h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: workers[0].ID, Message: "invalid proof"})
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: workers[0].ID(), Message: "invalid proof"})
 	h.runCycles(3)
-	assert.Equal(t, []*placement.Version{version}, h.planner.ListEndangered(10))
+	assert.Equal(t, []placement.Version{version}, h.planner.ListEndangered(10))
 	assert.EqualValues(t, chunkSize-200, h.planner.SumRemainingBytes())
-	assert.NotEqual(t, workers[0].ID, version.FindReplica(listWorkers(version, placement.Assigned)[0]).Source)
+	assert.NotEqual(t, workers[0].ID(), version.FindReplica(listWorkers(version, placement.Assigned)[0]).Source())
 	h.runUntilVisible(40, h.Put(h.newChunks(1, 3)...))
 	assert.Equal(t, 3, version.CountEligible(placement.Listed))
-	assert.Zero(t, workers[0].Usage.ActiveBytes())
+	assert.Zero(t, workers[0].Usage().ActiveBytes())
 }

@@ -12,24 +12,24 @@ import (
 
 func hasSameBytes(source placement.LocalSource) bool { return source.TransferSize == 0 }
 
-func (p *Planner) isContentHeld(version *placement.Version) bool {
+func (p *Planner) isContentHeld(version placement.Version) bool {
 	return slices.ContainsFunc(p.state.FindLocalSources(version), hasSameBytes)
 }
 
 // listUsableContentHolders returns the usable workers that need no space for a copy of version.
-func (p *Planner) listUsableContentHolders(version *placement.Version) []*placement.Worker {
-	return slices.DeleteFunc(p.state.ListContentHolders(version), func(worker *placement.Worker) bool { return !p.fleet.getNode(worker).entry.isUsable })
+func (p *Planner) listUsableContentHolders(version placement.Version) []placement.Worker {
+	return slices.DeleteFunc(p.state.ListContentHolders(version), func(worker placement.Worker) bool { return !p.fleet.getNode(worker).entry.isUsable })
 }
 
 // fitsWithoutRetiredCopies reports whether the change fits beside the active and reserved replicas, each
 // at its full size. Shared files save only the wait for retired copies to be dropped. A change that grows
 // its dataset must leave the headroom too.
-func (p *Planner) fitsWithoutRetiredCopies(change *placement.Change) bool {
+func (p *Planner) fitsWithoutRetiredCopies(change placement.Change) bool {
 	space, growth := p.fleet.capacity-p.fleet.activeBytes-p.admission.reservedBytes, p.getAddedCharge(change)
-	for _, removed := range change.Removes {
+	for _, removed := range change.Removes() {
 		growth -= p.getCharge(removed)
 	}
-	return p.getFootprint(change) <= space && growth*int64(change.Dataset.Replicas) <= max(space-p.getHeadroom(change.IsBulk()), 0)
+	return p.getFootprint(change) <= space && growth*int64(change.Dataset().Replicas()) <= max(space-p.getHeadroom(change.IsBulk()), 0)
 }
 
 // serveHeldContents replaces serveDemands while downloads are paused.
@@ -59,7 +59,7 @@ func (p *Planner) placeOnContentHolder(task *task, c *replicaSummary, r *request
 		r.acceptsDraining = acceptsDraining
 		for _, source := range sources {
 			if holder := p.fleet.getNode(source.Worker); hasSameBytes(source) && p.canBuildLocally(r, source) {
-				quoted := p.fleet.model.quoteLocalBuild(r.reason, holder, task.version.Size, 0)
+				quoted := p.fleet.model.quoteLocalBuild(r.reason, holder, task.version.Size(), 0)
 				p.assign(task, r.reason, &quoted, nil)
 				c.incoming = append(c.incoming, source.Worker)
 				return demandContinues
@@ -70,6 +70,6 @@ func (p *Planner) placeOnContentHolder(task *task, c *replicaSummary, r *request
 }
 
 // dependsOnContentHolders reports whether only the holders of its bytes can give a pending version its replicas.
-func (p *Planner) dependsOnContentHolders(version *placement.Version) bool {
-	return p.settings.PauseDownloads && version.Phase == catalog.Pending && p.isContentHeld(version)
+func (p *Planner) dependsOnContentHolders(version placement.Version) bool {
+	return p.settings.PauseDownloads && version.Phase() == catalog.Pending && p.isContentHeld(version)
 }

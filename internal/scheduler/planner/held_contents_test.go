@@ -21,7 +21,7 @@ func TestPausedRevertLinksOnADrainingHolder(t *testing.T) {
 			h.runUntilVisible(15, correction)
 			h.SetSetting("pause_downloads", "true")
 			h.AddWorkers(1, 100*chunkSize)
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holders[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holders[0]))
 			// The link outlasts a review, which must not cancel it.
 			h.bytesPerCycle[holders[0]] = chunkSize / 3
 			clear(h.assignedCount)
@@ -30,12 +30,12 @@ func TestPausedRevertLinksOnADrainingHolder(t *testing.T) {
 			} else {
 				status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{original.ToSpec()}, Force: true, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 				require.NoError(t, err)
-				h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: h.PendingChange(status.GetId()).Adds[0].ID, ObjectState: catalog.ObjectPresent})
+				h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: h.PendingChange(status.GetId()).Adds()[0].ID(), ObjectState: catalog.ObjectPresent})
 			}
 			h.runUntil(10, func() bool { return h.PendingChangeCount() == 0 })
 			assert.Equal(t, map[pb.Reason]int{reason: 3}, h.assignedCount)
 			h.SetSetting("pause_downloads", "false")
-			h.runUntil(80, func() bool { return len(holders[0].Versions) == 0 })
+			h.runUntil(80, func() bool { return holders[0].VersionCount() == 0 })
 		})
 	}
 }
@@ -52,7 +52,7 @@ func TestPausedRevertLinksCopiesThatAreReportedLater(t *testing.T) {
 	}
 	revert := h.revertChange(correction)
 	h.runCycles(3)
-	require.True(t, revert.Started)
+	require.True(t, revert.IsStarted())
 	for _, worker := range workers {
 		h.RunCycle(h.NewOperation(placement.OpRecordUnknown, original, worker))
 	}
@@ -64,26 +64,26 @@ func TestLinkedChangesDoNotOvercommitTheFleet(t *testing.T) {
 		h := newHarness(t)
 		originals := h.addChunks(6, h.AddWorkers(3, 10*chunkSize))
 		for _, original := range originals {
-			h.runUntilVisible(15, h.Put(h.NewChunk(original.Start, original.End, 1)))
+			h.runUntilVisible(15, h.Put(h.NewChunk(original.Start(), original.End(), 1)))
 		}
-		var changes []*placement.Change
+		var changes []placement.Change
 		for _, offset := range []int64{100, 200} {
 			var chunks []*pb.ChunkSpec
 			for _, original := range originals {
 				chunk := original.ToSpec()
-				chunk.Start, chunk.End = original.Start+offset, original.End+offset
+				chunk.Start, chunk.End = original.Start()+offset, original.End()+offset
 				chunks = append(chunks, chunk)
 			}
 			changes = append(changes, h.Put(chunks...))
-			for _, version := range changes[len(changes)-1].Adds {
-				h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectPresent})
+			for _, version := range changes[len(changes)-1].Adds() {
+				h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectPresent})
 			}
 			h.runCycles(intervalCycles)
 		}
 		h.runUntilVisible(15, changes[0])
 		h.runCycles(10)
 		assert.Contains(t, h.getWaitingReason(changes[1]), "no capacity")
-		assert.False(t, changes[1].Started)
+		assert.False(t, changes[1].IsStarted())
 		h.runUntilVisible(15, h.Put(h.NewChunk(0, 10, chunkSize)))
 	}
 }

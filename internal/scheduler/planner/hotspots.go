@@ -65,7 +65,7 @@ type readRate struct {
 }
 
 type hotVersion struct {
-	version *placement.Version
+	version placement.Version
 	// neededAt is when the load last justified its extra replicas.
 	neededAt time.Duration
 	// shrunkAt is when they were last reduced to its load.
@@ -76,26 +76,26 @@ type hotVersion struct {
 
 // inheritNeed keeps a correction from restarting the time after which the extras shrink.
 func (v *hotVersion) inheritNeed(now time.Duration) {
-	if len(v.predecessors) == 0 && v.version.Phase == catalog.Pending {
+	if len(v.predecessors) == 0 && v.version.Phase() == catalog.Pending {
 		v.neededAt = now
 	}
 	for _, predecessor := range v.predecessors {
 		v.neededAt = max(v.neededAt, predecessor.neededAt)
 	}
-	if v.version.Phase != catalog.Pending {
+	if v.version.Phase() != catalog.Pending {
 		v.predecessors = nil
 	}
 }
 
-func (h *hotspots) trackSuccessor(added, removed *placement.Version) {
-	predecessor, found := h.tracked.Get(removed.ID)
+func (h *hotspots) trackSuccessor(added, removed placement.Version) {
+	predecessor, found := h.tracked.Get(removed.ID())
 	if !found {
 		return
 	}
-	successor, found := h.tracked.Get(added.ID)
+	successor, found := h.tracked.Get(added.ID())
 	if !found {
 		successor = &hotVersion{version: added}
-		h.tracked.Set(added.ID, successor)
+		h.tracked.Set(added.ID(), successor)
 	}
 	successor.predecessors = append(successor.predecessors, predecessor)
 }
@@ -104,12 +104,12 @@ func newHotspots() hotspots {
 	return hotspots{rates: map[uint64]float64{}, unservedAt: map[uint64]time.Duration{}, readReplacedIDs: map[uint64]bool{}}
 }
 
-func (h *hotspots) track(version *placement.Version, now time.Duration) {
-	if version.ExtraReplicas == 0 {
+func (h *hotspots) track(version placement.Version, now time.Duration) {
+	if version.ExtraReplicas() == 0 {
 		return
 	}
-	if _, found := h.tracked.Get(version.ID); !found {
-		h.tracked.Set(version.ID, &hotVersion{version: version, neededAt: now})
+	if _, found := h.tracked.Get(version.ID()); !found {
+		h.tracked.Set(version.ID(), &hotVersion{version: version, neededAt: now})
 	}
 }
 
@@ -141,17 +141,17 @@ func (p *Planner) getReplicaLoad() float64 {
 
 // countInheritedExtras returns the extra replicas that a correction of removed gets. It omits those for failed
 // links, which would go to any worker and count toward the limit of countNeededExtras.
-func (p *Planner) countInheritedExtras(removed *placement.Version) int {
-	extraCount := int(removed.ExtraReplicas)
+func (p *Planner) countInheritedExtras(removed placement.Version) int {
+	extraCount := int(removed.ExtraReplicas())
 	if extraCount == 0 || p.countPartitionExtras(removed) == 0 {
 		return extraCount
 	}
-	loadTarget := min(math.Ceil(p.hotspots.rates[removed.ID]/p.getReplicaLoad()*growthMargin), float64(getTarget(removed)))
+	loadTarget := min(math.Ceil(p.hotspots.rates[removed.ID()]/p.getReplicaLoad()*growthMargin), float64(getTarget(removed)))
 	return max(int(loadTarget)-removed.Floor(), 0)
 }
 
 func (p *Planner) isHot(task *task) bool {
-	return task.version.ExtraReplicas > 0 || (task.change != nil && task.change.inheritedExtras[task.version] > 0)
+	return task.version.ExtraReplicas() > 0 || (task.change != nil && task.change.inheritedExtras[task.version] > 0)
 }
 
 func (p *Planner) hasQueryHeadroom(candidate *node) bool {
@@ -191,7 +191,7 @@ func (p *Planner) adjustExtraReplicas() {
 	operationCount := len(p.step.Operations)
 	for _, id := range busyIDs {
 		version := p.state.Version(id)
-		if version == nil || version.Phase != catalog.Visible {
+		if version.IsZero() || version.Phase() != catalog.Visible {
 			continue
 		}
 		p.addHotLoad(version, h.rates[id]/float64(getTarget(version)))
@@ -202,10 +202,10 @@ func (p *Planner) adjustExtraReplicas() {
 	for _, tracked := range h.tracked.Values() {
 		version := tracked.version
 		tracked.inheritNeed(p.now)
-		switch needed := h.rates[version.ID] / replicaLoad; {
-		case !version.IsLive() || version.ExtraReplicas == 0:
-			h.tracked.Delete(version.ID)
-		case version.Phase == catalog.Pending:
+		switch needed := h.rates[version.ID()] / replicaLoad; {
+		case !version.IsLive() || version.ExtraReplicas() == 0:
+			h.tracked.Delete(version.ID())
+		case version.Phase() == catalog.Pending:
 			p.addHotLoad(version, replicaLoad)
 		case needed >= shrinkShare*float64(getTarget(version)):
 			tracked.neededAt = p.now
@@ -238,10 +238,10 @@ func (p *Planner) sumReadRates() {
 	}
 }
 
-func (p *Planner) addHotLoad(version *placement.Version, load float64) {
-	for _, replica := range version.Replicas {
-		if replica.State == placement.Assigned || replica.State == placement.Confirmed || replica.State == placement.Listed {
-			current := p.fleet.getNode(replica.Worker)
+func (p *Planner) addHotLoad(version placement.Version, load float64) {
+	for replica := range version.Replicas() {
+		if replica.State() == placement.Assigned || replica.State() == placement.Confirmed || replica.State() == placement.Listed {
+			current := p.fleet.getNode(replica.Worker())
 			current.hotLoad += load
 			p.hotspots.loaded = append(p.hotspots.loaded, current)
 		}
@@ -249,12 +249,12 @@ func (p *Planner) addHotLoad(version *placement.Version, load float64) {
 }
 
 // resizeExtras sets the extra replicas for a load that needs this many replicas in all.
-func (p *Planner) resizeExtras(version *placement.Version, needed float64) {
+func (p *Planner) resizeExtras(version placement.Version, needed float64) {
 	target := int(min(math.Ceil(needed*growthMargin), float64(p.fleet.members.Len())))
 	target = max(target, p.sumHotQuotas(version))
-	fittingCount := int64(version.ExtraReplicas) + p.hotspots.unusedBytes/max(p.getCharge(version), 1)
-	if extra := min(int64(max(target-version.Floor(), 0)), maxExtraReplicas, fittingCount); extra != int64(version.ExtraReplicas) {
-		p.hotspots.unusedBytes -= (extra - int64(version.ExtraReplicas)) * p.getCharge(version)
-		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID, Amount: extra})
+	fittingCount := int64(version.ExtraReplicas()) + p.hotspots.unusedBytes/max(p.getCharge(version), 1)
+	if extra := min(int64(max(target-version.Floor(), 0)), maxExtraReplicas, fittingCount); extra != int64(version.ExtraReplicas()) {
+		p.hotspots.unusedBytes -= (extra - int64(version.ExtraReplicas())) * p.getCharge(version)
+		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extra})
 	}
 }

@@ -10,9 +10,9 @@ const maxInterleavingWindow = 2048
 
 // canInterleave reports whether the version's next replica can wait without delaying
 // its change, because the rest of the queue takes longer than its transfer.
-func (p *Planner) canInterleave(version *placement.Version, reason pb.Reason, freeSeconds float64) bool {
+func (p *Planner) canInterleave(version placement.Version, reason pb.Reason, freeSeconds float64) bool {
 	meanRate := p.fleet.getTotalRate() / float64(max(p.fleet.members.Len(), 1))
-	return (reason == largeChange || reason == bulkChange) && float64(version.Size)/meanRate < freeSeconds
+	return (reason == largeChange || reason == bulkChange) && float64(version.Size())/meanRate < freeSeconds
 }
 
 // interleaveDemand moves demands[0], which has just got a replica and needs more, to a
@@ -25,7 +25,7 @@ func (p *Planner) interleaveDemand(demands []demand) {
 	}
 	moved, current := demands[0], demands[0].task
 	window := min(int(parallelCount/2)+1, len(demands), maxInterleavingWindow)
-	seed := getRank(uint32(current.version.ID)) + current.planned[len(current.planned)-1].ID
+	seed := getRank(uint32(current.version.ID())) + current.planned[len(current.planned)-1].ID()
 	index := getRank(seed) % uint32(window)
 	copy(demands, demands[1:index+1])
 	demands[index] = moved

@@ -11,7 +11,7 @@ import (
 )
 
 // countSingleGroup returns the number of versions whose three replicas are all in one group.
-func countSingleGroup(t *testing.T, versions []*placement.Version, getGroup func(*placement.Worker) uint32) (count int) {
+func countSingleGroup(t *testing.T, versions []placement.Version, getGroup func(placement.Worker) uint32) (count int) {
 	for _, version := range versions {
 		holders := listWorkers(version, placement.Listed)
 		require.Len(t, holders, 3)
@@ -27,8 +27,8 @@ func TestWorkersThatFinishTogetherGetDifferentChunks(t *testing.T) {
 	// With few chunks for each worker, the band makes the sites take turns.
 	for _, workerCount := range []int{120, 30} {
 		h := newHarness(t)
-		getSite := func(worker *placement.Worker) uint32 { return worker.ID % 2 }
-		h.bytesPerCycle = map[*placement.Worker]int64{}
+		getSite := func(worker placement.Worker) uint32 { return worker.ID() % 2 }
+		h.bytesPerCycle = map[placement.Worker]int64{}
 		for _, worker := range h.AddWorkers(workerCount, 100*chunkSize) {
 			if getSite(worker) == 1 {
 				h.bytesPerCycle[worker] = remoteBytesPerCycle
@@ -39,7 +39,7 @@ func TestWorkersThatFinishTogetherGetDifferentChunks(t *testing.T) {
 			chunks = append(chunks, h.NewChunk(10*index, 10*index+10, chunkSize))
 		}
 		change := h.Put(chunks...)
-		versions := change.Adds
+		versions := change.Adds()
 		cycleCount := h.runUntilVisible(1000, change)
 		count := countSingleGroup(t, versions, getSite)
 		t.Logf("%d workers: %d cycles, %d chunks at one site", workerCount, cycleCount, count)

@@ -30,12 +30,12 @@ func (p *Planner) CheckSettled() error {
 	for worker := range p.state.Workers() {
 		workerCount++
 		if current := p.fleet.nodes[worker]; current == nil || len(current.downloads)+len(current.uploads) > 0 || current.plannedBytes != 0 || current.outgoingBytes != 0 {
-			return fmt.Errorf("the planner has no entry for worker %s, or one with downloads or moves", worker.Name)
+			return fmt.Errorf("the planner has no entry for worker %s, or one with downloads or moves", worker.Name())
 		}
 		if worker.IsMember() {
-			capacity += worker.Spec.GetCapacity()
-			activeBytes += worker.Usage.Charges[placement.Listed]
-			freeBytes += max(worker.Spec.GetCapacity()-worker.Usage.UsedBytes, 0)
+			capacity += worker.Spec().GetCapacity()
+			activeBytes += worker.Usage().Charges[placement.Listed]
+			freeBytes += max(worker.Spec().GetCapacity()-worker.Usage().UsedBytes, 0)
 		}
 	}
 	f := &p.fleet

@@ -16,7 +16,7 @@ type lostCopies struct {
 	expiresAt  time.Duration
 }
 
-func (n *node) hasLost(version *placement.Version) bool { return n.health.lost.versionIDs[version.ID] }
+func (n *node) hasLost(version placement.Version) bool { return n.health.lost.versionIDs[version.ID()] }
 
 // collectLosses ignores an inventory, after which an empty disk may take its chunks back.
 func (p *Planner) collectLosses() {
@@ -25,28 +25,28 @@ func (p *Planner) collectLosses() {
 			continue
 		}
 		version, worker := p.state.Version(operation.GetVersion()), p.state.Worker(operation.GetWorker())
-		if version != nil && worker != nil && worker.Reconciled {
+		if !version.IsZero() && !worker.IsZero() && worker.IsReconciled() {
 			p.recordAbsence(version, worker)
 		}
 	}
 }
 
-func (p *Planner) recordAbsence(version *placement.Version, worker *placement.Worker) {
+func (p *Planner) recordAbsence(version placement.Version, worker placement.Worker) {
 	replica := version.FindReplica(worker)
-	if replica == nil || replica.State == placement.Dropping || replica.State == placement.Cancelling {
+	if replica.IsZero() || replica.State() == placement.Dropping || replica.State() == placement.Cancelling {
 		return
 	}
 	lost := &p.fleet.getNode(worker).health.lost
 	if lost.versionIDs == nil {
 		*lost = lostCopies{versionIDs: map[uint64]bool{}, expiresAt: p.now + p.settings.RepairDelay<<maxFailureDoublings}
 	}
-	lost.versionIDs[version.ID] = true
+	lost.versionIDs[version.ID()] = true
 }
 
 // prefersDownload reports whether a copy that has reappeared after a loss stays retired. Its
 // reuse would cancel a working download, and the holder may lose it again at once.
-func (p *Planner) prefersDownload(version *placement.Version, c *replicaSummary, holder *placement.Worker) bool {
-	isWorking := func(worker *placement.Worker) bool {
+func (p *Planner) prefersDownload(version placement.Version, c *replicaSummary, holder placement.Worker) bool {
+	isWorking := func(worker placement.Worker) bool {
 		entry := p.findDownload(version, worker)
 		return entry != nil && entry.lastError == "" && entry.destination.health.penalty == 0
 	}

@@ -15,7 +15,7 @@ func TestWorkerShedsTheReplicasAboveALoweredCapacity(t *testing.T) {
 				h.fillWorker(lowered, 0, 2)
 				h.fillWorker(h.registerWorker("other", "", 20*chunkSize, chunkSize), 2, otherCount)
 				h.registerWorker("lowered", "", capacity, chunkSize)
-				h.runUntil(300, func() bool { return lowered.Usage.ActiveBytes() <= capacity })
+				h.runUntil(300, func() bool { return lowered.Usage().ActiveBytes() <= capacity })
 			})
 		}
 	}

@@ -24,13 +24,13 @@ func (p *Planner) awaitsAdoption(task *task, deficit pb.Reason) bool {
 }
 
 // hasRetiredCopy reports whether a connected worker has a copy that the change can adopt.
-func hasRetiredCopy(change *placement.Change) bool {
-	return slices.ContainsFunc(change.Adds, func(version *placement.Version) bool { return version.CountEligible(placement.Retired) > 0 })
+func hasRetiredCopy(change placement.Change) bool {
+	return slices.ContainsFunc(change.Adds(), func(version placement.Version) bool { return version.CountEligible(placement.Retired) > 0 })
 }
 
 // reviewStartedChanges follows the start or end of a migration, on which their demands and reservations depend.
 func (p *Planner) reviewStartedChanges() {
 	for _, current := range p.admission.started.Values() {
-		p.sweep.addVersions(current.change.Adds...)
+		p.sweep.addVersions(current.change.Adds()...)
 	}
 }

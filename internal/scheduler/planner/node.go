@@ -39,7 +39,7 @@ func isUrgent(reason pb.Reason) bool { return nodeprotocol.Precedes(reason, repa
 
 // node is the planner's bookkeeping for one worker.
 type node struct {
-	worker    *placement.Worker
+	worker    placement.Worker
 	condition condition
 	// isHeard means that the worker has reported to this leader.
 	isHeard, isLagging bool
@@ -98,18 +98,18 @@ type condition struct {
 	isEligible, isDraining, isQuarantined bool
 }
 
-func getCondition(worker *placement.Worker) condition {
-	return condition{worker.Liveness, worker.IsEligible(), worker.Draining, worker.IsQuarantined()}
+func getCondition(worker placement.Worker) condition {
+	return condition{worker.Liveness(), worker.IsEligible(), worker.IsDraining(), worker.IsQuarantined()}
 }
 
 // isLost reports whether the worker's replicas are replaced at once.
-func isLost(worker *placement.Worker) bool {
-	return worker.Liveness == placement.Dead || worker.IsQuarantined()
+func isLost(worker placement.Worker) bool {
+	return worker.Liveness() == placement.Dead || worker.IsQuarantined()
 }
 
 // getRate returns the expected download rate, in bytes per second.
 func (n *node) getRate() float64 {
-	budget := n.worker.Spec.GetDownloadBudget()
+	budget := n.worker.Spec().GetDownloadBudget()
 	if n.throughput.isSlow {
 		return max(n.throughput.rate, budget*stalledShare/2)
 	}
@@ -119,7 +119,7 @@ func (n *node) getRate() float64 {
 func (n *node) updateLoads(model *costModel) {
 	n.loads, n.uploadSeconds, n.expeditedSeconds = [reasonCount]load{}, 0, 0
 	for _, entry := range n.uploads {
-		n.uploadSeconds += entry.getRemainingBytes() / n.worker.Spec.GetDownloadBudget()
+		n.uploadSeconds += entry.getRemainingBytes() / n.worker.Spec().GetDownloadBudget()
 	}
 	for _, entry := range n.downloads {
 		current, seconds := &n.loads[entry.reason], entry.getRemainingSeconds(model)
@@ -191,15 +191,15 @@ func (f *fleet) canPreempt(current *node, reason pb.Reason) bool {
 }
 
 func (n *node) getFreeBytes() int64 {
-	return n.worker.Spec.GetCapacity() - n.worker.Usage.UsedBytes - n.plannedBytes
+	return n.worker.Spec().GetCapacity() - n.worker.Usage().UsedBytes - n.plannedBytes
 }
 
 // getShare returns size as a fraction of the worker's capacity.
 func (n *node) getShare(size int64) float64 {
-	return float64(size) / float64(n.worker.Spec.GetCapacity())
+	return float64(size) / float64(n.worker.Spec().GetCapacity())
 }
 
-func (n *node) getCopyShare(version *placement.Version) float64 {
+func (n *node) getCopyShare(version placement.Version) float64 {
 	return n.getShare(n.worker.GetCharge(version))
 }
 

@@ -34,9 +34,9 @@ func (index nodeIndex) updateNode(current *node, wasIn bool, oldKey float64, isI
 		return
 	}
 	if wasIn {
-		index.Delete(indexItem{oldKey, getRank(current.worker.ID), current})
+		index.Delete(indexItem{oldKey, getRank(current.worker.ID()), current})
 	}
 	if isIn {
-		index.Set(indexItem{newKey, getRank(current.worker.ID), current})
+		index.Set(indexItem{newKey, getRank(current.worker.ID()), current})
 	}
 }

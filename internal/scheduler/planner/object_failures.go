@@ -23,7 +23,7 @@ const (
 )
 
 // recordObjectFailure keeps repeated attempts of one worker only as far as they count.
-func (t *task) recordObjectFailure(worker *placement.Worker, message string) {
+func (t *task) recordObjectFailure(worker placement.Worker, message string) {
 	t.failureMessage = message
 	t.hasRefusal = strings.HasPrefix(message, nodeprotocol.RefusalPrefix) || t.hasRefusal && len(t.objectFailures) > 0
 	if len(t.objectFailures) < minObjectFailures || !slices.Contains(t.objectFailures, worker) {
@@ -45,20 +45,20 @@ func (p *Planner) getFailureQuorum(task *task) int {
 	operators := listOperators(task.objectFailures)
 	p.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
-		hasSpace := item.node.getFreeBytes() >= worker.GetCharge(task.version) || task.version.FindReplica(worker) != nil
-		if hasSpace && !slices.Contains(operators, worker.Operator) {
-			operators = append(operators, worker.Operator)
+		hasSpace := item.node.getFreeBytes() >= worker.GetCharge(task.version) || !task.version.FindReplica(worker).IsZero()
+		if hasSpace && !slices.Contains(operators, worker.Operator()) {
+			operators = append(operators, worker.Operator())
 		}
 		return len(operators) < 2*maxFailureQuorum
 	})
 	return min(max(len(operators)/2+1, minObjectFailures), len(operators), maxFailureQuorum)
 }
 
-func (p *Planner) hasCompleteCopy(version *placement.Version) bool {
-	for i := range version.Replicas {
-		replicaState := p.getState(version, &version.Replicas[i])
+func (p *Planner) hasCompleteCopy(version placement.Version) bool {
+	for replica := range version.Replicas() {
+		replicaState := p.getState(version, replica)
 		isComplete := replicaState == placement.Confirmed || replicaState == placement.Listed
-		if isComplete && !isLost(version.Replicas[i].Worker) {
+		if isComplete && !isLost(replica.Worker()) {
 			return true
 		}
 	}
@@ -84,7 +84,7 @@ func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) (isSuspend
 	if len(task.objectFailures) < minObjectFailures || len(listOperators(task.objectFailures)) < p.getFailureQuorum(task) {
 		return false
 	}
-	message := fmt.Sprintf("chunk %d:%d: %s (%d attempts)", version.Start, version.End, task.failureMessage, len(task.objectFailures))
+	message := fmt.Sprintf("chunk %d:%d: %s (%d attempts)", version.Start(), version.End(), task.failureMessage, len(task.objectFailures))
 	switch {
 	case len(c.incoming) > 0:
 		// That download may yet prove the others wrong.
@@ -109,14 +109,14 @@ func (p *Planner) drawOffer(r *request) (drawn offer) {
 	failedOperators := listOperators(r.failedOn)
 	considerNode := func(item indexItem) bool {
 		candidate := item.node
-		isWitness := candidate.health.penalty == 0 && !slices.Contains(failedOperators, candidate.worker.Operator)
+		isWitness := candidate.health.penalty == 0 && !slices.Contains(failedOperators, candidate.worker.Operator())
 		if candidate.entry.isDestination && isWitness && p.canHold(r, candidate) {
-			drawn = f.model.quoteDownload(r.reason, candidate, float64(r.version.Size))
+			drawn = f.model.quoteDownload(r.reason, candidate, float64(r.version.Size()))
 		}
 		return drawn.node == nil
 	}
 	p.drawCount++
-	first, _ := f.usable.GetAt(int(getRank(uint32(r.version.ID)^getRank(p.drawCount)) % uint32(max(f.usable.Len(), 1))))
+	first, _ := f.usable.GetAt(int(getRank(uint32(r.version.ID())^getRank(p.drawCount)) % uint32(max(f.usable.Len(), 1))))
 	f.usable.Ascend(first, considerNode)
 	if drawn.node == nil {
 		f.usable.Scan(considerNode)

@@ -18,7 +18,7 @@ func TestRepeatedOperatorDoesNotLowerTheUrgencyOfARepair(t *testing.T) {
 			workers := h.AddWorkers(3, 10*chunkSize)
 			version := h.addChunks(1, workers)[0]
 			for _, name := range []string{"first sibling", "second sibling"} {
-				h.Connect(h.Register(name, workers[1].Operator, 10*chunkSize))
+				h.Connect(h.Register(name, workers[1].Operator(), 10*chunkSize))
 			}
 			h.SetLiveness(workers[0], placement.Dead)
 			h.runCycles(400)

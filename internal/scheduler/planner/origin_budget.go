@@ -14,7 +14,7 @@ func (m *costModel) getOriginRate(current *node, addedBytes int64) int64 {
 			addedBytes += entry.transferSize
 		}
 	}
-	return int64(math.Ceil(min(float64(addedBytes)/m.cycleSeconds, current.worker.Spec.GetDownloadBudget())))
+	return int64(math.Ceil(min(float64(addedBytes)/m.cycleSeconds, current.worker.Spec().GetDownloadBudget())))
 }
 
 // isWithinOriginBudget always admits one worker, so that a low setting cannot stop the fleet.

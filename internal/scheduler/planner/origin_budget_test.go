@@ -9,11 +9,11 @@ import (
 )
 
 func TestStragglersReleaseTheirShareOfTheOriginBudget(t *testing.T) {
-	for name, injectFault := range map[string]func(*harness, *placement.Worker){
-		"stalled": func(h *harness, worker *placement.Worker) { h.stalled[worker] = true },
-		"slow":    func(h *harness, worker *placement.Worker) { h.bytesPerCycle[worker] = 3 },
-		"hung":    func(h *harness, worker *placement.Worker) { h.hung[worker] = true },
-		"lagging": func(h *harness, worker *placement.Worker) { h.stalled[worker], h.lagging[worker] = true, true },
+	for name, injectFault := range map[string]func(*harness, placement.Worker){
+		"stalled": func(h *harness, worker placement.Worker) { h.stalled[worker] = true },
+		"slow":    func(h *harness, worker placement.Worker) { h.bytesPerCycle[worker] = 3 },
+		"hung":    func(h *harness, worker placement.Worker) { h.hung[worker] = true },
+		"lagging": func(h *harness, worker placement.Worker) { h.stalled[worker], h.lagging[worker] = true, true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
@@ -21,7 +21,7 @@ func TestStragglersReleaseTheirShareOfTheOriginBudget(t *testing.T) {
 			h.SetSetting("origin_budget", "200B/s")
 			change := h.Put(h.NewChunk(0, 10, chunkSize))
 			h.runCycles(1)
-			for _, worker := range listWorkers(change.Adds[0], placement.Assigned) {
+			for _, worker := range listWorkers(change.Adds()[0], placement.Assigned) {
 				injectFault(h, worker)
 			}
 			h.runUntil(70, func() bool {

@@ -54,11 +54,11 @@ func TestRepairOfAWrongObjectUsesTheSlowestHolder(t *testing.T) {
 	holders := h.addCurrentWorkers(3, "", 10*chunkSize, 10)
 	version := h.addChunks(1, holders)[0]
 	h.addCurrentWorkers(1, "", 10*chunkSize, 1000)
-	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: catalog.ObjectWrong})
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectWrong})
 	h.SetLiveness(holders[0], placement.Dead)
 	h.SetLiveness(holders[1], placement.Dead)
 	h.runCycles(1)
-	assert.Equal(t, map[uint32]int{holders[2].ID: 1}, countSources([]*placement.Version{version}))
+	assert.Equal(t, map[uint32]int{holders[2].ID(): 1}, countSources([]placement.Version{version}))
 }
 
 func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
@@ -67,7 +67,7 @@ func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
 	workers := h.AddWorkers(8, 10*chunkSize)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
 	falseRoot, trueRoot := [32]byte{1}, [32]byte{2}
-	h.RunCycle(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: falseRoot[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES})
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID(), Root: falseRoot[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES})
 	h.failure = &pb.DownloadFailure{Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: "invalid object: its root differs"}
 	for _, worker := range workers[:3] {
 		h.SetLiveness(worker, placement.Dead)
@@ -78,7 +78,7 @@ func TestReplacedRootEndsThePostponementOfARepair(t *testing.T) {
 	require.Zero(t, version.CountEligible(placement.Listed), "the repair must be postponed")
 
 	step := &planner.Step{Now: h.now}
-	step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: trueRoot[:]})
+	step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID(), Root: trueRoot[:]})
 	h.planner.Plan(step)
 	h.TryCycle(step.Operations...)
 	h.runUntil(15, func() bool { return version.CountEligible(placement.Listed) > 0 })

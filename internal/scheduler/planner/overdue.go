@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -14,7 +12,7 @@ import (
 const maxOverdueChecksPerStep = 4 * maxReviewsPerStep
 
 // ObserveOverdue takes each change of whether the worker's report is overdue.
-func (p *Planner) ObserveOverdue(worker *placement.Worker, isOverdue bool) {
+func (p *Planner) ObserveOverdue(worker placement.Worker, isOverdue bool) {
 	current := p.fleet.getNode(worker)
 	if isOverdue {
 		p.fleet.overdue[worker] = true
@@ -27,23 +25,23 @@ func (p *Planner) ObserveOverdue(worker *placement.Worker, isOverdue bool) {
 }
 
 // isReporting reports whether the worker is neither overdue, suspect nor dead.
-func (f *fleet) isReporting(worker *placement.Worker) bool {
-	return worker.Liveness == placement.Alive && !f.overdue[worker]
+func (f *fleet) isReporting(worker placement.Worker) bool {
+	return worker.Liveness() == placement.Alive && !f.overdue[worker]
 }
 
 // markOverdueVersions marks the versions whose review can depend on overdueChanges.
 // The sweep would take several steps to find them.
 func (p *Planner) markOverdueVersions() {
-	isReporting := func(replica placement.Replica) bool { return p.fleet.isReporting(replica.Worker) }
+	isReporting := func(replica placement.Replica) bool { return p.fleet.isReporting(replica.Worker()) }
 	for checkCount := 0; checkCount < maxOverdueChecksPerStep && len(p.overdueChanges) > 0; p.overdueChanges = p.overdueChanges[1:] {
 		worker := p.overdueChanges[0]
-		if worker.Liveness != placement.Alive {
+		if worker.Liveness() != placement.Alive {
 			// The commit that changes its liveness sweeps its versions.
 			continue
 		}
-		checkCount += len(worker.Versions)
-		for _, version := range worker.Versions {
-			if p.tasks[version] != nil || version.IsLive() && (!isSettled(version) || !slices.ContainsFunc(version.Replicas, isReporting)) {
+		checkCount += worker.VersionCount()
+		for version := range worker.Versions() {
+			if p.tasks[version] != nil || version.IsLive() && (!isSettled(version) || !version.HasReplica(isReporting)) {
 				p.markDirty(p.getTask(version))
 			}
 		}

@@ -9,7 +9,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func (h *harness) setOverdue(isOverdue bool, workers ...*placement.Worker) {
+func (h *harness) setOverdue(isOverdue bool, workers ...placement.Worker) {
 	for _, worker := range workers {
 		h.overdue[worker] = isOverdue
 		h.planner.ObserveOverdue(worker, isOverdue)
@@ -17,11 +17,11 @@ func (h *harness) setOverdue(isOverdue bool, workers ...*placement.Worker) {
 }
 
 // startHalfOfAChange returns a change that needs five more cycles, and one of its workers.
-func (h *harness) startHalfOfAChange() (*placement.Change, *placement.Worker) {
+func (h *harness) startHalfOfAChange() (placement.Change, placement.Worker) {
 	h.AddWorkers(6, 10*chunkSize)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(6)
-	return change, listWorkers(change.Adds[0], placement.Assigned)[0]
+	return change, listWorkers(change.Adds()[0], placement.Assigned)[0]
 }
 
 func TestOnlyAChunkWithoutAResponsiveHolderIsCopiedUntilOneReturns(t *testing.T) {
@@ -56,11 +56,11 @@ func TestNoReplicaIsRetiredWhileAHolderIsOverdue(t *testing.T) {
 func TestChangeDownloadOnAnOverdueWorkerIsReplacedAtOnce(t *testing.T) {
 	h := newHarness(t)
 	change, worker := h.startHalfOfAChange()
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	h.setOverdue(true, worker)
 	assert.Equal(t, 11, h.runUntilVisible(20, change))
 	h.runCycles(1)
-	assert.Equal(t, []*placement.Worker{worker}, listWorkers(version, placement.Cancelling))
+	assert.Equal(t, []placement.Worker{worker}, listWorkers(version, placement.Cancelling))
 }
 
 func TestOverdueWorkerGetsNoDownload(t *testing.T) {
@@ -70,16 +70,16 @@ func TestOverdueWorkerGetsNoDownload(t *testing.T) {
 	h.setOverdue(true, workers[3:]...)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(1)
-	assert.ElementsMatch(t, workers[:3], listWorkers(change.Adds[0], placement.Assigned))
+	assert.ElementsMatch(t, workers[:3], listWorkers(change.Adds()[0], placement.Assigned))
 }
 
 func TestChangeDownloadThatCanStillFinishFirstIsKept(t *testing.T) {
-	for name, injectFault := range map[string]func(*harness, *placement.Worker){
-		"lagging": func(h *harness, worker *placement.Worker) { h.lagging[worker] = true },
-		"draining": func(h *harness, worker *placement.Worker) {
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, worker))
+	for name, injectFault := range map[string]func(*harness, placement.Worker){
+		"lagging": func(h *harness, worker placement.Worker) { h.lagging[worker] = true },
+		"draining": func(h *harness, worker placement.Worker) {
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, worker))
 		},
-		"briefly overdue": func(h *harness, worker *placement.Worker) {
+		"briefly overdue": func(h *harness, worker placement.Worker) {
 			h.setOverdue(true, worker)
 			h.runCycles(3)
 			h.setOverdue(false, worker)
@@ -88,7 +88,7 @@ func TestChangeDownloadThatCanStillFinishFirstIsKept(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			change, worker := h.startHalfOfAChange()
-			version := change.Adds[0]
+			version := change.Adds()[0]
 			injectFault(h, worker)
 			assert.Equal(t, 5, h.runUntilVisible(20, change))
 			h.runCycles(1)

@@ -19,13 +19,13 @@ const maxPeerSlowdown = 3.2
 // getUploadRate returns the bytes per second that it can send to a peer.
 func (n *node) getUploadRate() float64 {
 	// A limit of zero is met only if the worker has restarted with it during an upload.
-	return max(min(n.worker.Spec.GetUploadLimit(), n.getRate()), n.getRate()*stalledShare/2)
+	return max(min(n.worker.Spec().GetUploadLimit(), n.getRate()), n.getRate()*stalledShare/2)
 }
 
-func (p *Planner) canUpload(replica *placement.Replica) bool {
-	worker := replica.Worker
-	isComplete := replica.State == placement.Listed || replica.State == placement.Confirmed
-	return isComplete && worker.Spec.GetUploadLimit() > 0 && worker.IsEligible() && !p.fleet.overdue[worker]
+func (p *Planner) canUpload(replica placement.Replica) bool {
+	worker := replica.Worker()
+	isComplete := replica.State() == placement.Listed || replica.State() == placement.Confirmed
+	return isComplete && worker.Spec().GetUploadLimit() > 0 && worker.IsEligible() && !p.fleet.overdue[worker]
 }
 
 // getBusySeconds returns the budget, in seconds, that the node has committed to
@@ -43,7 +43,7 @@ func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds f
 
 // selectSource returns the nearest holder that is free when the offer starts. Without
 // one, isWorthWaiting means that a holder is only busy; otherwise the source is the origin.
-func (p *Planner) selectSource(version *placement.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
+func (p *Planner) selectSource(version placement.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
 	destination, model := accepted.node, &p.fleet.model
 	needsPeer := p.isObjectSuspect(version)
 	if p.settings.PreferOrigin && !needsPeer && !p.isHostStalled(version) || accepted.isLocal {
@@ -52,12 +52,12 @@ func (p *Planner) selectSource(version *placement.Version, reason pb.Reason, acc
 	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout
 	maxSlowdown := tolerance + timeout*model.transferSeconds
 	startAt, lowestCost := p.now.Seconds()+accepted.wait, math.Inf(1)
-	for i := range version.Replicas {
-		if !p.canUpload(&version.Replicas[i]) {
+	for replica := range version.Replicas() {
+		if !p.canUpload(replica) {
 			continue
 		}
-		holder := p.fleet.getNode(version.Replicas[i].Worker)
-		uploadSeconds := model.getDuration(float64(version.Size), holder.getUploadRate())
+		holder := p.fleet.getNode(replica.Worker())
+		uploadSeconds := model.getDuration(float64(version.Size()), holder.getUploadRate())
 		isTooSlow := uploadSeconds-accepted.duration > maxSlowdown || uploadSeconds > max(maxPeerSlowdown*accepted.duration, model.slackSeconds)
 		if isTooSlow && !needsPeer || holder.health.diskError != "" {
 			continue
@@ -80,9 +80,9 @@ func (p *Planner) selectSource(version *placement.Version, reason pb.Reason, acc
 }
 
 // isObjectSuspect reports whether the slowest holder is a better source than the origin.
-func (p *Planner) isObjectSuspect(version *placement.Version) bool {
+func (p *Planner) isObjectSuspect(version placement.Version) bool {
 	task := p.tasks[version]
-	return version.Object == catalog.ObjectWrong || task != nil && len(task.objectFailures) > 0
+	return version.Object() == catalog.ObjectWrong || task != nil && len(task.objectFailures) > 0
 }
 
 // findSource returns the peer for a demand, or nil for the origin, unless the demand must wait.

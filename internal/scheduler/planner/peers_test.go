@@ -9,11 +9,11 @@ import (
 )
 
 // countSources counts the downloads by the ID of their source, which is zero for the origin.
-func countSources(versions []*placement.Version) map[uint32]int {
+func countSources(versions []placement.Version) map[uint32]int {
 	counts := map[uint32]int{}
 	for _, version := range versions {
 		for _, worker := range listWorkers(version, placement.Assigned) {
-			counts[version.FindReplica(worker).Source]++
+			counts[version.FindReplica(worker).Source()]++
 		}
 	}
 	return counts
@@ -25,10 +25,10 @@ func TestDrainCopiesFromTheNearestHolderUnlessTheOriginIsPreferred(t *testing.T)
 		h.SetSetting("prefer_origin", prefersOrigin)
 		workers := h.addSites(3, 3, 4)
 		version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
-		h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[6]))
+		h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[6]))
 		h.runCycles(1)
-		expected := map[string]uint32{"false": workers[6].ID, "true": 0}[prefersOrigin]
-		assert.Equal(t, map[uint32]int{expected: 1}, countSources([]*placement.Version{version}))
+		expected := map[string]uint32{"false": workers[6].ID(), "true": 0}[prefersOrigin]
+		assert.Equal(t, map[uint32]int{expected: 1}, countSources([]placement.Version{version}))
 	}
 }
 
@@ -39,8 +39,8 @@ func TestRepairsWaitForAHoldersBudgetOnlyUntilATimeout(t *testing.T) {
 	versions := h.addChunks(10, workers[:3])
 	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(2)
-	assert.Equal(t, map[uint32]int{workers[1].ID: 1, workers[2].ID: 1}, countSources(versions))
-	h.runUntil(27, func() bool { return len(workers[0].Versions) == 0 })
+	assert.Equal(t, map[uint32]int{workers[1].ID(): 1, workers[2].ID(): 1}, countSources(versions))
+	h.runUntil(27, func() bool { return workers[0].VersionCount() == 0 })
 }
 
 func TestMassRepairUsesTheOrigin(t *testing.T) {

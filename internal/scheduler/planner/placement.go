@@ -103,12 +103,12 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 	version, destination := task.version, accepted.node
 	if destination.worker == task.unreliableHolder {
 		// Otherwise the new copy would be retired at once, and assigned again.
-		task.unreliableHolder = nil
+		task.unreliableHolder = placement.Worker{}
 	}
 	p.addDownload(version, reason, accepted, source)
 	operation := p.emit(task, placement.OpAssign, destination.worker, reason)
 	if source != nil {
-		operation.SourceWorker = source.worker.ID
+		operation.SourceWorker = source.worker.ID()
 		p.fleet.reindex(source)
 	}
 	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
@@ -122,11 +122,11 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 		p.balancer.inflowBytes += float64(p.getCharge(version))
 	}
 	if reason == repair || reason == drain {
-		p.earnSpareCredit(version.Size)
+		p.earnSpareCredit(version.Size())
 	}
 	if task.change != nil {
 		p.admission.setReservation(task, max(task.reservedBytes-p.getCharge(version), 0))
-		p.admission.missing.recordAssignment(task, destination.worker.Operator)
+		p.admission.missing.recordAssignment(task, destination.worker.Operator())
 		task.change.noSpaceSince = 0
 		p.admission.clearStarved(task.change)
 	}
@@ -139,9 +139,9 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		return
 	}
 	isCancelling := func(replica placement.Replica) bool {
-		return slices.Contains(task.failedOn, replica.Worker) && (replica.State == placement.Assigned || replica.State == placement.Cancelling)
+		return slices.Contains(task.failedOn, replica.Worker()) && (replica.State() == placement.Assigned || replica.State() == placement.Cancelling)
 	}
-	if slices.ContainsFunc(task.version.Replicas, isCancelling) {
+	if task.version.HasReplica(isCancelling) {
 		// That worker can try again once its record is gone.
 		p.backOff(task, task.describeFailure())
 		return

@@ -44,9 +44,9 @@ func TestRepairsGoToTheJoinerAndTheDeadReplicaStaysListedMeanwhile(t *testing.T)
 		for _, version := range versions {
 			require.GreaterOrEqual(t, len(listWorkers(version, placement.Listed)), 3)
 		}
-		return len(workers[0].Versions) == 0
+		return workers[0].VersionCount() == 0
 	})
-	assert.Len(t, joiner.Versions, 2)
+	assert.Len(t, slices.Collect(joiner.Versions()), 2)
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_REPAIR: 2}, h.assignedCount)
 }
 
@@ -54,14 +54,14 @@ func TestRepairRepeatsAnOperatorOnlyUntilAnotherHasSpace(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(3, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
-	twin := h.Connect(h.Register("twin", workers[1].Operator, 10*chunkSize))
+	twin := h.Connect(h.Register("twin", workers[1].Operator(), 10*chunkSize))
 	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(20)
-	assert.ElementsMatch(t, []*placement.Worker{workers[1], workers[2], twin}, listWorkers(version, placement.Listed))
+	assert.ElementsMatch(t, []placement.Worker{workers[1], workers[2], twin}, listWorkers(version, placement.Listed))
 
 	newcomer := h.AddWorkers(1, 10*chunkSize)[0]
 	h.runCycles(40)
-	assert.Subset(t, listWorkers(version, placement.Listed), []*placement.Worker{workers[2], newcomer})
+	assert.Subset(t, listWorkers(version, placement.Listed), []placement.Worker{workers[2], newcomer})
 	assert.Len(t, listWorkers(version, placement.Listed), 3)
 }
 
@@ -70,12 +70,12 @@ func TestDrainNeverReleasesTheSourceWhileDestinationsStall(t *testing.T) {
 	workers := h.AddWorkers(5, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
 	h.stalled[workers[3]], h.stalled[workers[4]] = true, true
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 	h.runCycles(300)
 	assert.Equal(t, workers[:3], listWorkers(version, placement.Listed))
 
 	clear(h.stalled)
-	h.runUntil(100, func() bool { return len(workers[0].Versions) == 0 })
+	h.runUntil(100, func() bool { return workers[0].VersionCount() == 0 })
 	assert.Equal(t, 3, version.CountEligible(placement.Listed))
 }
 
@@ -98,7 +98,7 @@ func TestJoinerOfAQuietFleetGetsItsShareAndNothingElseMoves(t *testing.T) {
 		for _, version := range versions {
 			require.GreaterOrEqual(t, version.CountEligible(placement.Listed), 3)
 		}
-		return joiner.Usage.Count[placement.Listed] == 18
+		return joiner.Usage().Count[placement.Listed] == 18
 	})
 	h.runCycles(100)
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_BALANCE: 18}, h.assignedCount)
@@ -110,7 +110,7 @@ func TestHotChunkGetsExtraReplicasThatItsCorrectionInheritsUntilItCools(t *testi
 	h.SetSetting("worker_query_capacity", "100/s")
 	version := h.addChunks(1, h.AddWorkers(20, 10*chunkSize))[0]
 	for range 15 {
-		reads := []*pb.VersionReads{{Version: version.ID, ReadCount: 200}}
+		reads := []*pb.VersionReads{{Version: version.ID(), ReadCount: 200}}
 		h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", HotVersions: reads, HotWindow: durationpb.New(time.Second)}, h.now)
 		h.runCycles(1)
 	}
@@ -118,7 +118,7 @@ func TestHotChunkGetsExtraReplicasThatItsCorrectionInheritsUntilItCools(t *testi
 	assert.GreaterOrEqual(t, hotCount, 7)
 
 	correction := h.Put(h.NewChunk(0, 10, chunkSize))
-	successor := correction.Adds[0]
+	successor := correction.Adds()[0]
 	h.runUntilVisible(12, correction)
 	assert.Equal(t, hotCount, successor.CountEligible(placement.Listed))
 	h.runCycles(40)
@@ -135,7 +135,7 @@ func TestReplicasDoNotFollowTheOrderOfRegistration(t *testing.T) {
 		chunks = append(chunks, h.NewChunk(10*index, 10*index+10, chunkSize))
 	}
 	change := h.Put(chunks...)
-	versions := slices.Clone(change.Adds)
+	versions := slices.Clone(change.Adds())
 	require.Len(t, versions, chunkCount)
 	h.runUntilVisible(100, change)
 	singleSiteCount := 0
@@ -143,7 +143,7 @@ func TestReplicasDoNotFollowTheOrderOfRegistration(t *testing.T) {
 		require.Len(t, listWorkers(version, placement.Listed), 3)
 		sites := map[bool]bool{}
 		for _, worker := range listWorkers(version, placement.Listed) {
-			sites[worker.ID < workers[siteSize].ID] = true
+			sites[worker.ID() < workers[siteSize].ID()] = true
 		}
 		if len(sites) == 1 {
 			singleSiteCount++

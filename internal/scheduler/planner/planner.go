@@ -46,7 +46,7 @@ type Planner struct {
 	siteMover siteMover
 
 	// tasks has an entry for each version that is not settled.
-	tasks map[*placement.Version]*task
+	tasks map[placement.Version]*task
 	// dirty holds the tasks to review. sweep holds versions to review after those:
 	// all versions of a worker or dataset whose condition changed.
 	dirty  []*task
@@ -63,7 +63,7 @@ type Planner struct {
 	// massFailureAt is the last step with MassFailure, or zero.
 	massFailureAt time.Duration
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
-	overdueChanges []*placement.Worker
+	overdueChanges []placement.Worker
 	// confirming holds the replicas that the current step confirms, and adopting the
 	// retired ones that it assigns.
 	confirming, adopting map[replicaKey]bool
@@ -94,12 +94,12 @@ type replicaKey struct {
 
 // task is the planner's bookkeeping for one unsettled version.
 type task struct {
-	version *placement.Version
+	version placement.Version
 	isDirty bool
 	// reviewedIn is the last step that reviewed the version, and planned holds
 	// the workers to which that step adds it.
 	reviewedIn uint64
-	planned    []*placement.Worker
+	planned    []placement.Worker
 
 	// queuedAs is the queue in which it waits for a destination, if any.
 	queuedAs, lastQueuedAs pb.Reason
@@ -116,14 +116,14 @@ type task struct {
 	drainReviewAt time.Duration
 
 	// unreliableHolder was silent when a draining worker's copy had to be listed again; see flapping.go.
-	unreliableHolder *placement.Worker
+	unreliableHolder placement.Worker
 
 	// firstQueuedAt is when it was first queued as a visible version, or zero.
 	firstQueuedAt time.Duration
 
 	// failedOn holds the workers whose download failed. objectFailures holds those that
 	// found the object at fault, one for each attempt.
-	failedOn, objectFailures []*placement.Worker
+	failedOn, objectFailures []placement.Worker
 	// hasRefusal means that one of objectFailures got no bytes, and wasWidelyRefused
 	// that such failures have reached their quorum.
 	hasRefusal, wasWidelyRefused bool
@@ -166,14 +166,14 @@ func New(current *placement.State, now time.Duration) *Planner {
 	p := &Planner{
 		state: current, settings: current.Settings(), now: now,
 		fleet: newFleet(), admission: newAdmission(), hotspots: newHotspots(), balancer: balancer{startedAt: now, inflowAt: now},
-		tasks: map[*placement.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
+		tasks: map[placement.Version]*task{}, confirming: map[replicaKey]bool{}, adopting: map[replicaKey]bool{},
 		commonOverruns: map[time.Duration]float64{},
 		originStalls:   originStalls{hostDeadlines: map[string]time.Duration{}, hostSuccesses: map[string]time.Duration{}},
 	}
 	for worker := range current.Workers() {
 		p.fleet.markStale(p.fleet.getNode(worker))
 		p.observeConnection(p.fleet.getNode(worker))
-		p.observeStart(p.fleet.getNode(worker), current.GetCommitAge(worker.Incarnation))
+		p.observeStart(p.fleet.getNode(worker), current.GetCommitAge(worker.Incarnation()))
 	}
 	for change := range current.PendingChanges() {
 		p.observeChange(change)
@@ -184,8 +184,8 @@ func New(current *placement.State, now time.Duration) *Planner {
 		}
 		p.sweep.addVersions(version)
 		p.hotspots.track(version, now)
-		for i := range version.Replicas {
-			if replica := &version.Replicas[i]; replica.State == placement.Assigned {
+		for replica := range version.Replicas() {
+			if replica.State() == placement.Assigned {
 				p.observeDownload(version, replica)
 			}
 		}
@@ -194,12 +194,12 @@ func New(current *placement.State, now time.Duration) *Planner {
 }
 
 // isSettled is a fast, sufficient test that a version needs no review.
-func isSettled(version *placement.Version) bool {
-	if version.Phase != catalog.Visible || version.ExtraReplicas > 0 || len(version.Replicas) != version.Floor() {
+func isSettled(version placement.Version) bool {
+	if version.Phase() != catalog.Visible || version.ExtraReplicas() > 0 || version.ReplicaCount() != version.Floor() {
 		return false
 	}
-	isHealthy := func(replica *placement.Replica) bool {
-		return replica.State == placement.Listed && replica.Worker.IsEligible() && !replica.Worker.Draining
+	isHealthy := func(replica placement.Replica) bool {
+		return replica.State() == placement.Listed && replica.Worker().IsEligible() && !replica.Worker().IsDraining()
 	}
 	return version.CountOperators(isHealthy) == version.Floor()
 }
@@ -226,11 +226,11 @@ func (p *Planner) ObserveCommit(result *placement.Result, now time.Duration) {
 		p.hotspots.track(version, now)
 	}
 	for _, dataset := range result.Datasets {
-		if dataset.VisibleChunks == 0 && p.state.PendingChangeCount() == 0 {
+		if dataset.VisibleChunks() == 0 && p.state.PendingChangeCount() == 0 {
 			continue
 		}
 		for version := range p.state.Versions() {
-			if version.Dataset == dataset {
+			if version.Dataset() == dataset {
 				p.sweep.addVersions(version)
 			}
 		}
@@ -288,13 +288,13 @@ func (p *Planner) collectConfirmations() {
 		}
 		version := p.state.Version(operation.GetVersion())
 		switch {
-		case version == nil:
+		case version.IsZero():
 		case kind == placement.OpSetRoot && version.HasOtherRoot(operation.GetRoot()):
 			p.resetObjectFailures(p.getTask(version))
 		case kind == placement.OpRecordComplete:
-			p.confirming[replicaKey{version.ID, operation.GetWorker()}] = true
+			p.confirming[replicaKey{version.ID(), operation.GetWorker()}] = true
 			p.markDirty(p.getTask(version))
-		case version.Phase == catalog.Pending:
+		case version.Phase() == catalog.Pending:
 			p.getTask(version).verifiedIn = p.stepCount
 			p.markDirty(p.getTask(version))
 		}
@@ -329,7 +329,7 @@ func (p *Planner) reviewVersions() {
 	}
 }
 
-func (p *Planner) getTask(version *placement.Version) *task {
+func (p *Planner) getTask(version placement.Version) *task {
 	current := p.tasks[version]
 	if current == nil {
 		current = &task{version: version}
@@ -347,8 +347,8 @@ func (p *Planner) markDirty(task *task) {
 
 // emit adds an operation on one of the task's replicas. The task is reviewed
 // again in the next step, whether or not the operation took effect.
-func (p *Planner) emit(task *task, kind pb.OperationKind, worker *placement.Worker, reason pb.Reason) *pb.Operation {
-	operation := &pb.Operation{Kind: kind, Version: task.version.ID, Worker: worker.ID, Reason: reason}
+func (p *Planner) emit(task *task, kind pb.OperationKind, worker placement.Worker, reason pb.Reason) *pb.Operation {
+	operation := &pb.Operation{Kind: kind, Version: task.version.ID(), Worker: worker.ID(), Reason: reason}
 	p.step.Add(operation)
 	p.markDirty(task)
 	return operation

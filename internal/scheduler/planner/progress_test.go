@@ -17,8 +17,8 @@ import (
 
 // These tests are about work that cannot progress, which must not delay work that can.
 
-func (h *harness) restartWithoutInventory(worker *placement.Worker) {
-	h.Register(worker.Name, worker.Operator, worker.Spec.GetCapacity())
+func (h *harness) restartWithoutInventory(worker placement.Worker) {
+	h.Register(worker.Name(), worker.Operator(), worker.Spec().GetCapacity())
 }
 
 // putInOtherDataset creates a dataset, and submits count changes of one chunk each.
@@ -33,11 +33,11 @@ func (h *harness) putInOtherDataset(floor uint32, count int64) {
 }
 
 // revertChange submits the revert of a change of one chunk, and commits the check of its object.
-func (h *harness) revertChange(change *placement.Change) *placement.Change {
-	status, err := h.Submit(&pb.ChangeRequest{RevertChange: change.ID})
+func (h *harness) revertChange(change placement.Change) placement.Change {
+	status, err := h.Submit(&pb.ChangeRequest{RevertChange: change.ID()})
 	require.NoError(h.t, err)
 	revert := h.PendingChange(status.GetId())
-	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: revert.Adds[0].ID, ObjectState: catalog.ObjectVerified})
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: revert.Adds()[0].ID(), ObjectState: catalog.ObjectVerified})
 	return revert
 }
 
@@ -48,12 +48,12 @@ func TestHolderThatNeverCompletesItsInventoryIsReplaced(t *testing.T) {
 	h.restartWithoutInventory(workers[0])
 	h.runCycles(8)
 	require.Empty(t, h.assignedCount, "downloads before repair_delay")
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[1]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[1]))
 	for range 15 {
 		h.restartWithoutInventory(workers[0])
 		h.runCycles(5)
 	}
-	assert.Empty(t, workers[1].Versions)
+	assert.Empty(t, slices.Collect(workers[1].Versions()))
 	assert.Equal(t, 3, version.CountEligible(placement.Listed))
 	assert.NotContains(t, listWorkers(version, placement.Listed), workers[0])
 	assert.Contains(t, h.planner.ExplainWorker(workers[0]), "has not completed its start")
@@ -67,7 +67,7 @@ func TestChangeDoesNotWaitForAStartingHolder(t *testing.T) {
 	workers := h.AddWorkers(4, 10*chunkSize)
 	change := h.putChunks(0, 1, chunkSize)
 	h.Start(change)
-	h.Place(change.Adds[0], workers[0])
+	h.Place(change.Adds()[0], workers[0])
 	h.restartWithoutInventory(workers[0])
 	h.runUntilVisible(15, change)
 }
@@ -78,14 +78,14 @@ func TestDrainEndsWhileItsChunkIsEdited(t *testing.T) {
 			h := newHarness(t)
 			workers := h.addCurrentWorkers(6, "", 100*chunkSize, 100)
 			version := h.addChunks(1, workers)[0]
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 			for range 100 / interval {
-				if version.Change == nil {
+				if version.Change().IsZero() {
 					_, version = h.putEdit(version)
 				}
 				h.runCycles(interval)
 			}
-			assert.Zero(t, workers[0].Usage.UsedBytes)
+			assert.Zero(t, workers[0].Usage().UsedBytes)
 		})
 	}
 }
@@ -95,15 +95,15 @@ func TestDrainWaitsForABrieflySilentOperator(t *testing.T) {
 		t.Run(liveness.String(), func(t *testing.T) {
 			h := newHarness(t)
 			workers := h.AddWorkers(4, 10*chunkSize)
-			h.Connect(h.Register("sibling", workers[1].Operator, 10*chunkSize))
+			h.Connect(h.Register("sibling", workers[1].Operator(), 10*chunkSize))
 			version := h.addChunks(1, workers)[0]
 			h.SetLiveness(workers[3], placement.Suspect)
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 			h.runCycles(9)
 			require.Empty(t, h.assignedCount)
 			h.SetLiveness(workers[3], liveness)
-			h.runUntil(80, func() bool { return len(workers[0].Versions) == 0 })
-			assert.Equal(t, operatorCount, version.CountOperators(func(replica *placement.Replica) bool { return replica.State == placement.Listed }))
+			h.runUntil(80, func() bool { return workers[0].VersionCount() == 0 })
+			assert.Equal(t, operatorCount, version.CountOperators(func(replica placement.Replica) bool { return replica.State() == placement.Listed }))
 		})
 	}
 }
@@ -127,10 +127,10 @@ func TestDemandsForAStalledWorkerDelayNoOtherDataset(t *testing.T) {
 			for _, kind := range []pb.OperationKind{placement.OpAssign, placement.OpRecordComplete} {
 				var operations []*pb.Operation
 				for change := range h.PendingChanges() {
-					operations = append(operations, &pb.Operation{Kind: placement.OpStartChange, Change: change.ID})
+					operations = append(operations, &pb.Operation{Kind: placement.OpStartChange, Change: change.ID()})
 					for worker := range h.Workers() {
 						if !h.stalled[worker] {
-							operations = append(operations, h.NewOperation(kind, change.Adds[0], worker))
+							operations = append(operations, h.NewOperation(kind, change.Adds()[0], worker))
 						}
 					}
 				}
@@ -179,7 +179,7 @@ func TestSuspensionEndsWithItsCause(t *testing.T) {
 	change := h.putChunks(0, 1, chunkSize)
 	h.runCycles(2)
 	h.SetFloor(4)
-	h.runUntil(40, func() bool { return !change.Started })
+	h.runUntil(40, func() bool { return !change.IsStarted() })
 	h.SetFloor(3)
 	h.runUntilVisible(20, change)
 }
@@ -206,12 +206,12 @@ func TestExtraReplicasFollowTheReadsOfACorrectedChunk(t *testing.T) {
 	version := h.addChunks(1, h.AddWorkers(20, 10*chunkSize))[0]
 	correctRepeatedly := func(readCount uint32) {
 		for range 4 {
-			successor := h.Put(h.NewChunk(0, 10, chunkSize)).Adds[0]
+			successor := h.Put(h.NewChunk(0, 10, chunkSize)).Adds()[0]
 			for range 25 {
-				if successor.Phase == catalog.Visible {
+				if successor.Phase() == catalog.Visible {
 					version = successor
 				}
-				h.reportReads(&pb.VersionReads{Version: version.ID, ReadCount: readCount})
+				h.reportReads(&pb.VersionReads{Version: version.ID(), ReadCount: readCount})
 				h.runCycles(1)
 			}
 		}
@@ -238,7 +238,7 @@ func TestStallBeyondRepairDelaysIsRepeatedOnIdleWorkers(t *testing.T) {
 	h.runUntilVisible(5, change)
 }
 
-func runStallOfAllDisks(t *testing.T, cycleCount int) (*harness, []*placement.Worker, *placement.Change) {
+func runStallOfAllDisks(t *testing.T, cycleCount int) (*harness, []placement.Worker, placement.Change) {
 	h := newHarness(t)
 	h.SetSetting("repair_delay", "2m")
 	h.SetSetting("grace_window", "10m")
@@ -268,17 +268,17 @@ func TestDrainWaitsOneRepairDelayForALaggingOperator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
 			workers := h.AddWorkers(4, 10*chunkSize)
-			sibling := h.Connect(h.Register("sibling", workers[1].Operator, 10*chunkSize))
+			sibling := h.Connect(h.Register("sibling", workers[1].Operator(), 10*chunkSize))
 			version := h.addChunks(1, workers)[0]
 			h.lagging[workers[3]] = true
 			h.commitElapsedTime(time.Hour)
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 			cycleCount := h.runUntil(20, func() bool {
 				if changesLeader {
 					h.changeLeader()
 				}
 				h.commitElapsedTime(time.Second)
-				return version.FindReplica(sibling) != nil
+				return !version.FindReplica(sibling).IsZero()
 			})
 			assert.GreaterOrEqual(t, cycleCount, 10)
 		})
@@ -289,8 +289,8 @@ func TestBalanceMoveEndsUnderAStreamOfCorrections(t *testing.T) {
 	h := newHarness(t)
 	h.addChunks(40, h.AddWorkers(3, 1000*chunkSize))
 	joiner := h.AddWorkers(1, 1000*chunkSize)[0]
-	h.runUntil(200, func() bool { return len(joiner.Versions) > 0 })
-	moved := joiner.Versions[0]
+	h.runUntil(200, func() bool { return joiner.VersionCount() > 0 })
+	moved := joiner.VersionAt(0)
 	for index := range int64(40) {
 		h.putChunks(1000+index, 1, chunkSize)
 		h.runCycles(5)
@@ -342,8 +342,8 @@ func TestDrainEndsAlthoughOtherHoldersAreOftenSilent(t *testing.T) {
 			h.SetSetting("repair_delay", "1h")
 			workers := h.AddWorkers(8, 10*chunkSize)
 			version, leaving := h.addChunks(1, workers)[0], workers[0]
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, leaving))
-			h.runUntil(20, func() bool { return leaving.Usage.Count[placement.Retired] == 1 })
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, leaving))
+			h.runUntil(20, func() bool { return leaving.Usage().Count[placement.Retired] == 1 })
 			holders := listWorkers(version, placement.Listed)[:silentCount]
 			for elapsed := 0; elapsed < 60; elapsed += silentCycles + 15 {
 				for _, liveness := range []pb.Liveness{placement.Suspect, placement.Alive} {
@@ -353,7 +353,7 @@ func TestDrainEndsAlthoughOtherHoldersAreOftenSilent(t *testing.T) {
 					h.runCycles(map[pb.Liveness]int{placement.Suspect: silentCycles, placement.Alive: 15}[liveness])
 				}
 			}
-			assert.Zero(t, leaving.Usage.UsedBytes)
+			assert.Zero(t, leaving.Usage().UsedBytes)
 		})
 	}
 }
@@ -366,12 +366,12 @@ func TestDrainEndsAlthoughAllOtherHoldersAreOftenSilentTogether(t *testing.T) {
 			h.AddWorkers(8, 10*chunkSize)
 			h.putInOtherDataset(uint32(floor), 1)
 			change := slices.Collect(h.PendingChanges())[0]
-			version := change.Adds[0]
+			version := change.Adds()[0]
 			h.runUntilVisible(15, change)
 			h.runCycles(60)
 			leaving := listWorkers(version, placement.Listed)[0]
-			h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, leaving))
-			h.runUntil(20, func() bool { return leaving.Usage.Count[placement.Retired] == 1 })
+			h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, leaving))
+			h.runUntil(20, func() bool { return leaving.Usage().Count[placement.Retired] == 1 })
 			holders := listWorkers(version, placement.Listed)
 			for range 5 {
 				for _, liveness := range []pb.Liveness{placement.Suspect, placement.Alive} {
@@ -382,9 +382,9 @@ func TestDrainEndsAlthoughAllOtherHoldersAreOftenSilentTogether(t *testing.T) {
 					require.NotZero(t, version.CountEligible(placement.Listed))
 				}
 			}
-			assert.Zero(t, leaving.Usage.UsedBytes)
+			assert.Zero(t, leaving.Usage().UsedBytes)
 			assert.Len(t, listWorkers(version, placement.Listed), floor)
-			assert.Len(t, version.Replicas, floor)
+			assert.Len(t, slices.Collect(version.Replicas()), floor)
 		})
 	}
 }

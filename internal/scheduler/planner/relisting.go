@@ -13,22 +13,22 @@ import (
 func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 	version := task.version
 	// A dirty task has operations in this step, which c does not show.
-	isStable := version.Phase == catalog.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
+	isStable := version.Phase() == catalog.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
 	// During a drain, a retired copy may be that of a task.unreliableHolder.
 	if !isStable || !p.canRebalance() || hasDrainingCopy(version) {
 		return
 	}
-	for _, replica := range version.Replicas {
-		if replica.State != placement.Retired {
+	for replica := range version.Replicas() {
+		if replica.State() != placement.Retired {
 			continue
 		}
-		destination := p.fleet.getNode(replica.Worker)
+		destination := p.fleet.getNode(replica.Worker())
 		source := p.findRelistingSource(version, c.holders, destination)
 		if source == nil {
 			continue
 		}
-		p.emit(task, placement.OpList, replica.Worker, noReason)
-		destination.relistedBytes += replica.Worker.GetCharge(version)
+		p.emit(task, placement.OpList, replica.Worker(), noReason)
+		destination.relistedBytes += replica.Worker().GetCharge(version)
 		p.fleet.reindex(destination)
 		p.fleet.markStale(destination)
 		p.setMoveSource(task, source)
@@ -38,9 +38,9 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 }
 
 // findRelistingSource returns the fullest holder that the destination's copy can replace, or nil.
-func (p *Planner) findRelistingSource(version *placement.Version, holders []*placement.Worker, destination *node) (source *node) {
+func (p *Planner) findRelistingSource(version placement.Version, holders []placement.Worker, destination *node) (source *node) {
 	// The copies of a worker that was quarantined for wrong answers may be damaged.
-	isTrusted := destination.entry.isDestination && destination.worker.QuarantineCount == 0 && !destination.hasLost(version)
+	isTrusted := destination.entry.isDestination && destination.worker.QuarantineCount() == 0 && !destination.hasLost(version)
 	if !isTrusted || destination.connection.isFlapping || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {
 		return nil
 	}

@@ -25,13 +25,13 @@ func TestReturningWorkerIsFilledFromItsOwnCopiesUnlessTheyAreDistrusted(t *testi
 			h.SetSetting("pause_rebalance", test.isRebalancePaused)
 			workers := h.AddWorkers(4, 100*chunkSize)
 			versions, returning := h.addChunks(40, workers), workers[0]
-			h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: returning.ID, Message: name, Amount: test.quarantineCount})
-			h.runUntil(200, func() bool { return returning.Usage.Bytes[placement.Listed] == 0 })
+			h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: returning.ID(), Message: name, Amount: test.quarantineCount})
+			h.runUntil(200, func() bool { return returning.Usage().Bytes[placement.Listed] == 0 })
 
-			h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: returning.ID, Amount: test.quarantineCount})
+			h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: returning.ID(), Amount: test.quarantineCount})
 			// No download is complete within this time.
 			h.runCycles(5)
-			assert.Equal(t, test.expectedListedCount*chunkSize, returning.Usage.Bytes[placement.Listed])
+			assert.Equal(t, test.expectedListedCount*chunkSize, returning.Usage().Bytes[placement.Listed])
 			for _, version := range versions {
 				assert.Len(t, listWorkers(version, placement.Listed), 3)
 			}

@@ -11,24 +11,24 @@ import (
 // replicaSummary classifies the replicas of an unexpired version, as the current step leaves them.
 type replicaSummary struct {
 	// holders have a complete copy that is expected to stay.
-	holders []*placement.Worker
+	holders []placement.Worker
 	// drainingHolders have a complete copy of a pending version. It counts toward
 	// the publication until a replacement is complete.
-	drainingHolders []*placement.Worker
+	drainingHolders []placement.Worker
 	// incoming are expected to finish a download. stragglers have a download too, but
 	// are silent, lagging, broken or late.
-	incoming, stragglers []*placement.Worker
+	incoming, stragglers []placement.Worker
 	// aliveCount counts complete copies on alive workers, reportingCount those of them
 	// that are not overdue, and drainingCount those on draining workers.
 	aliveCount, reportingCount, drainingCount int
 }
 
 // getState returns the state of a replica once the current step's reports are recorded.
-func (p *Planner) getState(version *placement.Version, replica *placement.Replica) pb.ReplicaState {
-	if replica.State == placement.Assigned && p.confirming[replicaKey{version.ID, replica.Worker.ID}] {
+func (p *Planner) getState(version placement.Version, replica placement.Replica) pb.ReplicaState {
+	if replica.State() == placement.Assigned && p.confirming[replicaKey{version.ID(), replica.Worker().ID()}] {
 		return placement.Confirmed
 	}
-	return replica.State
+	return replica.State()
 }
 
 func (p *Planner) classifyReplicas(task *task) replicaSummary {
@@ -37,13 +37,13 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 	if task.reviewedIn == p.stepCount {
 		c.incoming = append(c.incoming, task.planned...)
 	}
-	for i := range version.Replicas {
-		worker := version.Replicas[i].Worker
-		switch p.getState(version, &version.Replicas[i]) {
+	for replica := range version.Replicas() {
+		worker := replica.Worker()
+		switch p.getState(version, replica) {
 		case placement.Confirmed, placement.Listed:
 			p.addCopy(&c, task, worker)
 		case placement.Retired:
-			if version.Phase == catalog.Replaced {
+			if version.Phase() == catalog.Replaced {
 				p.addCopy(&c, task, worker)
 			}
 		case placement.Assigned:
@@ -64,13 +64,13 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 func (p *Planner) isAbandoned(entry *download) bool {
 	worker := entry.destination.worker
 	canDelayDrain := isUrgent(entry.reason) && !p.hasStallTimedOut(entry)
-	return entry.destination.isLost() || entry.hasFailed || (worker.Draining && !canDelayDrain && !p.dependsOnContentHolders(entry.version))
+	return entry.destination.isLost() || entry.hasFailed || (worker.IsDraining() && !canDelayDrain && !p.dependsOnContentHolders(entry.version))
 }
 
 func (p *Planner) isStraggling(entry *download) bool {
 	current := entry.destination
 	switch {
-	case entry.isStraggler || current.worker.Liveness != placement.Alive || current.health.diskError != "":
+	case entry.isStraggler || current.worker.Liveness() != placement.Alive || current.health.diskError != "":
 		return true
 	case p.fleet.overdue[current.worker]:
 		return isUrgent(entry.reason)
@@ -79,23 +79,23 @@ func (p *Planner) isStraggling(entry *download) bool {
 	return current.isLagging && entry.written == 0
 }
 
-func (p *Planner) addCopy(c *replicaSummary, task *task, worker *placement.Worker) {
+func (p *Planner) addCopy(c *replicaSummary, task *task, worker placement.Worker) {
 	if !worker.IsEligible() && p.fleet.getNode(worker).isLost() {
 		return
 	}
 	isReporting := p.fleet.isReporting(worker)
-	if worker.Liveness == placement.Alive {
+	if worker.Liveness() == placement.Alive {
 		c.aliveCount++
 	}
 	if isReporting {
 		c.reportingCount++
 	}
 	switch {
-	case task.version.Phase == catalog.Pending:
+	case task.version.Phase() == catalog.Pending:
 		switch {
 		case !isReporting || !worker.IsEligible():
 			// Nothing waits for repair_delay before the change is visible.
-		case worker.Draining:
+		case worker.IsDraining():
 			c.drainingHolders = append(c.drainingHolders, worker)
 		default:
 			c.holders = append(c.holders, worker)
@@ -108,15 +108,15 @@ func (p *Planner) addCopy(c *replicaSummary, task *task, worker *placement.Worke
 	}
 }
 
-func getTarget(version *placement.Version) int { return version.Floor() + int(version.ExtraReplicas) }
+func getTarget(version placement.Version) int { return version.Floor() + int(version.ExtraReplicas()) }
 
 // listOperators returns the distinct operators of the workers.
-func listOperators(groups ...[]*placement.Worker) []string {
+func listOperators(groups ...[]placement.Worker) []string {
 	operators := make([]string, 0, 4)
 	for _, workers := range groups {
 		for _, worker := range workers {
-			if !slices.Contains(operators, worker.Operator) {
-				operators = append(operators, worker.Operator)
+			if !slices.Contains(operators, worker.Operator()) {
+				operators = append(operators, worker.Operator())
 			}
 		}
 	}
@@ -124,14 +124,14 @@ func listOperators(groups ...[]*placement.Worker) []string {
 }
 
 // getDeficit returns the most urgent reason to add a replica if the given downloads finish.
-func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []*placement.Worker) pb.Reason {
+func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []placement.Worker) pb.Reason {
 	version := task.version
-	if version.Phase == catalog.Replaced {
+	if version.Phase() == catalog.Replaced {
 		return p.getReplacedDeficit(version, c.aliveCount+len(incoming))
 	}
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
-	if version.Phase == catalog.Pending {
+	if version.Phase() == catalog.Pending {
 		switch target := p.getPendingTarget(task); {
 		case count+len(c.drainingHolders) < target || len(listOperators(c.holders, c.drainingHolders, incoming)) < floor:
 			return task.change.reason
@@ -165,11 +165,11 @@ const operatorDeficit = balance
 
 // getDownloadReason returns the priority of the download that meets a deficit. For
 // operatorDeficit, that is the priority which the version would have without its repeated copies.
-func getDownloadReason(deficit pb.Reason, c *replicaSummary, incoming []*placement.Worker) pb.Reason {
+func getDownloadReason(deficit pb.Reason, c *replicaSummary, incoming []placement.Worker) pb.Reason {
 	if deficit != operatorDeficit {
 		return deficit
 	}
-	alive := slices.DeleteFunc(slices.Clone(c.holders), func(worker *placement.Worker) bool { return worker.Liveness != placement.Alive })
+	alive := slices.DeleteFunc(slices.Clone(c.holders), func(worker placement.Worker) bool { return worker.Liveness() != placement.Alive })
 	if len(listOperators(alive, incoming)) < 2 {
 		return lastCopy
 	}
@@ -185,8 +185,8 @@ func (p *Planner) needsOnlySpare(task *task, c *replicaSummary) bool {
 }
 
 // removeWorker returns a copy of workers without removed.
-func removeWorker(workers []*placement.Worker, removed *placement.Worker) []*placement.Worker {
-	return slices.DeleteFunc(slices.Clone(workers), func(worker *placement.Worker) bool { return worker == removed })
+func removeWorker(workers []placement.Worker, removed placement.Worker) []placement.Worker {
+	return slices.DeleteFunc(slices.Clone(workers), func(worker placement.Worker) bool { return worker == removed })
 }
 
 // getPendingTarget counts the extra replicas that the current step gives the version.

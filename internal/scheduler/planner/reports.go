@@ -48,7 +48,7 @@ type Lag struct {
 }
 
 // ObserveReport takes an accepted report of the worker's current incarnation.
-func (p *Planner) ObserveReport(worker *placement.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
+func (p *Planner) ObserveReport(worker placement.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
 	p.now = now
 	current := p.fleet.getNode(worker)
 	if !current.isHeard {
@@ -98,14 +98,14 @@ func (p *Planner) findReported(current *node, versionID uint64, report *pb.Worke
 		return nil
 	}
 	replica := entry.version.FindReplica(current.worker)
-	if replica == nil || report.GetApplied() < replica.Since {
+	if replica.IsZero() || report.GetApplied() < replica.Since() {
 		return nil
 	}
 	return entry
 }
 
 func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress) {
-	size, written := entry.version.Size, progress.GetReceived()
+	size, written := entry.version.Size(), progress.GetReceived()
 	entry.lastError = truncate(progress.GetError())
 	// A worker of an earlier release names no source.
 	if source := progress.GetSource(); source != pb.TransferSource_TRANSFER_SOURCE_UNSPECIFIED {
@@ -192,7 +192,7 @@ func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 	}
 	// Small chunks are bound by latency. A low rate means nothing unless some
 	// download has outlasted the sample.
-	isSlow := estimate.rate < current.worker.Spec.GetDownloadBudget()*slowShare && len(current.downloads) > 0 && p.now-current.downloads[0].assignedAt >= window
+	isSlow := estimate.rate < current.worker.Spec().GetDownloadBudget()*slowShare && len(current.downloads) > 0 && p.now-current.downloads[0].assignedAt >= window
 	if isSlow {
 		if !estimate.isSlow {
 			estimate.slowCount++
@@ -217,5 +217,5 @@ func (n *node) isLimitedByOwnLink() bool {
 
 // isStalled reports whether the worker's last sample showed next to no progress.
 func (n *node) isStalled() bool {
-	return n.throughput.isSlow && n.throughput.rate < n.worker.Spec.GetDownloadBudget()*stalledShare
+	return n.throughput.isSlow && n.throughput.rate < n.worker.Spec().GetDownloadBudget()*stalledShare
 }

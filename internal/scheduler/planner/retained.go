@@ -18,22 +18,22 @@ import (
 // isRetained reports whether a dead worker keeps the record until the Collector finds its
 // retention ended: it is a route, or the end of a drain waits for it. Gateways can still
 // reach a worker that has lost only the schedulers.
-func isRetained(version *placement.Version, replica *placement.Replica) bool {
-	return replica.State == placement.Retired && (version.Phase == catalog.Replaced || version.Phase == catalog.Visible && replica.Worker.Draining)
+func isRetained(version placement.Version, replica placement.Replica) bool {
+	return replica.State() == placement.Retired && (version.Phase() == catalog.Replaced || version.Phase() == catalog.Visible && replica.Worker().IsDraining())
 }
 
 // isRepairable reports whether the version is a replaced one that can get a copy.
-func (p *Planner) isRepairable(version *placement.Version) bool {
-	return version.Phase == catalog.Replaced && version.Object != catalog.ObjectWrong
+func (p *Planner) isRepairable(version placement.Version) bool {
+	return version.Phase() == catalog.Replaced && version.Object() != catalog.ObjectWrong
 }
 
 // getReplacedDeficit leaves an unread version without a copy, because that copy would
 // occupy, for a retention, disk space that a visible version may need.
-func (p *Planner) getReplacedDeficit(version *placement.Version, copyCount int) pb.Reason {
+func (p *Planner) getReplacedDeficit(version placement.Version, copyCount int) pb.Reason {
 	// A download, which an earlier leader may have ordered, outlasts the reads that caused it.
-	isAssigned := slices.ContainsFunc(version.Replicas, func(replica placement.Replica) bool { return replica.State == placement.Assigned })
+	isAssigned := version.HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Assigned })
 	switch {
-	case copyCount > 0 || !isAssigned && !p.hotspots.readReplacedIDs[version.ID]:
+	case copyCount > 0 || !isAssigned && !p.hotspots.readReplacedIDs[version.ID()]:
 		return noReason
 	case p.state.IsRestoring():
 		// No step of a restore serves this queue: the visible versions need the disk space first.
@@ -45,7 +45,7 @@ func (p *Planner) getReplacedDeficit(version *placement.Version, copyCount int) 
 // observeUnservedVersions takes the replaced versions whose reads have tried every replica.
 func (p *Planner) observeUnservedVersions(versionIDs []uint64, now time.Duration) {
 	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
-		if version := p.state.Version(id); version != nil && version.Phase == catalog.Replaced {
+		if version := p.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
 			p.hotspots.unservedAt[id] = now
 		}
 	}
@@ -60,7 +60,7 @@ func (p *Planner) reviewReadReplacedVersions() {
 	clear(h.readReplacedIDs)
 	for _, versionIDs := range []iter.Seq[uint64]{maps.Keys(h.rates), maps.Keys(h.unservedAt)} {
 		for id := range versionIDs {
-			if version := p.state.Version(id); version != nil && version.Phase == catalog.Replaced {
+			if version := p.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
 				h.readReplacedIDs[id] = true
 			}
 		}
@@ -74,9 +74,9 @@ func (p *Planner) reviewReadReplacedVersions() {
 
 // isNeededRoute reports whether the copy, although its own retention has ended, serves a replaced
 // version that has no eligible holder with a running retention.
-func isNeededRoute(version *placement.Version, replica *placement.Replica, expiredNumber uint64) bool {
+func isNeededRoute(version placement.Version, replica placement.Replica, expiredNumber uint64) bool {
 	isServing := func(other placement.Replica) bool {
-		return other.State == placement.Retired && other.Since > expiredNumber && other.Worker.IsEligible()
+		return other.State() == placement.Retired && other.Since() > expiredNumber && other.Worker().IsEligible()
 	}
-	return version.Phase == catalog.Replaced && version.ReplacedAt > expiredNumber && replica.Worker.IsEligible() && !slices.ContainsFunc(version.Replicas, isServing)
+	return version.Phase() == catalog.Replaced && version.ReplacedAt() > expiredNumber && replica.Worker().IsEligible() && !version.HasReplica(isServing)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // newReplacedVersion returns a version whose retention of 40 cycles has just begun, and its holders.
-func newReplacedVersion(t *testing.T) (*harness, *placement.Version, []*placement.Worker) {
+func newReplacedVersion(t *testing.T) (*harness, placement.Version, []placement.Worker) {
 	h := newHarness(t)
 	workers := h.AddWorkers(9, 10*chunkSize)
 	replaced := h.AddVisible(0, 10, chunkSize, workers[:3]...)
@@ -20,7 +20,7 @@ func newReplacedVersion(t *testing.T) (*harness, *placement.Version, []*placemen
 	return h, replaced, workers[:3]
 }
 
-func (h *harness) setLivenesses(workers []*placement.Worker, liveness pb.Liveness) {
+func (h *harness) setLivenesses(workers []placement.Worker, liveness pb.Liveness) {
 	for _, worker := range workers {
 		h.SetLiveness(worker, liveness)
 	}
@@ -33,24 +33,24 @@ func TestDeadHoldersStayRoutedDuringTheRetention(t *testing.T) {
 	h.changeLeader()
 	h.runCycles(15)
 	assert.Subset(t, listWorkers(replaced, placement.Retired), holders)
-	h.runUntil(60, func() bool { return h.Version(replaced.ID) == nil })
+	h.runUntil(60, func() bool { return h.Version(replaced.ID()).IsZero() })
 }
 
 func TestDrainOfADeadWorkerEndsAfterTheRetention(t *testing.T) {
 	h := newHarness(t)
 	workers := h.AddWorkers(4, 10*chunkSize)
 	version := h.addChunks(1, workers)[0]
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(40)
 	assert.Equal(t, workers[:1], listWorkers(version, placement.Retired))
-	h.runUntil(30, func() bool { return len(workers[0].Versions) == 0 })
+	h.runUntil(30, func() bool { return workers[0].VersionCount() == 0 })
 }
 
 func TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy(t *testing.T) {
 	h, replaced, holders := newReplacedVersion(t)
 	h.setLivenesses(holders[:2], placement.Suspect)
-	h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{replaced.ID}}, h.now)
+	h.planner.ObserveReads(&pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{replaced.ID()}}, h.now)
 	h.runCycles(3)
 	require.Empty(t, h.assignedCount)
 	h.SetLiveness(holders[2], placement.Suspect)
@@ -61,7 +61,7 @@ func TestReplacedVersionWithoutAResponsiveHolderGetsOneCopy(t *testing.T) {
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_UNAVAILABLE: 1}, h.assignedCount)
 	h.setLivenesses(holders, placement.Alive)
 	h.runCycles(60)
-	assert.Nil(t, h.Version(replaced.ID))
+	assert.Zero(t, h.Version(replaced.ID()))
 	assert.NoError(t, h.planner.CheckSettled())
 }
 
@@ -71,7 +71,7 @@ func TestMassFailureRepairsAReplacedVersionOnlyIfItIsRead(t *testing.T) {
 	h.setLivenesses(holders, placement.Suspect)
 	h.runCycles(3)
 	require.Empty(t, h.assignedCount)
-	h.reportReads(&pb.VersionReads{Version: replaced.ID, ReadCount: 1})
+	h.reportReads(&pb.VersionReads{Version: replaced.ID(), ReadCount: 1})
 	h.runUntil(15, func() bool { return replaced.CountEligible(placement.Retired) == 1 })
 }
 
@@ -83,13 +83,13 @@ func TestRepairOfAReplacedVersionEndsWithItsNeed(t *testing.T) {
 				h.runCycles(34)
 			}
 			h.setLivenesses(holders, placement.Suspect)
-			h.reportReads(&pb.VersionReads{Version: replaced.ID, ReadCount: 1})
+			h.reportReads(&pb.VersionReads{Version: replaced.ID(), ReadCount: 1})
 			h.runCycles(2)
 			require.Equal(t, 1, replaced.CountEligible(placement.Assigned))
 			if isReturning {
 				h.SetLiveness(holders[0], placement.Alive)
 			}
-			h.runUntil(8, func() bool { return len(replaced.Replicas) == len(holders) })
+			h.runUntil(8, func() bool { return replaced.ReplicaCount() == len(holders) })
 		})
 	}
 }

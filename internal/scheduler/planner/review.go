@@ -25,14 +25,14 @@ func (p *Planner) review(task *task) {
 	version := task.version
 	p.releaseUselessRecords(task)
 	p.updateAvailability(task)
-	task.change = p.admission.findStarted(version.Change, task)
-	if version.Phase != catalog.Visible && task.change == nil && !p.isRepairable(version) {
+	task.change = p.admission.findStarted(version.Change(), task)
+	if version.Phase() != catalog.Visible && task.change == nil && !p.isRepairable(version) {
 		p.finishTask(task)
 		return
 	}
 
 	c := p.classifyReplicas(task)
-	if version.Phase == catalog.Visible {
+	if version.Phase() == catalog.Visible {
 		p.updateListing(task, &c)
 	} else if task.change != nil {
 		p.retireDrainingCopies(task, &c)
@@ -76,7 +76,7 @@ func (p *Planner) finishTask(task *task) {
 		return
 	}
 	p.setMoveSource(task, nil)
-	if p.fleet.hasSites() && task.version.Phase == catalog.Visible && !task.isBelowFloor {
+	if p.fleet.hasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor {
 		p.siteMover.addCandidate(task.version)
 	}
 	if !task.isBelowFloor {
@@ -86,10 +86,10 @@ func (p *Planner) finishTask(task *task) {
 
 func (p *Planner) releaseUselessRecords(task *task) {
 	version := task.version
-	for i := range version.Replicas {
-		worker, replicaState := version.Replicas[i].Worker, p.getState(version, &version.Replicas[i])
-		if worker.Liveness == placement.Dead && replicaState != placement.Listed {
-			if !isRetained(version, &version.Replicas[i]) || p.state.IsRevoked(worker.Name) {
+	for replica := range version.Replicas() {
+		worker, replicaState := replica.Worker(), p.getState(version, replica)
+		if worker.Liveness() == placement.Dead && replicaState != placement.Listed {
+			if !isRetained(version, replica) || p.state.IsRevoked(worker.Name()) {
 				p.emit(task, placement.OpForget, worker, noReason)
 			}
 		} else if replicaState == placement.Assigned {
@@ -102,7 +102,7 @@ func (p *Planner) releaseUselessRecords(task *task) {
 
 func (p *Planner) updateAvailability(task *task) {
 	version := task.version
-	isVisible, listedCount := version.Phase == catalog.Visible, version.CountEligible(placement.Listed)
+	isVisible, listedCount := version.Phase() == catalog.Visible, version.CountEligible(placement.Listed)
 	setCountedFlag(&task.isBelowFloor, &p.belowFloorCount, isVisible && listedCount < version.Floor())
 	setCountedFlag(&task.isUnavailable, &p.unavailableCount, isVisible && listedCount == 0)
 }
@@ -125,9 +125,9 @@ func setCountedFlag(flag *bool, count *int64, value bool) {
 func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	version := task.version
 	isListing := false
-	for i := range version.Replicas {
-		if replica := &version.Replicas[i]; p.getState(version, replica) == placement.Confirmed && replica.Worker.IsEligible() {
-			p.emit(task, placement.OpList, replica.Worker, noReason)
+	for replica := range version.Replicas() {
+		if p.getState(version, replica) == placement.Confirmed && replica.Worker().IsEligible() {
+			p.emit(task, placement.OpList, replica.Worker(), noReason)
 			isListing = true
 		}
 	}
@@ -135,14 +135,14 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 	if isListing || c.reportingCount < c.aliveCount {
 		return
 	}
-	for _, replica := range version.Replicas {
+	for replica := range version.Replicas() {
 		// Its worker was not eligible at the publication. A retired copy can still be listed.
-		isUnlistable := replica.State == placement.Confirmed && replica.Worker.IsQuarantined() && replica.Worker.Liveness != placement.Dead
+		isUnlistable := replica.State() == placement.Confirmed && replica.Worker().IsQuarantined() && replica.Worker().Liveness() != placement.Dead
 		if isUnlistable && version.CountEligible(placement.Listed) >= version.Floor() {
-			p.emit(task, placement.OpRetire, replica.Worker, noReason)
+			p.emit(task, placement.OpRetire, replica.Worker(), noReason)
 		}
 	}
-	if surplus := p.selectSurplusReplica(task, c); surplus != nil {
+	if surplus := p.selectSurplusReplica(task, c); !surplus.IsZero() {
 		p.emit(task, placement.OpRetire, surplus, noReason)
 	}
 }
@@ -154,15 +154,15 @@ func (p *Planner) retireDrainingCopies(task *task, c *replicaSummary) {
 	if !hasDrainingCopy(version) {
 		return
 	}
-	isHolder := func(replica *placement.Replica) bool {
-		return replica.State == placement.Confirmed && slices.Contains(c.holders, replica.Worker)
+	isHolder := func(replica placement.Replica) bool {
+		return replica.State() == placement.Confirmed && slices.Contains(c.holders, replica.Worker())
 	}
-	for _, replica := range version.Replicas {
-		worker := replica.Worker
-		if replica.State != placement.Confirmed || !worker.Draining || worker.Liveness == placement.Dead {
+	for replica := range version.Replicas() {
+		worker := replica.Worker()
+		if replica.State() != placement.Confirmed || !worker.IsDraining() || worker.Liveness() == placement.Dead {
 			continue
 		}
-		operatorCount := version.CountOperators(func(other *placement.Replica) bool { return other.Worker == worker || isHolder(other) })
+		operatorCount := version.CountOperators(func(other placement.Replica) bool { return other.Worker() == worker || isHolder(other) })
 		if version.CountOperators(isHolder) >= min(version.Floor(), operatorCount) {
 			p.emit(task, placement.OpRetire, worker, noReason)
 			c.drainingHolders = removeWorker(c.drainingHolders, worker)
@@ -170,13 +170,13 @@ func (p *Planner) retireDrainingCopies(task *task, c *replicaSummary) {
 	}
 }
 
-func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *placement.Worker {
+func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) placement.Worker {
 	version := task.version
-	var selected *placement.Worker
+	var selected placement.Worker
 	var selectedScore []float64
-	for _, replica := range version.Replicas {
-		worker := replica.Worker
-		if replica.State != placement.Listed || !placement.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
+	for replica := range version.Replicas() {
+		worker := replica.Worker()
+		if replica.State() != placement.Listed || !placement.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
 		if p.awaitsReachableReplacement(task, c, worker) {
@@ -188,7 +188,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *placement
 			continue
 		}
 		score := p.getSurplusScore(task, c, worker)
-		if selected == nil || slices.Compare(score, selectedScore) > 0 {
+		if selected.IsZero() || slices.Compare(score, selectedScore) > 0 {
 			selected, selectedScore = worker, score
 		}
 	}
@@ -196,7 +196,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) *placement
 }
 
 // getSurplusScore orders replicas lexicographically. The highest is retired first.
-func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker *placement.Worker) []float64 {
+func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker placement.Worker) []float64 {
 	current := p.fleet.getNode(worker)
 	spread := p.getSiteSpread(task.version, removeWorker(c.holders, worker))
 	toScore := func(applies bool) float64 {
@@ -206,13 +206,13 @@ func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker *placeme
 		return 0
 	}
 	return []float64{
-		toScore(current.isLost()), toScore(worker.Draining), toScore(!worker.IsEligible()),
+		toScore(current.isLost()), toScore(worker.IsDraining()), toScore(!worker.IsEligible()),
 		-float64(spread.misplacedCount), toScore(current == task.moveSource), float64(len(spread.occupied)), current.entry.fill,
 	}
 }
 
 // isSurplusHolder reports whether the other holders meet the target, with no fewer operators.
-func isSurplusHolder(version *placement.Version, c *replicaSummary, worker *placement.Worker) bool {
+func isSurplusHolder(version placement.Version, c *replicaSummary, worker placement.Worker) bool {
 	if len(c.holders) <= getTarget(version) {
 		return false
 	}
@@ -224,34 +224,34 @@ func isSurplusHolder(version *placement.Version, c *replicaSummary, worker *plac
 // preference also to downloads that are under way. It uses the workers whose Draining equals isDraining.
 func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining bool) {
 	version := task.version
-	for _, replica := range version.Replicas {
-		worker := replica.Worker
-		if replica.State != placement.Retired || worker.Draining != isDraining || !worker.IsEligible() || p.fleet.overdue[worker] {
+	for replica := range version.Replicas() {
+		worker := replica.Worker()
+		if replica.State() != placement.Retired || worker.IsDraining() != isDraining || !worker.IsEligible() || p.fleet.overdue[worker] {
 			continue
 		}
 		counted := task.planned
-		if version.Phase == catalog.Pending {
+		if version.Phase() == catalog.Pending {
 			// An adoption looks like a download until it is confirmed.
 			counted = c.incoming
 		}
 		reason := p.getDeficit(task, c, counted)
 		operators := listOperators(c.holders, counted)
-		addsOperator := len(operators) >= version.Floor() || !slices.Contains(operators, worker.Operator)
+		addsOperator := len(operators) >= version.Floor() || !slices.Contains(operators, worker.Operator())
 		switch {
 		case reason == noReason:
 			return
-		case worker.Draining && reason != unavailable && !p.awaitsAdoption(task, reason):
+		case worker.IsDraining() && reason != unavailable && !p.awaitsAdoption(task, reason):
 			// A listing would restart its retention. It is not dropped while the version is below its floor.
 			continue
-		case !isEmergency(reason) && (!addsOperator || version.Phase == catalog.Visible && p.isUnreliable(task, worker)):
+		case !isEmergency(reason) && (!addsOperator || version.Phase() == catalog.Visible && p.isUnreliable(task, worker)):
 			continue
 		case reason != unavailable && p.prefersDownload(version, c, worker):
 			continue
 		case reason == hot && !p.canRelistAsExtra(version, slices.Concat(c.holders, counted), worker):
 			continue
-		case version.Phase == catalog.Visible:
+		case version.Phase() == catalog.Visible:
 			p.emit(task, placement.OpList, worker, noReason)
-			if isDraining && task.unreliableHolder == nil && len(c.holders) > 0 {
+			if isDraining && task.unreliableHolder.IsZero() && len(c.holders) > 0 {
 				// The same holders could otherwise restart the drain's retention forever.
 				task.unreliableHolder = c.holders[0]
 			}
@@ -268,7 +268,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 // adoptCopy assigns a retired copy, which its worker only has to confirm.
 func (p *Planner) adoptCopy(task *task, holder *node, reason pb.Reason) {
 	p.emit(task, placement.OpAssign, holder.worker, reason)
-	p.adopting[replicaKey{task.version.ID, holder.worker.ID}] = true
+	p.adopting[replicaKey{task.version.ID(), holder.worker.ID()}] = true
 }
 
 // promoteDownloads raises the priority of downloads that have become more urgent.
@@ -277,22 +277,22 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	if len(c.incoming) == len(task.planned) {
 		return
 	}
-	var downloads []*placement.Replica
+	var downloads []placement.Replica
 	for _, worker := range c.incoming {
-		if replica := version.FindReplica(worker); replica.State == placement.Assigned && worker.IsEligible() {
+		if replica := version.FindReplica(worker); replica.State() == placement.Assigned && worker.IsEligible() {
 			downloads = append(downloads, replica)
 		}
 	}
-	slices.SortStableFunc(downloads, func(a, b *placement.Replica) int {
-		return nodeprotocol.ComparePriority(a.Reason, b.Reason)
+	slices.SortStableFunc(downloads, func(a, b placement.Replica) int {
+		return nodeprotocol.ComparePriority(a.Reason(), b.Reason())
 	})
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := getDownloadReason(p.getDeficit(task, c, counted), c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason) {
-			p.emit(task, placement.OpAssign, replica.Worker, urgency).SourceWorker = replica.Source
+		if urgency := getDownloadReason(p.getDeficit(task, c, counted), c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason()) {
+			p.emit(task, placement.OpAssign, replica.Worker(), urgency).SourceWorker = replica.Source()
 		}
-		counted = append(counted, replica.Worker)
+		counted = append(counted, replica.Worker())
 	}
 }
 
@@ -307,24 +307,24 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 		return
 	}
 	p.cancelStragglers(task, c)
-	getWritten := func(worker *placement.Worker) int64 {
+	getWritten := func(worker placement.Worker) int64 {
 		if entry := p.fleet.getNode(worker).findDownload(version); entry != nil {
 			return entry.written
 		}
-		return version.Size
+		return version.Size()
 	}
-	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b *placement.Worker) int {
+	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b placement.Worker) int {
 		return cmp.Compare(getWritten(a), getWritten(b))
 	})
 	for _, worker := range leastAdvancedFirst {
 		replica := version.FindReplica(worker)
-		if replica.State != placement.Assigned || (replica.Reason == balance && !p.settings.IsRebalancePaused()) {
+		if replica.State() != placement.Assigned || (replica.Reason() == balance && !p.settings.IsRebalancePaused()) {
 			continue
 		}
 		others := removeWorker(c.incoming, worker)
 		// A site that lacks the chunk would need the same download again.
 		isNeededAtSite := version.IsLive() && slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
-		if p.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason == balance) {
+		if p.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason() == balance) {
 			p.emit(task, placement.OpCancel, worker, noReason)
 			c.incoming = others
 		}

@@ -26,19 +26,19 @@ func TestFurtherExtraReplicasDoNotAllCrossAFailedLink(t *testing.T) {
 			eastWorkers = slices.Concat(workers[:6], holders)
 		}
 		east := &pb.GatewayReport{Name: "east", Site: "east"}
-		west := &pb.GatewayReport{Name: "west", Site: "west", UnservedVersions: []uint64{version.ID}}
+		west := &pb.GatewayReport{Name: "west", Site: "west", UnservedVersions: []uint64{version.ID()}}
 		for _, worker := range workers {
 			if !slices.Contains(eastWorkers, worker) {
-				east.ProbeRequests = append(east.ProbeRequests, worker.ID)
+				east.ProbeRequests = append(east.ProbeRequests, worker.ID())
 			} else if slices.Contains(holders, worker) {
-				west.ProbeRequests = append(west.ProbeRequests, worker.ID)
+				west.ProbeRequests = append(west.ProbeRequests, worker.ID())
 			}
 		}
 		h.planner.ObserveReads(east, h.now)
 		h.planner.ObserveReads(west, h.now)
 		h.runCycles(1)
 	}
-	isReachable := func(worker *placement.Worker) bool { return !slices.Contains(eastWorkers, worker) }
+	isReachable := func(worker placement.Worker) bool { return !slices.Contains(eastWorkers, worker) }
 	require.True(t, slices.ContainsFunc(listWorkers(version, placement.Listed), isReachable), "the site reaches no holder")
 }
 
@@ -50,11 +50,11 @@ func TestWorkersThatServedASiteBeforeAFaultGetNoExtraReplicas(t *testing.T) {
 	workers := h.addCurrentWorkers(20, "", 40*chunkSize, chunkSize)
 	version, reachable := h.AddVisible(0, 10, chunkSize, workers[:3]...), workers[11]
 	for cycle := range 200 {
-		east := &pb.GatewayReport{Name: "east", Site: "east", ServingWorkers: &pb.ServingWorkers{Workers: []uint32{reachable.ID}}}
-		west := &pb.GatewayReport{Name: "west", Site: "west", UnservedVersions: []uint64{version.ID}}
+		east := &pb.GatewayReport{Name: "east", Site: "east", ServingWorkers: &pb.ServingWorkers{Workers: []uint32{reachable.ID()}}}
+		west := &pb.GatewayReport{Name: "west", Site: "west", UnservedVersions: []uint64{version.ID()}}
 		if cycle == 1 || cycle == 11 {
 			// These lists cover intervals that began before the fault.
-			west.ServingWorkers = &pb.ServingWorkers{Workers: []uint32{workers[5].ID, workers[6].ID, workers[7].ID}}
+			west.ServingWorkers = &pb.ServingWorkers{Workers: []uint32{workers[5].ID(), workers[6].ID(), workers[7].ID()}}
 		} else if cycle%10 == 8 && cycle > 40 {
 			west.ServingWorkers = east.GetServingWorkers()
 		}
@@ -63,9 +63,9 @@ func TestWorkersThatServedASiteBeforeAFaultGetNoExtraReplicas(t *testing.T) {
 			if worker == reachable {
 				continue
 			}
-			east.ProbeRequests = append(east.ProbeRequests, worker.ID)
+			east.ProbeRequests = append(east.ProbeRequests, worker.ID())
 			if slices.Contains(holders, worker) {
-				west.ProbeRequests = append(west.ProbeRequests, worker.ID)
+				west.ProbeRequests = append(west.ProbeRequests, worker.ID())
 			}
 		}
 		h.planner.ObserveReads(east, h.now)

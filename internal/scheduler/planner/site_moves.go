@@ -23,7 +23,7 @@ const (
 // the replicas until one whole scan finds none.
 type siteMover struct {
 	// candidates holds the versions whose replicas or quotas have changed. They go first.
-	candidates btree.Map[uint64, *placement.Version]
+	candidates btree.Map[uint64, placement.Version]
 	// unscanned holds the rest of the current scan, which has reached the replica
 	// nextIndex of its first worker.
 	unscanned []indexItem
@@ -36,13 +36,13 @@ type siteMover struct {
 }
 
 // addCandidate leaves the version to a scan if too many wait, as while moves are paused.
-func (m *siteMover) addCandidate(version *placement.Version) {
+func (m *siteMover) addCandidate(version placement.Version) {
 	const maxCandidates = 1 << 16
 	if m.candidates.Len() >= maxCandidates {
 		m.hasMisplaced = true
 		return
 	}
-	m.candidates.Set(version.ID, version)
+	m.candidates.Set(version.ID(), version)
 }
 
 func (p *Planner) moveBetweenSites() {
@@ -60,32 +60,32 @@ func (p *Planner) moveBetweenSites() {
 			return
 		}
 		version := m.popVersion()
-		if version == nil {
+		if version.IsZero() {
 			return
 		}
 		p.improveSites(version)
 	}
 }
 
-// popVersion returns nil at the end of a scan.
-func (m *siteMover) popVersion() *placement.Version {
+// popVersion returns zero at the end of a scan.
+func (m *siteMover) popVersion() placement.Version {
 	if _, version, found := m.candidates.PopMin(); found {
 		return version
 	}
 	for len(m.unscanned) > 0 {
-		versions := m.unscanned[0].node.worker.Versions
-		if m.nextIndex < len(versions) {
+		worker := m.unscanned[0].node.worker
+		if m.nextIndex < worker.VersionCount() {
 			m.nextIndex++
-			return versions[m.nextIndex-1]
+			return worker.VersionAt(m.nextIndex - 1)
 		}
 		m.unscanned, m.nextIndex = m.unscanned[1:], 0
 	}
-	return nil
+	return placement.Version{}
 }
 
 // improveSites starts a move of one misplaced replica of the version, if a worker is idle.
-func (p *Planner) improveSites(version *placement.Version) {
-	if version.Phase != catalog.Visible {
+func (p *Planner) improveSites(version placement.Version) {
+	if version.Phase() != catalog.Visible {
 		return
 	}
 	holders := listHolders(version)
@@ -94,12 +94,12 @@ func (p *Planner) improveSites(version *placement.Version) {
 		return
 	}
 	p.siteMover.hasMisplaced = true
-	if p.tasks[version] != nil || p.getSpareBytes(true) < version.Size {
+	if p.tasks[version] != nil || p.getSpareBytes(true) < version.Size() {
 		return
 	}
 	source := p.selectMisplacedHolder(version, holders)
 	others := removeWorker(holders, source.worker)
-	r := request{version: version, reason: balance, isHot: version.ExtraReplicas > 0}
+	r := request{version: version, reason: balance, isHot: version.ExtraReplicas() > 0}
 	if operators := listOperators(others); len(operators) < version.Floor() {
 		r.excludedOperators = operators
 	}
@@ -113,7 +113,7 @@ func (p *Planner) improveSites(version *placement.Version) {
 		if candidate == nil || p.isAboveBand(candidate) {
 			continue
 		}
-		isImprovement := p.getSiteSpread(version, others, []*placement.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
+		isImprovement := p.getSiteSpread(version, others, []placement.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
 		if isImprovement && (destination == nil || candidate.entry.fill < destination.entry.fill) {
 			destination = candidate
 		}
@@ -124,7 +124,7 @@ func (p *Planner) improveSites(version *placement.Version) {
 }
 
 // selectMisplacedHolder returns the holder without which the others are best placed, and the fullest of those.
-func (p *Planner) selectMisplacedHolder(version *placement.Version, holders []*placement.Worker) (selected *node) {
+func (p *Planner) selectMisplacedHolder(version placement.Version, holders []placement.Worker) (selected *node) {
 	lowestCount := 0
 	for _, worker := range holders {
 		current := p.fleet.getNode(worker)
@@ -137,11 +137,11 @@ func (p *Planner) selectMisplacedHolder(version *placement.Version, holders []*p
 }
 
 // listHolders returns the workers of the listed replicas.
-func listHolders(version *placement.Version) []*placement.Worker {
-	holders := make([]*placement.Worker, 0, len(version.Replicas))
-	for _, replica := range version.Replicas {
-		if replica.State == placement.Listed {
-			holders = append(holders, replica.Worker)
+func listHolders(version placement.Version) []placement.Worker {
+	holders := make([]placement.Worker, 0, version.ReplicaCount())
+	for replica := range version.Replicas() {
+		if replica.State() == placement.Listed {
+			holders = append(holders, replica.Worker())
 		}
 	}
 	return holders

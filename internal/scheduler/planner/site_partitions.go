@@ -20,7 +20,7 @@ type sitePartition struct {
 	unreachableAt map[uint32]time.Duration
 	// servingAt holds when each worker was last reported to serve one of the gateways.
 	servingAt map[uint32]time.Duration
-	unserved  map[chunkKey]*placement.Version
+	unserved  map[chunkKey]placement.Version
 }
 
 // partitionFilter selects the workers that may get a partition's extra replica. The later filters are
@@ -36,8 +36,8 @@ const (
 	unreportedByOtherSites
 )
 
-func (s *site) isCutOffFrom(version *placement.Version) bool {
-	return s.reads.partition.unserved[getChunkKey(version)] != nil
+func (s *site) isCutOffFrom(version placement.Version) bool {
+	return !s.reads.partition.unserved[getChunkKey(version)].IsZero()
 }
 
 func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) {
@@ -47,11 +47,11 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 		return
 	}
 	var partition *sitePartition
-	var isCutOff func(*placement.Version) bool
+	var isCutOff func(placement.Version) bool
 	if slices.Contains(p.fleet.sites.labelled, current) {
 		partition = &current.reads.partition
 		partition.siteName = current.name
-		isCutOff = func(version *placement.Version) bool {
+		isCutOff = func(version placement.Version) bool {
 			return current.reachesNoRemoteHolder(version) || partition.reachesNoHolder(version)
 		}
 	} else {
@@ -59,27 +59,27 @@ func (p *Planner) observePartition(report *pb.GatewayReport, now time.Duration) 
 		isCutOff = partition.reachesNoHolder
 	}
 	if partition.unserved == nil {
-		*partition = sitePartition{partition.siteName, map[uint32]time.Duration{}, map[uint32]time.Duration{}, map[chunkKey]*placement.Version{}}
+		*partition = sitePartition{partition.siteName, map[uint32]time.Duration{}, map[uint32]time.Duration{}, map[chunkKey]placement.Version{}}
 	}
 	unreachableIDs := report.GetUnreachableWorkers()
 	if countsProbeRequests {
 		unreachableIDs = slices.Concat(unreachableIDs, report.GetProbeRequests())
 	}
 	for _, id := range unreachableIDs {
-		if p.state.Worker(id) != nil {
+		if !p.state.Worker(id).IsZero() {
 			partition.unreachableAt[id] = now
 		}
 	}
 	for _, id := range report.GetServingWorkers().GetWorkers() {
-		if p.state.Worker(id) != nil {
+		if !p.state.Worker(id).IsZero() {
 			partition.servingAt[id] = now
 		}
 	}
 	versionIDs := report.GetUnservedVersions()
 	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
-		if version := p.state.Version(id); version != nil && isCutOff(version) {
+		if version := p.state.Version(id); !version.IsZero() && isCutOff(version) {
 			partition.unserved[getChunkKey(version)] = version
-			if version.ExtraReplicas > 0 {
+			if version.ExtraReplicas() > 0 {
 				p.siteMover.addCandidate(version)
 			}
 		}
@@ -98,18 +98,18 @@ func (h *hotspots) getWorkerlessPartition(siteName string) *sitePartition {
 	return partition
 }
 
-func (s *site) reachesNoRemoteHolder(version *placement.Version) bool {
-	remote := slices.DeleteFunc(listHolders(version), func(worker *placement.Worker) bool { return worker.Spec.GetSite() == s.name })
-	return version.Phase == catalog.Visible && len(remote) > 0 && !slices.ContainsFunc(remote, s.reads.partition.isReachable)
+func (s *site) reachesNoRemoteHolder(version placement.Version) bool {
+	remote := slices.DeleteFunc(listHolders(version), func(worker placement.Worker) bool { return worker.Spec().GetSite() == s.name })
+	return version.Phase() == catalog.Visible && len(remote) > 0 && !slices.ContainsFunc(remote, s.reads.partition.isReachable)
 }
 
 // needsExtraReplica reports whether an unserved version keeps its extra replica, which may be at another site.
-func (s *site) needsExtraReplica(version *placement.Version) bool {
+func (s *site) needsExtraReplica(version placement.Version) bool {
 	return s.reachesNoRemoteHolder(version) || s.reads.partition.countNeededExtras(version) > 0
 }
 
 // restrictToPartition gives an extra replica to gateways that reach none of workers, preferably at their site.
-func (p *Planner) restrictToPartition(r *request, workers []*placement.Worker) {
+func (p *Planner) restrictToPartition(r *request, workers []placement.Worker) {
 	if candidates := p.listPartitionRequests(r, workers); len(candidates) > 0 {
 		*r = p.selectFeasibleRequest(candidates, workers)
 		p.narrowPartitionFilter(r)
@@ -136,7 +136,7 @@ func (p *Planner) narrowPartitionFilter(r *request) {
 }
 
 // canRelistAsExtra is false if the extra replica that follows workers is for gateways that do not reach holder.
-func (p *Planner) canRelistAsExtra(version *placement.Version, workers []*placement.Worker, holder *placement.Worker) bool {
+func (p *Planner) canRelistAsExtra(version placement.Version, workers []placement.Worker, holder placement.Worker) bool {
 	candidates := p.listPartitionRequests(&request{version: version}, workers)
 	for _, candidate := range candidates {
 		for _, filter := range []partitionFilter{unreportedWorkers, servingWorkers, localWorkers} {
@@ -151,8 +151,8 @@ func (p *Planner) canRelistAsExtra(version *placement.Version, workers []*placem
 
 // awaitsReachableReplacement reports whether holder is draining, is the only one that some gateways
 // reach, and can be replaced within their reach. So no drain waits for a link, or for a worker whose downloads fail.
-func (p *Planner) awaitsReachableReplacement(task *task, c *replicaSummary, holder *placement.Worker) bool {
-	if !holder.Draining || !holder.IsEligible() || len(c.holders) >= getTarget(task.version) {
+func (p *Planner) awaitsReachableReplacement(task *task, c *replicaSummary, holder placement.Worker) bool {
+	if !holder.IsDraining() || !holder.IsEligible() || len(c.holders) >= getTarget(task.version) {
 		return false
 	}
 	if p.getDrainAge(&request{version: task.version}) >= stalledRepairDelays*p.settings.RepairDelay.Seconds() {
@@ -161,7 +161,7 @@ func (p *Planner) awaitsReachableReplacement(task *task, c *replicaSummary, hold
 	candidates := p.listPartitionRequests(&request{version: task.version, failedOn: task.failedOn}, c.holders)
 	return slices.ContainsFunc(candidates, func(r request) bool {
 		hasMissingReplica := len(c.holders)+len(c.incoming) < getTarget(task.version)
-		hasDownload := slices.ContainsFunc(c.incoming, func(worker *placement.Worker) bool {
+		hasDownload := slices.ContainsFunc(c.incoming, func(worker placement.Worker) bool {
 			return r.isWithinPartition(worker) && p.fleet.getNode(worker).health.penalty == 0
 		})
 		return r.isWithinPartition(holder) && (hasDownload || hasMissingReplica && p.isFeasible(&r))
@@ -169,7 +169,7 @@ func (p *Planner) awaitsReachableReplacement(task *task, c *replicaSummary, hold
 }
 
 // listPartitionRequests returns a copy of r for each partition that may get the extra replica that follows workers.
-func (p *Planner) listPartitionRequests(r *request, workers []*placement.Worker) (candidates []request) {
+func (p *Planner) listPartitionRequests(r *request, workers []placement.Worker) (candidates []request) {
 	addIfUnserved := func(partition *sitePartition, lacking []*site) {
 		if partition.countNeededExtras(r.version) > 0 && !slices.ContainsFunc(workers, partition.isReachable) {
 			candidate := *r
@@ -192,7 +192,7 @@ func (p *Planner) listPartitionRequests(r *request, workers []*placement.Worker)
 
 // selectFeasibleRequest returns the last of candidates that some worker can hold, preferably one without failures
 // and with a download slot, or else the first. So a partition without a destination blocks no other.
-func (p *Planner) selectFeasibleRequest(candidates []request, holders []*placement.Worker) request {
+func (p *Planner) selectFeasibleRequest(candidates []request, holders []placement.Worker) request {
 	hasDownloadSlot := func(r request) bool {
 		cheapest := p.findCheapestOffer(&r)
 		return !p.isBlocked(&r, &cheapest)
@@ -231,7 +231,7 @@ func (p *Planner) updatePartitions() (versionIDs []uint64) {
 	}
 	siteNames, partitions := p.hotspots.workerlessPartitions.KeyValues()
 	for index, partition := range partitions {
-		versionIDs = append(versionIDs, p.updatePartition(partition, func(version *placement.Version) bool { return partition.countNeededExtras(version) > 0 })...)
+		versionIDs = append(versionIDs, p.updatePartition(partition, func(version placement.Version) bool { return partition.countNeededExtras(version) > 0 })...)
 		if len(partition.unreachableAt) == 0 {
 			p.hotspots.workerlessPartitions.Delete(siteNames[index])
 		}
@@ -239,7 +239,7 @@ func (p *Planner) updatePartitions() (versionIDs []uint64) {
 	return versionIDs
 }
 
-func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(*placement.Version) bool) (versionIDs []uint64) {
+func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(placement.Version) bool) (versionIDs []uint64) {
 	maps.DeleteFunc(partition.unreachableAt, func(_ uint32, reportedAt time.Duration) bool {
 		return p.now-reportedAt > 2*p.settings.SilenceTimeout()
 	})
@@ -248,7 +248,7 @@ func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(*place
 	})
 	for key, version := range partition.unserved {
 		if isCutOff(version) {
-			versionIDs = append(versionIDs, version.ID)
+			versionIDs = append(versionIDs, version.ID())
 		} else {
 			delete(partition.unserved, key)
 		}
@@ -256,20 +256,20 @@ func (p *Planner) updatePartition(partition *sitePartition, isCutOff func(*place
 	return versionIDs
 }
 
-func (s *sitePartition) isReachable(worker *placement.Worker) bool {
-	_, isUnreachable := s.unreachableAt[worker.ID]
+func (s *sitePartition) isReachable(worker placement.Worker) bool {
+	_, isUnreachable := s.unreachableAt[worker.ID()]
 	return !isUnreachable
 }
 
-func (r *request) isWithinPartition(worker *placement.Worker) bool {
+func (r *request) isWithinPartition(worker placement.Worker) bool {
 	switch r.partitionFilter {
 	case servingWorkers:
-		_, isServing := r.partition.servingAt[worker.ID]
+		_, isServing := r.partition.servingAt[worker.ID()]
 		return isServing
 	case localWorkers:
-		return r.partition.siteName != "" && worker.Spec.GetSite() == r.partition.siteName
+		return r.partition.siteName != "" && worker.Spec().GetSite() == r.partition.siteName
 	case unreportedServingWorkers:
-		_, isServing := r.partition.servingAt[worker.ID]
+		_, isServing := r.partition.servingAt[worker.ID()]
 		return isServing && r.partition.isReachable(worker)
 	case unreportedByOtherSites:
 		return !slices.ContainsFunc(r.workerlessPartitions, func(partition *sitePartition) bool { return !partition.isReachable(worker) })
@@ -278,14 +278,14 @@ func (r *request) isWithinPartition(worker *placement.Worker) bool {
 	}
 }
 
-func (s *sitePartition) reachesNoHolder(version *placement.Version) bool {
-	return version.Phase == catalog.Visible && !slices.ContainsFunc(listHolders(version), s.isReachable)
+func (s *sitePartition) reachesNoHolder(version placement.Version) bool {
+	return version.Phase() == catalog.Visible && !slices.ContainsFunc(listHolders(version), s.isReachable)
 }
 
 // countNeededExtras adds one for each extra replica that proves unreachable too, up to the
 // floor, because gateways report only the workers that they have tried.
-func (s *sitePartition) countNeededExtras(version *placement.Version) int {
-	if s.unserved[getChunkKey(version)] != version || version.Phase != catalog.Visible {
+func (s *sitePartition) countNeededExtras(version placement.Version) int {
+	if s.unserved[getChunkKey(version)] != version || version.Phase() != catalog.Visible {
 		return 0
 	}
 	unreachableCount := len(slices.DeleteFunc(listHolders(version), s.isReachable))

@@ -14,14 +14,14 @@ import (
 )
 
 // reportReachableWorkers sends the report of a gateway at site that reads version, and that only reachable serve.
-func (h *harness) reportReachableWorkers(site string, version *placement.Version, reachable ...*placement.Worker) {
-	report := &pb.GatewayReport{Name: "gateway", Site: site, UnservedVersions: []uint64{version.ID}, ServingWorkers: &pb.ServingWorkers{}}
+func (h *harness) reportReachableWorkers(site string, version placement.Version, reachable ...placement.Worker) {
+	report := &pb.GatewayReport{Name: "gateway", Site: site, UnservedVersions: []uint64{version.ID()}, ServingWorkers: &pb.ServingWorkers{}}
 	for worker := range h.Workers() {
 		if !slices.Contains(reachable, worker) {
-			report.ProbeRequests = append(report.ProbeRequests, worker.ID)
+			report.ProbeRequests = append(report.ProbeRequests, worker.ID())
 			continue
 		}
-		report.ServingWorkers.Workers = append(report.ServingWorkers.Workers, worker.ID)
+		report.ServingWorkers.Workers = append(report.ServingWorkers.Workers, worker.ID())
 		if slices.Contains(listWorkers(version, placement.Listed), worker) {
 			report.UnservedVersions = nil
 		}
@@ -44,7 +44,7 @@ func TestSitesWithoutWorkersGetTheirOwnExtraReplicas(t *testing.T) {
 	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_HOT: 2}, h.assignedCount)
 	h.partitionedSites = nil
 	h.runCycles(200)
-	assert.Len(t, version.Replicas, 3)
+	assert.Len(t, slices.Collect(version.Replicas()), 3)
 }
 
 func TestPartitionedGatewayGetsAReplicaAfterEachCorrection(t *testing.T) {
@@ -59,7 +59,7 @@ func TestPartitionedGatewayGetsAReplicaAfterEachCorrection(t *testing.T) {
 		}
 		require.True(t, slices.Contains(listWorkers(version, placement.Listed), reachable), "after %d corrections", correctionCount)
 		change := h.Put(h.NewChunk(0, 10, chunkSize))
-		version = change.Adds[0]
+		version = change.Adds()[0]
 		h.runUntilVisible(40, change)
 	}
 }
@@ -100,7 +100,7 @@ func TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother(t *testing.T) {
 			h.areProbeRequestsConfirmed = true
 			h.SetSetting("pause_rebalance", "true")
 			versions := h.addChunks(20, h.addSites(1, 1, 1))
-			budgets, localWorkers := map[string]float64{fastSite: 500, slowSite: 2}, map[string][]*placement.Worker{}
+			budgets, localWorkers := map[string]float64{fastSite: 500, slowSite: 2}, map[string][]placement.Worker{}
 			for _, site := range []string{"d", "e"} {
 				localWorkers[site] = h.addCurrentWorkers(1, site, 60*chunkSize, budgets[site])
 			}
@@ -111,7 +111,7 @@ func TestSlowPartitionedSiteDelaysNoExtraReplicaOfAnother(t *testing.T) {
 				}
 				h.runCycles(1)
 			}
-			assert.EqualValues(t, len(versions)*chunkSize, localWorkers[fastSite][0].Usage.Bytes[placement.Listed])
+			assert.EqualValues(t, len(versions)*chunkSize, localWorkers[fastSite][0].Usage().Bytes[placement.Listed])
 		})
 	}
 }
@@ -144,16 +144,16 @@ func TestDrainKeepsAPartitionsReplicaUntilItsReplacementIsListed(t *testing.T) {
 		version, reachable := h.AddVisible(0, 10, chunkSize, workers[:3]...), workers[3:3+reachableCount]
 		findHolderIndex := func() int {
 			h.reportReachableWorkers("", version, reachable...)
-			return slices.IndexFunc(reachable, func(worker *placement.Worker) bool {
+			return slices.IndexFunc(reachable, func(worker placement.Worker) bool {
 				return slices.Contains(listWorkers(version, placement.Listed), worker)
 			})
 		}
 		h.runUntil(40, func() bool { return findHolderIndex() >= 0 })
 		holder := reachable[findHolderIndex()]
-		h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
+		h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
 		h.runUntil(100, func() bool {
 			require.True(t, findHolderIndex() >= 0 || reachableCount == 1, "the gateway reaches no replica")
-			return len(holder.Versions) == 0
+			return holder.VersionCount() == 0
 		})
 	}
 }
@@ -169,11 +169,11 @@ func TestDrainAwaitsNoStalledReplacementWithinAPartition(t *testing.T) {
 			h.reportReachableWorkers("", version, reachable...)
 		}
 	}
-	h.runUntil(200, func() bool { sendReports(); return holder.Usage.Bytes[placement.Listed] == 10*chunkSize })
+	h.runUntil(200, func() bool { sendReports(); return holder.Usage().Bytes[placement.Listed] == 10*chunkSize })
 	reachable = append(reachable, h.addCurrentWorkers(1, "", 100*chunkSize, 100)...)
 	h.stalled[reachable[1]] = true
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, holder))
-	h.runUntil(100, func() bool { sendReports(); return len(holder.Versions) == 0 })
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, holder))
+	h.runUntil(100, func() bool { sendReports(); return holder.VersionCount() == 0 })
 }
 
 func TestUnplaceableExtrasOfAPartitionYieldToAHotChunk(t *testing.T) {
@@ -188,7 +188,7 @@ func TestUnplaceableExtrasOfAPartitionYieldToAHotChunk(t *testing.T) {
 			h.reportReachableWorkers("", version, workers[11])
 		}
 		if cycle >= 50 {
-			h.planner.ObserveReads(&pb.GatewayReport{Name: "healthy", HotWindow: durationpb.New(time.Second), HotVersions: []*pb.VersionReads{{Version: hotVersion.ID, ReadCount: 54}}}, h.now)
+			h.planner.ObserveReads(&pb.GatewayReport{Name: "healthy", HotWindow: durationpb.New(time.Second), HotVersions: []*pb.VersionReads{{Version: hotVersion.ID(), ReadCount: 54}}}, h.now)
 		}
 		h.runCycles(1)
 	}
@@ -205,7 +205,7 @@ func TestMajoritySiteWithoutWorkersHasItsOwnPartition(t *testing.T) {
 		h.reportReachableWorkers("west", version, workers[4:]...)
 		h.runCycles(1)
 	}
-	assert.True(t, slices.ContainsFunc(listWorkers(version, placement.Listed), func(worker *placement.Worker) bool { return slices.Contains(workers[:4], worker) }))
+	assert.True(t, slices.ContainsFunc(listWorkers(version, placement.Listed), func(worker placement.Worker) bool { return slices.Contains(workers[:4], worker) }))
 	assert.Equal(t, 1, h.assignedCount[pb.Reason_REASON_HOT])
 }
 
@@ -215,10 +215,10 @@ func TestSiteThatHasTriedFewWorkersGetsAReachableExtraReplica(t *testing.T) {
 		h.areProbeRequestsConfirmed, h.partitionedSites = true, map[string]bool{"east": true, "west": isWestServed}
 		workers := h.addCurrentWorkers(20, "", 40*chunkSize, 100)
 		version, reachable := h.AddVisible(0, 10, chunkSize, workers[:3]...), workers[11]
-		serving := &pb.ServingWorkers{Workers: []uint32{reachable.ID}}
+		serving := &pb.ServingWorkers{Workers: []uint32{reachable.ID()}}
 		h.runUntil(200, func() bool {
 			east := &pb.GatewayReport{Name: "east", Site: "east", ServingWorkers: serving}
-			west := &pb.GatewayReport{Name: "west", Site: "west", ServingWorkers: serving, UnservedVersions: []uint64{version.ID}}
+			west := &pb.GatewayReport{Name: "west", Site: "west", ServingWorkers: serving, UnservedVersions: []uint64{version.ID()}}
 			if !isWestServed {
 				west.ServingWorkers = nil
 			}
@@ -227,9 +227,9 @@ func TestSiteThatHasTriedFewWorkersGetsAReachableExtraReplica(t *testing.T) {
 				if worker == reachable {
 					continue
 				}
-				east.ProbeRequests = append(east.ProbeRequests, worker.ID)
+				east.ProbeRequests = append(east.ProbeRequests, worker.ID())
 				if slices.Contains(holders, worker) {
-					west.ProbeRequests = append(west.ProbeRequests, worker.ID)
+					west.ProbeRequests = append(west.ProbeRequests, worker.ID())
 				}
 			}
 			h.planner.ObserveReads(east, h.now)

@@ -22,12 +22,12 @@ const (
 
 // chunkKey identifies a chunk across its corrections.
 type chunkKey struct {
-	dataset *placement.Dataset
+	dataset placement.Dataset
 	start   int64
 }
 
-func getChunkKey(version *placement.Version) chunkKey {
-	return chunkKey{version.Dataset, version.Start}
+func getChunkKey(version placement.Version) chunkKey {
+	return chunkKey{version.Dataset(), version.Start()}
 }
 
 // siteReads holds what the gateways of one site read.
@@ -52,7 +52,7 @@ type hotQuota struct {
 }
 
 // getQuota returns the number of replicas of the version that the site should have.
-func (f *fleet) getQuota(current *site, version *placement.Version) int {
+func (f *fleet) getQuota(current *site, version placement.Version) int {
 	if quota, isHot := current.reads.hotQuotas[getChunkKey(version)]; isHot {
 		return quota.count
 	}
@@ -64,13 +64,13 @@ func (f *fleet) getQuota(current *site, version *placement.Version) int {
 
 // isPopular needs fewer reads of a chunk that the site has, so that one near the
 // threshold is not moved in and out.
-func (s *site) isPopular(version *placement.Version) bool {
+func (s *site) isPopular(version placement.Version) bool {
 	const heldWeight = 2
 	key, weight := getChunkKey(version), uint32(1)
 	isHeld := func(replica placement.Replica) bool {
-		return replica.State == placement.Listed && replica.Worker.Spec.GetSite() == s.name
+		return replica.State() == placement.Listed && replica.Worker().Spec().GetSite() == s.name
 	}
-	if slices.ContainsFunc(version.Replicas, isHeld) {
+	if version.HasReplica(isHeld) {
 		weight = heldWeight
 	}
 	return weight*s.reads.counts[key] >= max(s.reads.threshold, minPopularReads) ||
@@ -120,7 +120,7 @@ func (p *Planner) countSiteReads(name string, reads []*pb.VersionReads) {
 	}
 	for _, entry := range reads {
 		version := p.state.Version(entry.GetVersion())
-		if version == nil || version.Phase != catalog.Visible {
+		if version.IsZero() || version.Phase() != catalog.Visible {
 			continue
 		}
 		coverage := f.getCoverage(current, version.Floor())
@@ -146,7 +146,7 @@ func (p *Planner) updateHotQuotas(busyIDs []uint64) {
 			return p.now-quota.neededAt > coolingDelays*p.settings.RepairDelay
 		})
 		for index, rate := range p.sumSiteRates(current, busyIDs) {
-			if version := p.state.Version(busyIDs[index]); version != nil && version.Phase == catalog.Visible {
+			if version := p.state.Version(busyIDs[index]); !version.IsZero() && version.Phase() == catalog.Visible {
 				p.updateHotQuota(current, version, rate/replicaLoad)
 			}
 		}
@@ -171,7 +171,7 @@ func (p *Planner) sumSiteRates(current *site, versionIDs []uint64) []float64 {
 }
 
 // updateHotQuota takes a load at the site that needs this many replicas.
-func (p *Planner) updateHotQuota(current *site, version *placement.Version, needed float64) {
+func (p *Planner) updateHotQuota(current *site, version placement.Version, needed float64) {
 	s, key := &current.reads, getChunkKey(version)
 	count := s.hotQuotas[key].count
 	if needed < shrinkShare*float64(max(count-1, 1)) {
@@ -188,7 +188,7 @@ func (p *Planner) updateHotQuota(current *site, version *placement.Version, need
 }
 
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
-func (p *Planner) sumHotQuotas(version *placement.Version) int {
+func (p *Planner) sumHotQuotas(version placement.Version) int {
 	f, sum, isHot := &p.fleet, 0, false
 	for _, current := range f.sites.labelled {
 		sum += f.getQuota(current, version)
@@ -201,7 +201,7 @@ func (p *Planner) sumHotQuotas(version *placement.Version) int {
 }
 
 // countPartitionExtras returns the extra replicas that the gateways beyond failed links need.
-func (p *Planner) countPartitionExtras(version *placement.Version) int {
+func (p *Planner) countPartitionExtras(version placement.Version) int {
 	cutOffCount := 0
 	for _, partition := range p.hotspots.workerlessPartitions.Scan {
 		cutOffCount = max(cutOffCount, partition.countNeededExtras(version))

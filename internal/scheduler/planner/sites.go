@@ -82,7 +82,7 @@ type siteSpread struct {
 	misplacedCount int
 }
 
-func (p *Planner) getSiteSpread(version *placement.Version, groups ...[]*placement.Worker) siteSpread {
+func (p *Planner) getSiteSpread(version placement.Version, groups ...[]placement.Worker) siteSpread {
 	f := &p.fleet
 	var spread siteSpread
 	if !f.hasSites() {
@@ -94,7 +94,7 @@ func (p *Planner) getSiteSpread(version *placement.Version, groups ...[]*placeme
 	for _, current := range f.sites.labelled {
 		count := 0
 		for _, worker := range workers {
-			if worker.Spec.GetSite() == current.name {
+			if worker.Spec().GetSite() == current.name {
 				count++
 			}
 		}

@@ -14,25 +14,25 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func listSites(version *placement.Version) (sites []string) {
+func listSites(version placement.Version) (sites []string) {
 	for _, worker := range listWorkers(version, placement.Listed) {
-		sites = append(sites, worker.Spec.GetSite())
+		sites = append(sites, worker.Spec().GetSite())
 	}
 	slices.Sort(sites)
 	return sites
 }
 
-func (h *harness) addSites(workerCounts ...int) (workers []*placement.Worker) {
+func (h *harness) addSites(workerCounts ...int) (workers []placement.Worker) {
 	for index, count := range workerCounts {
 		workers = append(workers, h.addCurrentWorkers(count, string(rune('a'+index)), 40*chunkSize, 100)...)
 	}
 	return workers
 }
 
-func (h *harness) runWithReads(cycleCount int, site string, readCount uint32, versions ...*placement.Version) {
+func (h *harness) runWithReads(cycleCount int, site string, readCount uint32, versions ...placement.Version) {
 	report := &pb.GatewayReport{Name: "gateway", Site: site, HotWindow: durationpb.New(time.Second)}
 	for _, version := range versions {
-		report.HotVersions = append(report.HotVersions, &pb.VersionReads{Version: version.ID, ReadCount: readCount})
+		report.HotVersions = append(report.HotVersions, &pb.VersionReads{Version: version.ID(), ReadCount: readCount})
 	}
 	for range cycleCount {
 		h.planner.ObserveReads(report, h.now)
@@ -47,7 +47,7 @@ func TestJoinersOfOneSiteGetOneReplicaOfACorrectionAndALostSiteBlocksNone(t *tes
 	h.addChunks(30, workers)
 	h.addSites(3)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	assert.Equal(t, 11, h.runUntilVisible(20, change))
 	assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
 
@@ -62,7 +62,7 @@ func TestFleetThatGetsLabelsConvergesAndThenMovesNothing(t *testing.T) {
 	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
 	versions := h.addChunks(45, workers)
 	for index, worker := range workers {
-		h.registerWorker(worker.Name, string(rune('a'+index/3)), 40*chunkSize, 100)
+		h.registerWorker(worker.Name(), string(rune('a'+index/3)), 40*chunkSize, 100)
 	}
 	h.runCycles(1000)
 	for _, version := range versions {
@@ -76,7 +76,7 @@ func TestFleetThatGetsLabelsConvergesAndThenMovesNothing(t *testing.T) {
 func TestSmallSiteGetsTheChunksThatItReadsMostButNoneForAUniformLoad(t *testing.T) {
 	h := newHarness(t)
 	workers := h.addSites(4, 4, 1)
-	var versions []*placement.Version
+	var versions []placement.Version
 	for index := range 60 {
 		third := workers[index/20%2*4+(index+1)%4]
 		if index >= 40 {
@@ -90,7 +90,7 @@ func TestSmallSiteGetsTheChunksThatItReadsMostButNoneForAUniformLoad(t *testing.
 	for _, version := range versions[:6] {
 		assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
 	}
-	assert.LessOrEqual(t, workers[8].Usage.Count[placement.Listed], int64(22), "the band ends two chunks above the mean of 20")
+	assert.LessOrEqual(t, workers[8].Usage().Count[placement.Listed], int64(22), "the band ends two chunks above the mean of 20")
 }
 
 func TestExtraReplicasGoToTheSiteOfTheReads(t *testing.T) {
@@ -113,7 +113,7 @@ func TestDownloadAtALackingSiteContinuesAfterASpareHasOvertakenIt(t *testing.T) 
 		h.bytesPerCycle[worker] = 85
 	}
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	assert.Equal(t, 11, h.runUntilVisible(20, change))
 	assert.NotContains(t, listSites(version), "c")
 	h.runCycles(3)
@@ -126,9 +126,9 @@ func TestBurstOfAppendsReachesASiteThatIsSomewhatSlower(t *testing.T) {
 	for _, worker := range h.addSites(12, 12, 12)[24:] {
 		h.bytesPerCycle[worker] = 80
 	}
-	var versions []*placement.Version
+	var versions []placement.Version
 	for index, chunk := range h.newChunks(0, 30) {
-		versions = append(versions, h.Put(chunk).Adds[0])
+		versions = append(versions, h.Put(chunk).Adds()[0])
 		h.runCycles(index % 2)
 	}
 	h.runUntil(50, func() bool { return h.PendingChangeCount() == 0 })
@@ -142,7 +142,7 @@ func TestChunkBeyondAFailedSiteLinkGetsAnExtraReplicaUntilTheLinkReturns(t *test
 	h.SetSetting("repair_delay", "10s")
 	workers := h.addSites(3, 3, 3, 3, 3)
 	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[3], workers[6])
-	report := &pb.GatewayReport{Name: "gateway", Site: "e", UnservedVersions: []uint64{version.ID}, UnreachableWorkers: []uint32{workers[0].ID, workers[3].ID}}
+	report := &pb.GatewayReport{Name: "gateway", Site: "e", UnservedVersions: []uint64{version.ID()}, UnreachableWorkers: []uint32{workers[0].ID(), workers[3].ID()}}
 	runWithReport := func(cycleCount int) []string {
 		for range cycleCount {
 			h.planner.ObserveReads(report, h.now)
@@ -152,7 +152,7 @@ func TestChunkBeyondAFailedSiteLinkGetsAnExtraReplicaUntilTheLinkReturns(t *test
 	}
 	h.hasGatewayPartition = true
 	assert.Equal(t, []string{"a", "b", "c"}, runWithReport(30), "one holder is reachable")
-	report.UnreachableWorkers = append(report.UnreachableWorkers, workers[6].ID)
+	report.UnreachableWorkers = append(report.UnreachableWorkers, workers[6].ID())
 	assert.Equal(t, []string{"a", "b", "c", "e"}, runWithReport(30))
 	report.UnservedVersions = nil
 	assert.Equal(t, []string{"a", "b", "c", "e"}, runWithReport(200))
@@ -164,7 +164,7 @@ func TestChunkBeyondAFailedLinkGetsAReplicaForGatewaysWithoutASite(t *testing.T)
 	h := newHarness(t)
 	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
-	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}, UnreachableWorkers: []uint32{workers[0].ID, workers[1].ID, workers[2].ID}}
+	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID()}, UnreachableWorkers: []uint32{workers[0].ID(), workers[1].ID(), workers[2].ID()}}
 	h.hasGatewayPartition = true
 	for range 60 {
 		h.planner.ObserveReads(report, h.now)
@@ -178,11 +178,11 @@ func TestExtraReplicaForGatewaysWithoutASiteIsReachableAndTemporary(t *testing.T
 	h.SetSetting("repair_delay", "10s")
 	workers := h.addCurrentWorkers(12, "", 40*chunkSize, 100)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
-	report := &pb.GatewayReport{Name: "gateway", Site: "without-workers", UnservedVersions: []uint64{version.ID}}
-	runWithUnreachable := func(unreachable []*placement.Worker, cycleCount int) {
+	report := &pb.GatewayReport{Name: "gateway", Site: "without-workers", UnservedVersions: []uint64{version.ID()}}
+	runWithUnreachable := func(unreachable []placement.Worker, cycleCount int) {
 		report.UnreachableWorkers, h.hasGatewayPartition = nil, len(unreachable) > 0
 		for _, worker := range unreachable {
-			report.UnreachableWorkers = append(report.UnreachableWorkers, worker.ID)
+			report.UnreachableWorkers = append(report.UnreachableWorkers, worker.ID())
 		}
 		for range cycleCount {
 			h.planner.ObserveReads(report, h.now)
@@ -192,15 +192,15 @@ func TestExtraReplicaForGatewaysWithoutASiteIsReachableAndTemporary(t *testing.T
 	runWithUnreachable(workers[:10], 30)
 	require.Len(t, listSites(version), 4)
 	first, second := workers[10], workers[11]
-	if version.FindReplica(first) == nil {
+	if version.FindReplica(first).IsZero() {
 		first, second = second, first
 	}
-	require.NotNil(t, version.FindReplica(first))
+	require.NotZero(t, version.FindReplica(first))
 
 	report.UnservedVersions = nil
 	runWithUnreachable(append(workers[:10:10], first), 300)
 	require.Len(t, listSites(version), 5)
-	assert.NotNil(t, version.FindReplica(second))
+	assert.NotZero(t, version.FindReplica(second))
 	runWithUnreachable(nil, 300)
 	assert.Len(t, listSites(version), 3)
 }
@@ -211,11 +211,11 @@ func TestChunkGetsAReplicaAfterAFloorOfUnreachableExtras(t *testing.T) {
 	h.areProbeRequestsConfirmed = true
 	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
-	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}}
+	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID()}}
 	for range 200 {
 		// The gateway tries only holders, of which the first six are unreachable.
-		for _, replica := range version.Replicas {
-			if id := replica.Worker.ID; replica.State == placement.Listed && len(report.ProbeRequests) < 6 && !slices.Contains(report.ProbeRequests, id) {
+		for replica := range version.Replicas() {
+			if id := replica.Worker().ID(); replica.State() == placement.Listed && len(report.ProbeRequests) < 6 && !slices.Contains(report.ProbeRequests, id) {
 				report.ProbeRequests = append(report.ProbeRequests, id)
 			}
 		}
@@ -231,9 +231,9 @@ func TestChunkGetsAReplicaForGatewaysThatReachAMinorityOfWorkers(t *testing.T) {
 	h.areProbeRequestsConfirmed = true
 	workers := h.addCurrentWorkers(9, "", 40*chunkSize, 100)
 	version := h.AddVisible(0, 10, chunkSize, workers[:3]...)
-	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID}}
+	report := &pb.GatewayReport{Name: "gateway", UnservedVersions: []uint64{version.ID()}}
 	for _, worker := range workers[:6] {
-		report.ProbeRequests = append(report.ProbeRequests, worker.ID)
+		report.ProbeRequests = append(report.ProbeRequests, worker.ID())
 	}
 	for range 60 {
 		h.planner.ObserveReads(report, h.now)
@@ -248,11 +248,11 @@ func TestExtraReplicaForASiteIsReachableAndTemporary(t *testing.T) {
 			h := newHarness(t)
 			workers := h.addSites(4, 4, 4)
 			version := h.AddVisible(0, 10, chunkSize, workers[0], workers[4], workers[8])
-			report := &pb.GatewayReport{Name: "gateway", Site: "a", UnservedVersions: []uint64{version.ID}}
-			runWithUnreachable := func(unreachable []*placement.Worker) {
+			report := &pb.GatewayReport{Name: "gateway", Site: "a", UnservedVersions: []uint64{version.ID()}}
+			runWithUnreachable := func(unreachable []placement.Worker) {
 				report.ProbeRequests, h.areProbeRequestsConfirmed = nil, len(unreachable) > 0
 				for _, worker := range unreachable {
-					report.ProbeRequests = append(report.ProbeRequests, worker.ID)
+					report.ProbeRequests = append(report.ProbeRequests, worker.ID())
 				}
 				for range 200 {
 					h.planner.ObserveReads(report, h.now)
@@ -273,13 +273,13 @@ func TestExtraReplicaForASiteIsReachableAndTemporary(t *testing.T) {
 }
 
 // runWithPartitionedSites reports that the gateways of sites reach only their own site's workers, and fail to read version.
-func (h *harness) runWithPartitionedSites(cycleCount int, version *placement.Version, workers []*placement.Worker, sites ...string) {
+func (h *harness) runWithPartitionedSites(cycleCount int, version placement.Version, workers []placement.Worker, sites ...string) {
 	for range cycleCount {
 		for _, site := range sites {
-			report := &pb.GatewayReport{Name: site, Site: site, UnservedVersions: []uint64{version.ID}}
+			report := &pb.GatewayReport{Name: site, Site: site, UnservedVersions: []uint64{version.ID()}}
 			for _, worker := range workers {
-				if worker.Spec.GetSite() != site {
-					report.UnreachableWorkers = append(report.UnreachableWorkers, worker.ID)
+				if worker.Spec().GetSite() != site {
+					report.UnreachableWorkers = append(report.UnreachableWorkers, worker.ID())
 				}
 			}
 			h.planner.ObserveReads(report, h.now)

@@ -33,11 +33,11 @@ func (p *Planner) earnSpareCredit(size int64) {
 // because it ends long before a spare could.
 func (p *Planner) grantSpares(current *changeTask) {
 	change := current.change
-	isCorrection := current.reason == smallChange && len(change.Removes) > 0 && len(change.Adds) > 0
-	if !isCorrection || float64(change.AddedBytes) > p.spareCredit || len(p.state.FindLocalSources(change.Adds[0])) > 0 {
+	isCorrection := current.reason == smallChange && len(change.Removes()) > 0 && len(change.Adds()) > 0
+	if !isCorrection || float64(change.AddedBytes()) > p.spareCredit || len(p.state.FindLocalSources(change.Adds()[0])) > 0 {
 		return
 	}
-	p.spareCredit -= float64(change.AddedBytes)
+	p.spareCredit -= float64(change.AddedBytes())
 	current.spareReason = smallChange
 }
 
@@ -59,7 +59,7 @@ func (p *Planner) grantSparesAfterLosses(current *changeTask) {
 	if current.change.IsBulk() {
 		current.spareReason = bulkChange
 	}
-	for _, version := range current.change.Adds {
+	for _, version := range current.change.Adds() {
 		p.markDirty(p.getTask(version))
 	}
 }
@@ -73,7 +73,7 @@ func getSpareReason(task *task) pb.Reason {
 }
 
 // isSpareUseful refuses a correction's spare that would queue, or finish long after the floor.
-func (p *Planner) isSpareUseful(r *request, incoming []*placement.Worker, cheapest *offer) bool {
+func (p *Planner) isSpareUseful(r *request, incoming []placement.Worker, cheapest *offer) bool {
 	if r.reason != smallChange {
 		return true
 	}

@@ -21,7 +21,7 @@ func TestCorrectionHasASpareOnlyAfterADeparture(t *testing.T) {
 	h.runCycles(200)
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	h.runCycles(8)
-	destinations := listWorkers(change.Adds[0], placement.Assigned)
+	destinations := listWorkers(change.Adds()[0], placement.Assigned)
 	require.Len(t, destinations, 4)
 	h.setOverdue(true, destinations[0])
 	assert.Equal(t, 3, h.runUntilVisible(20, change))
@@ -32,11 +32,11 @@ func TestAtomicChangeEndsAlthoughItLosesAReplicaInEveryTransferTime(t *testing.T
 	h.AddWorkers(40, 100*chunkSize)
 	change := h.Put(h.newChunks(0, 40)...)
 	for index := 0; index < 25 && change.IsPending(); index++ {
-		if holders := listWorkers(change.Adds[index], placement.Confirmed); len(holders) > 0 {
+		if holders := listWorkers(change.Adds()[index], placement.Confirmed); len(holders) > 0 {
 			h.SetLiveness(holders[0], placement.Dead)
 			h.AddWorkers(1, 100*chunkSize)
 		}
 		h.runCycles(6)
 	}
-	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, change.State)
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_VISIBLE, change.State())
 }

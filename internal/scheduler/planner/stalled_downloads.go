@@ -26,7 +26,9 @@ type originStalls struct {
 	blockedAt   time.Duration
 }
 
-func getOriginHost(version *placement.Version) string { return nodeprotocol.GetOriginHost(version.URL) }
+func getOriginHost(version placement.Version) string {
+	return nodeprotocol.GetOriginHost(version.URL())
+}
 
 func (d *download) isStalled() bool { return d.stalledSince != 0 }
 
@@ -41,7 +43,7 @@ func (p *Planner) updateStall(entry *download) {
 	if !entry.isStalled() {
 		entry.stalledSince = p.now
 	}
-	if p.hasStallTimedOut(entry) && (entry.destination.worker.Draining || p.settings.OriginBudget > 0 || entry.destination.loads[entry.reason].stalledCount >= maxDownloads) {
+	if p.hasStallTimedOut(entry) && (entry.destination.worker.IsDraining() || p.settings.OriginBudget > 0 || entry.destination.loads[entry.reason].stalledCount >= maxDownloads) {
 		p.markDirty(p.getTask(entry.version))
 	}
 }
@@ -67,7 +69,7 @@ func (p *Planner) isQueueFullFor(r *request, current *node) bool {
 		if isInBackoff := entry.lastError != "" && p.hasStallTimedOut(entry); isInBackoff || getOriginHost(entry.version) != host {
 			queued.ownCount--
 		} else {
-			queued.ownSeconds += f.model.getDuration(entry.getRemainingBytes(), current.worker.Spec.GetDownloadBudget())
+			queued.ownSeconds += f.model.getDuration(entry.getRemainingBytes(), current.worker.Spec().GetDownloadBudget())
 		}
 	}
 	return f.exceedsQueueLimit(&queued, r.reason)
@@ -87,7 +89,7 @@ func (r *request) exceedsStallLimit(current *node) bool {
 	return count >= maxDownloads
 }
 
-func (p *Planner) isHostStalled(version *placement.Version) bool {
+func (p *Planner) isHostStalled(version placement.Version) bool {
 	deadlines := p.originStalls.hostDeadlines
 	return len(deadlines) > 0 && p.now < deadlines[getOriginHost(version)]
 }
@@ -134,7 +136,7 @@ func (p *Planner) releaseStalledShares(task *task, c *replicaSummary) {
 	if task.change == nil || len(c.incoming) == 0 {
 		return
 	}
-	if slices.ContainsFunc(c.incoming, func(worker *placement.Worker) bool {
+	if slices.ContainsFunc(c.incoming, func(worker placement.Worker) bool {
 		entry := p.findDownload(task.version, worker)
 		return entry == nil || !p.hasStallTimedOut(entry)
 	}) {
@@ -160,7 +162,7 @@ func (p *Planner) releaseStalledShares(task *task, c *replicaSummary) {
 	c.incoming = nil
 }
 
-func (p *Planner) endHostStall(version *placement.Version) {
+func (p *Planner) endHostStall(version placement.Version) {
 	if stalls := &p.originStalls; len(stalls.hostDeadlines) > 0 {
 		if host := getOriginHost(version); stalls.hostDeadlines[host] != 0 {
 			stalls.hostSuccesses[host] = p.now

@@ -13,7 +13,7 @@ import (
 )
 
 // runWithUnreachableObjects completes each download at once, except those of unreachable, which get no byte.
-func (h *harness) runWithUnreachableObjects(cycleCount int, unreachable *placement.Change) {
+func (h *harness) runWithUnreachableObjects(cycleCount int, unreachable placement.Change) {
 	for worker := range h.Workers() {
 		h.stalled[worker] = true
 	}
@@ -22,7 +22,7 @@ func (h *harness) runWithUnreachableObjects(cycleCount int, unreachable *placeme
 		var completions []*pb.Operation
 		for version := range h.Versions() {
 			for _, worker := range listWorkers(version, placement.Assigned) {
-				if version.Change != unreachable {
+				if version.Change() != unreachable {
 					completions = append(completions, h.NewOperation(placement.OpRecordComplete, version, worker))
 				}
 			}
@@ -56,26 +56,26 @@ func TestDrainCancelsAStalledUrgentDownload(t *testing.T) {
 	h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
 	unreachable := h.Put(h.newChunks(100, 8)...)
 	h.runWithUnreachableObjects(25, unreachable)
-	worker := listWorkers(unreachable.Adds[0], placement.Assigned)[0]
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, worker))
+	worker := listWorkers(unreachable.Adds()[0], placement.Assigned)[0]
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, worker))
 	h.runWithUnreachableObjects(400, unreachable)
-	require.Zero(t, len(worker.Versions))
+	require.Zero(t, worker.VersionCount())
 }
 
 // putUnreachableChunks submits chunks of a second origin, whose downloads report errors.
-func (h *harness) putUnreachableChunks(firstIndex, count int64) *placement.Change {
+func (h *harness) putUnreachableChunks(firstIndex, count int64) placement.Change {
 	chunks := h.newChunks(firstIndex, count)
 	for _, chunk := range chunks {
 		chunk.Url = strings.Replace(chunk.GetUrl(), "origin.test", "archive.test", 1)
 	}
 	change := h.Put(chunks...)
-	h.retrying = append(h.retrying, change.Adds...)
+	h.retrying = append(h.retrying, change.Adds()...)
 	return change
 }
 
 func (h *harness) countDownloadingWorkers() (count int) {
 	for worker := range h.Workers() {
-		if worker.Usage.Bytes[placement.Assigned] > 0 {
+		if worker.Usage().Bytes[placement.Assigned] > 0 {
 			count++
 		}
 	}
@@ -90,17 +90,17 @@ func TestOutageOfOneOriginBlocksNoChangeFromAnother(t *testing.T) {
 			h := newHarness(t)
 			h.SetSetting("origin_budget", fmt.Sprintf("%dB/s", 100*testCase.shareCount))
 			h.addChunks(60, h.AddWorkers(testCase.workerCount, 1000*chunkSize))
-			var appends []*placement.Change
+			var appends []placement.Change
 			for index := range int64(testCase.appendCount) {
 				appends = append(appends, h.putUnreachableChunks(100+index, 1))
 				h.runCycles(5)
 			}
-			waitUntilVisible := func(cycleLimit int, changes ...*placement.Change) {
+			waitUntilVisible := func(cycleLimit int, changes ...placement.Change) {
 				h.runUntil(cycleLimit, func() bool {
 					if testCase.shareCount > 0 {
 						require.LessOrEqual(t, h.countDownloadingWorkers(), testCase.shareCount)
 					}
-					return !slices.ContainsFunc(changes, func(change *placement.Change) bool { return change.State != pb.ChangeState_CHANGE_STATE_VISIBLE })
+					return !slices.ContainsFunc(changes, func(change placement.Change) bool { return change.State() != pb.ChangeState_CHANGE_STATE_VISIBLE })
 				})
 			}
 			waitUntilVisible(100, h.Put(h.newChunks(0, 1)...))
@@ -119,11 +119,11 @@ func TestOriginOutageBlocksNoRepairUnderPreferOrigin(t *testing.T) {
 	h.SetSetting("prefer_origin", "true")
 	workers := h.addCurrentWorkers(6, "", 1000*chunkSize, 100)
 	versions := h.addChunks(20, workers)
-	h.retrying = h.Put(h.newChunks(100, 8)...).Adds
+	h.retrying = h.Put(h.newChunks(100, 8)...).Adds()
 	h.runCycles(25)
 	h.SetLiveness(workers[0], placement.Dead)
 	h.runUntil(200, func() bool {
-		return !slices.ContainsFunc(versions, func(version *placement.Version) bool { return version.CountEligible(placement.Listed) < 3 })
+		return !slices.ContainsFunc(versions, func(version placement.Version) bool { return version.CountEligible(placement.Listed) < 3 })
 	})
 }
 
@@ -133,7 +133,7 @@ func TestFailingObjectsBlockNoCorrectionFromTheSameHost(t *testing.T) {
 		h.SetSetting("origin_budget", originBudget)
 		h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
 		for index := range int64(30) {
-			h.retrying = append(h.retrying, h.Put(h.newChunks(100+index, 1)...).Adds...)
+			h.retrying = append(h.retrying, h.Put(h.newChunks(100+index, 1)...).Adds()...)
 			h.runCycles(20)
 		}
 		h.runUntilVisible(300, h.Put(h.newChunks(0, 1)...))
@@ -148,7 +148,7 @@ func TestCorrectionPrecedesABackfillAfterAnOriginOutage(t *testing.T) {
 	correction := h.Put(h.newChunks(0, 1)...)
 	status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(500, 100), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 	require.NoError(t, err)
-	h.retrying = slices.Concat(correction.Adds, h.PendingChange(status.GetId()).Adds)
+	h.retrying = slices.Concat(correction.Adds(), h.PendingChange(status.GetId()).Adds())
 	h.runCycles(60)
 	h.retrying = nil
 	h.runUntilVisible(30, correction)
@@ -173,17 +173,17 @@ func TestFailingObjectsBlockNoImportFromTheSameHost(t *testing.T) {
 			h := newHarness(t)
 			h.SetSetting("origin_budget", test.originBudget)
 			h.addChunks(60, h.AddWorkers(6, 1000*chunkSize))
-			var failing []*placement.Change
+			var failing []placement.Change
 			for index := range test.failingChangeCount {
 				failing = append(failing, h.Put(h.newChunks(1000+index, test.chunkCount)...))
-				h.retrying = append(h.retrying, failing[index].Adds...)
+				h.retrying = append(h.retrying, failing[index].Adds()...)
 			}
 			h.runCycles(25)
 			status, err := h.Submit(&pb.ChangeRequest{Add: h.newChunks(200, 30), Priority: test.priority})
 			require.NoError(t, err)
 			t.Log(h.runUntilVisible(test.cycleLimit, h.PendingChange(status.GetId())))
 			h.retrying = nil
-			t.Log(h.runUntil(3000, func() bool { return !slices.ContainsFunc(failing, (*placement.Change).IsPending) }))
+			t.Log(h.runUntil(3000, func() bool { return !slices.ContainsFunc(failing, placement.Change.IsPending) }))
 		})
 	}
 }
@@ -218,9 +218,9 @@ func TestPeerCopiesDelayNoCorrectionAfterAnOriginOutage(t *testing.T) {
 	workers := h.addCurrentWorkers(3, "", 1000*chunkSize, 1000)
 	h.addChunks(40, workers)
 	h.addCurrentWorkers(1, "", 1000*chunkSize, chunkSize/4)
-	h.RunCycle(h.NewOperation(placement.OpDrainWorker, nil, workers[0]))
+	h.RunCycle(h.NewOperation(placement.OpDrainWorker, placement.Version{}, workers[0]))
 	change := h.Put(h.newChunks(100, 1)...)
-	h.retrying = change.Adds
+	h.retrying = change.Adds()
 	h.runCycles(30)
 	h.retrying = nil
 	h.runUntilVisible(30, change)

@@ -19,7 +19,7 @@ func (p *Planner) observeStart(current *node, elapsed time.Duration) {
 	switch worker := current.worker; {
 	case worker.IsConnected():
 		current.startDeadline, current.hasStartTimedOut = 0, false
-	case worker.Liveness == placement.Alive && current.startDeadline == 0:
+	case worker.Liveness() == placement.Alive && current.startDeadline == 0:
 		current.startDeadline = p.now + max(p.settings.RepairDelay-elapsed, p.settings.HeartbeatInterval)
 		p.startTimers.push(current.startDeadline, current)
 	}

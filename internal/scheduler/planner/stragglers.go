@@ -67,20 +67,20 @@ func (p *Planner) restoreCompletionTime(current *node) {
 	}
 	worker, since := current.worker, p.state.Number()
 	for _, entry := range current.downloads {
-		if replica := entry.version.FindReplica(worker); replica != nil {
-			since = min(since, replica.Since)
+		if replica := entry.version.FindReplica(worker); !replica.IsZero() {
+			since = min(since, replica.Since())
 		}
 	}
 	if p.state.GetCommitAge(since).Seconds() < current.downloads[0].getDuration(&p.fleet.model) {
 		return
 	}
 	// No copy was completed after the last transition of its record.
-	for _, version := range worker.Versions {
-		if replica := version.FindReplica(worker); replica.State == placement.Confirmed || replica.State == placement.Listed {
-			since = max(since, replica.Since)
+	for version := range worker.Versions() {
+		if replica := version.FindReplica(worker); replica.State() == placement.Confirmed || replica.State() == placement.Listed {
+			since = max(since, replica.Since())
 		}
 	}
-	current.health.completedAt = p.now - p.state.GetCommitAge(max(since, worker.Incarnation))
+	current.health.completedAt = p.now - p.state.GetCommitAge(max(since, worker.Incarnation()))
 }
 
 // needsComparison reports whether the download is late, or was last compared long ago.
@@ -109,7 +109,7 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 	if !hasMarked {
 		return
 	}
-	if task.version.Phase == catalog.Visible || len(c.holders)+len(c.drainingHolders) == 0 {
+	if task.version.Phase() == catalog.Visible || len(c.holders)+len(c.drainingHolders) == 0 {
 		// When the origin is slow for everyone, a replacement gains nothing.
 		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
 		task.replacementCount++
@@ -208,5 +208,5 @@ func (p *Planner) cancelStragglers(task *task, c *replicaSummary) {
 
 func (p *Planner) canFinishFirst(entry *download) bool {
 	worker := entry.destination.worker
-	return worker.Liveness == placement.Alive && (entry.written > 0 || entry.isLocal || p.fleet.overdue[worker])
+	return worker.Liveness() == placement.Alive && (entry.written > 0 || entry.isLocal || p.fleet.overdue[worker])
 }

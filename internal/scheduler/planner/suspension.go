@@ -21,7 +21,7 @@ func (c *changeTask) outranks(other *changeTask) bool {
 	if c.change.IsBulk() != other.change.IsBulk() {
 		return other.change.IsBulk()
 	}
-	return c.change.ID < other.change.ID
+	return c.change.ID() < other.change.ID()
 }
 
 func (a *admission) setStarved(current *changeTask) {
@@ -75,7 +75,7 @@ func (p *Planner) resolveStarvation(current *changeTask, r *request) {
 	// Younger changes that cannot finish by themselves give up what they hold.
 	for _, other := range a.started.Values() {
 		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount {
-			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID))
+			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID()))
 		}
 	}
 }

@@ -1,33 +1,37 @@
 package planner
 
-import "github.com/fathom-archive/chunksched/internal/scheduler/placement"
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+)
 
 // sweepQueue holds versions that may need a review. Those of lost and of suspect
 // workers come first, because a restart of many workers queues millions that need nothing.
-type sweepQueue struct{ lost, suspect, other []*placement.Version }
+type sweepQueue struct{ lost, suspect, other []placement.Version }
 
-func (q *sweepQueue) addVersions(versions ...*placement.Version) {
+func (q *sweepQueue) addVersions(versions ...placement.Version) {
 	q.other = append(q.other, versions...)
 }
 
-func (q *sweepQueue) addWorker(worker *placement.Worker) {
+func (q *sweepQueue) addWorker(worker placement.Worker) {
 	switch {
 	case isLost(worker):
-		q.lost = append(q.lost, worker.Versions...)
-	case worker.Liveness == placement.Suspect:
-		q.suspect = append(q.suspect, worker.Versions...)
+		q.lost = slices.AppendSeq(q.lost, worker.Versions())
+	case worker.Liveness() == placement.Suspect:
+		q.suspect = slices.AppendSeq(q.suspect, worker.Versions())
 	default:
-		q.addVersions(worker.Versions...)
+		q.other = slices.AppendSeq(q.other, worker.Versions())
 	}
 }
 
 func (q *sweepQueue) getLength() int { return len(q.lost) + len(q.suspect) + len(q.other) }
 
-// popVersion returns nil if the queue is empty.
-func (q *sweepQueue) popVersion() (version *placement.Version) {
-	for _, queue := range [...]*[]*placement.Version{&q.lost, &q.suspect, &q.other} {
+// popVersion returns zero if the queue is empty.
+func (q *sweepQueue) popVersion() (version placement.Version) {
+	for _, queue := range [...]*[]placement.Version{&q.lost, &q.suspect, &q.other} {
 		if versions := *queue; len(versions) > 0 {
-			version, versions[0], *queue = versions[0], nil, versions[1:]
+			version, versions[0], *queue = versions[0], placement.Version{}, versions[1:]
 			break
 		}
 	}

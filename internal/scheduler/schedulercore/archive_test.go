@@ -35,12 +35,12 @@ func TestDecidedChangeIsPublishedByOneCommitAfterItsWrite(t *testing.T) {
 	h.runFor(5 * time.Second)
 	h.core.FinishArchiveRequest(formerRequest, schedulercore.ArchiveResult{}, h.now)
 	h.runFor(5 * time.Second)
-	require.Equal(t, catalog.Pending, h.getVersion().Phase, "only a write of this term counts")
+	require.Equal(t, catalog.Pending, h.getVersion().Phase(), "only a write of this term counts")
 
 	cycleCount := h.cycleCount
 	h.finishArchiveRequest()
 	h.runFor(50 * time.Millisecond)
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
 	assert.Equal(t, cycleCount+1, h.cycleCount)
 }
 

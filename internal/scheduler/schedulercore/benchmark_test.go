@@ -153,8 +153,8 @@ func BenchmarkBatchWithSilentWorkers(b *testing.B) {
 			for now := time.Second; now <= measuredAt; now += time.Second {
 				reports := map[uint64][]*pb.WorkerReport{}
 				for _, worker := range workers {
-					if session := uint64(1 + worker.ID%schedulerCount); now < silentFrom || !isSilent(worker.ID) {
-						reports[session] = append(reports[session], &pb.WorkerReport{Name: worker.Name, Session: worker.Session, Sequence: uint64(now)})
+					if session := uint64(1 + worker.ID()%schedulerCount); now < silentFrom || !isSilent(worker.ID()) {
+						reports[session] = append(reports[session], &pb.WorkerReport{Name: worker.Name(), Session: worker.Session(), Sequence: uint64(now)})
 					}
 				}
 				for session := range reports {

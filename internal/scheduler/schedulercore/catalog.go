@@ -20,7 +20,7 @@ func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
 		// A client then checks its file against the first chunk, even while that is pending.
 		definition.Format = dataset.GetExpectedFormat()
 		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
-			Dataset: definition, VisibleChunks: dataset.VisibleChunks, VisibleBytes: dataset.VisibleBytes,
+			Dataset: definition, VisibleChunks: dataset.VisibleChunks(), VisibleBytes: dataset.VisibleBytes(),
 		})
 	}
 	return response
@@ -34,7 +34,7 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 	}
 	limit := int(min(cmp.Or(request.GetLimit(), maxLimit), maxLimit))
 	if request.GetBelowFloor() && request.GetDataset() == "" {
-		return c.listChunksBelowFloor(nil, limit, now), nil
+		return c.listChunksBelowFloor(catalog.Dataset{}, limit, now), nil
 	}
 	dataset, err := c.state.Catalog().RequireDataset(request.GetDataset())
 	if err != nil {
@@ -58,11 +58,11 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 	return response, nil
 }
 
-// listChunksBelowFloor covers every dataset if dataset is nil.
-func (c *Core) listChunksBelowFloor(dataset *placement.Dataset, limit int, now time.Duration) *pb.ListChunksResponse {
+// listChunksBelowFloor covers every dataset if dataset is zero.
+func (c *Core) listChunksBelowFloor(dataset placement.Dataset, limit int, now time.Duration) *pb.ListChunksResponse {
 	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
 	for _, version := range c.leader.planner.ListEndangered(math.MaxInt) {
-		if len(response.Chunks) < limit && (dataset == nil || version.Dataset == dataset) {
+		if len(response.Chunks) < limit && (dataset.IsZero() || version.Dataset() == dataset) {
 			response.Chunks = append(response.Chunks, c.describeVersion(version, now))
 		}
 	}
@@ -80,16 +80,16 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 		return nil, err
 	}
 	key, response := request.GetKey(), &pb.ExplainChunkResponse{Snapshot: c.state.Number()}
-	addIfContaining := func(version *placement.Version) {
-		if version.Dataset == dataset && version.Start <= key && key < version.End {
+	addIfContaining := func(version placement.Version) {
+		if version.Dataset() == dataset && version.Start() <= key && key < version.End() {
 			response.Versions = append(response.Versions, c.describeVersion(version, now))
 		}
 	}
-	if chunk := c.machine.routing.Lookup(dataset.Name, key); chunk != nil {
+	if chunk := c.machine.routing.Lookup(dataset.Name(), key); chunk != nil {
 		addIfContaining(c.state.Version(chunk.Version))
 	}
 	for change := range c.state.PendingChanges() {
-		for _, version := range placement.FindOverlapping(change.Adds, key, key+1) {
+		for _, version := range placement.FindOverlapping(change.Adds(), key, key+1) {
 			addIfContaining(version)
 		}
 	}
@@ -99,31 +99,30 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 	}
 	slices.Reverse(response.Versions[liveCount:])
 	if len(response.Versions) == 0 {
-		return nil, catalog.Errorf(catalog.NotFound, "no chunk of dataset %q contains key %d", dataset.Name, key)
+		return nil, catalog.Errorf(catalog.NotFound, "no chunk of dataset %q contains key %d", dataset.Name(), key)
 	}
 	return response, nil
 }
 
-func (c *Core) describeVersion(version *placement.Version, now time.Duration) *pb.ChunkInfo {
+func (c *Core) describeVersion(version placement.Version, now time.Duration) *pb.ChunkInfo {
 	l := c.leader
 	info := &pb.ChunkInfo{
-		Version: version.ID, Dataset: version.Dataset.Name, Chunk: version.ToSpec(), Phase: version.Phase.String(),
+		Version: version.ID(), Dataset: version.Dataset().Name(), Chunk: version.ToSpec(), Phase: version.Phase().String(),
 		WaitingReason:     joinReasons(l.planner.ExplainVersion(version), l.explainObject(version)),
 		AvailableReplicas: uint32(version.CountEligible(placement.Listed)), RemainingBytes: l.planner.GetRemainingBytes(version),
 		RepairStartsInSeconds: l.getTimeUntilRepair(version, now).Seconds(),
 	}
 	if version.IsLive() {
 		info.Floor = uint32(version.Floor())
-		info.TargetReplicas = info.Floor + uint32(version.ExtraReplicas)
+		info.TargetReplicas = info.Floor + uint32(version.ExtraReplicas())
 	}
-	if version.Change != nil {
-		info.Change = version.Change.ID
+	if !version.Change().IsZero() {
+		info.Change = version.Change().ID()
 	}
-	for i := range version.Replicas {
-		replica := &version.Replicas[i]
+	for replica := range version.Replicas() {
 		info.Replicas = append(info.Replicas, &pb.ReplicaInfo{
-			Worker: replica.Worker.Name, Operator: replica.Worker.Operator, Site: replica.Worker.Spec.GetSite(), Liveness: replica.Worker.Liveness,
-			State: replica.State, Reason: replica.Reason, Since: replica.Since, WaitingReason: c.explainReplica(version, replica, now),
+			Worker: replica.Worker().Name(), Operator: replica.Worker().Operator(), Site: replica.Worker().Spec().GetSite(), Liveness: replica.Worker().Liveness(),
+			State: replica.State(), Reason: replica.Reason(), Since: replica.Since(), WaitingReason: c.explainReplica(version, replica, now),
 		})
 	}
 	order := []pb.ReplicaState{placement.Listed, placement.Confirmed, placement.Assigned, placement.Retired, placement.Cancelling, placement.Dropping}
@@ -134,13 +133,13 @@ func (c *Core) describeVersion(version *placement.Version, now time.Duration) *p
 }
 
 // getTimeUntilRepair returns zero if the version has no suspect holder, or already has a download.
-func (l *leader) getTimeUntilRepair(version *placement.Version, now time.Duration) (earliest time.Duration) {
+func (l *leader) getTimeUntilRepair(version placement.Version, now time.Duration) (earliest time.Duration) {
 	if version.CountEligible(placement.Assigned) > 0 {
 		return 0
 	}
-	for _, replica := range version.Replicas {
-		tracker := l.workers.byName[replica.Worker.Name]
-		if replica.State == placement.Listed && tracker.liveness == placement.Suspect {
+	for replica := range version.Replicas() {
+		tracker := l.workers.byName[replica.Worker().Name()]
+		if replica.State() == placement.Listed && tracker.liveness == placement.Suspect {
 			remaining := l.getTimeUntilDead(tracker, now)
 			earliest = min(cmp.Or(earliest, remaining), remaining)
 		}
@@ -148,23 +147,23 @@ func (l *leader) getTimeUntilRepair(version *placement.Version, now time.Duratio
 	return earliest
 }
 
-func (c *Core) explainReplica(version *placement.Version, replica *placement.Replica, now time.Duration) string {
-	switch replica.State {
+func (c *Core) explainReplica(version placement.Version, replica placement.Replica, now time.Duration) string {
+	switch replica.State() {
 	case placement.Assigned:
-		return c.leader.planner.ExplainDownload(version, replica.Worker)
+		return c.leader.planner.ExplainDownload(version, replica.Worker())
 	case placement.Cancelling, placement.Dropping:
 		return "waiting for the worker to acknowledge"
 	case placement.Confirmed:
 		return "waiting for the change to become visible"
 	case placement.Retired:
 		switch {
-		case replica.Since > c.getExpiredNumber(now):
-			remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since-1, now)
+		case replica.Since() > c.getExpiredNumber(now):
+			remaining := c.state.Retention() - c.commitTimes.GetAgeAbove(replica.Since()-1, now)
 			return fmt.Sprintf("retained for another %s", remaining.Round(time.Second))
 		case c.state.Settings().AreDeletionsPaused():
 			return "deletions are paused"
-		case replica.Since > c.state.Watermark():
-			return fmt.Sprintf("waiting for the watermark %d to reach %d", c.state.Watermark(), replica.Since)
+		case replica.Since() > c.state.Watermark():
+			return fmt.Sprintf("waiting for the watermark %d to reach %d", c.state.Watermark(), replica.Since())
 		default:
 			return "waiting for the worker, or for the floor of listed replicas"
 		}
@@ -177,19 +176,19 @@ func (c *Core) explainReplica(version *placement.Version, replica *placement.Rep
 // workers that hold a complete copy. Any scheduler answers.
 func (c *Core) GetChunkSources(id uint64) (*pb.GetChunkSourcesResponse, error) {
 	version := c.state.Version(id)
-	if version == nil || version.Phase == catalog.Expired {
+	if version.IsZero() || version.Phase() == catalog.Expired {
 		return nil, catalog.Errorf(catalog.NotFound, "version %d is neither pending, visible nor retained", id)
 	}
-	sources := &pb.GetChunkSourcesResponse{Url: version.URL}
-	if version.Dataset != nil {
+	sources := &pb.GetChunkSourcesResponse{Url: version.URL()}
+	if !version.Dataset().IsZero() {
 		sources.ReplicaFloor = uint32(version.Floor())
 	}
-	if version.Patch != nil {
-		sources.PatchUrl = version.Patch.URL
+	if version.Patch() != nil {
+		sources.PatchUrl = version.Patch().URL
 	}
-	for _, replica := range version.Replicas {
-		if replica.Worker.Liveness == placement.Alive && isCompleteCopy(&replica) {
-			sources.Peers = append(sources.Peers, replica.Worker.ToRouting())
+	for replica := range version.Replicas() {
+		if replica.Worker().Liveness() == placement.Alive && isCompleteCopy(replica) {
+			sources.Peers = append(sources.Peers, replica.Worker().ToRouting())
 		}
 	}
 	return sources, nil

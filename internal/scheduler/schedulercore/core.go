@@ -49,8 +49,8 @@ type Output interface {
 // Planner is the placement policy; see planner.Planner.
 type Planner interface {
 	ObserveCommit(result *placement.Result, now time.Duration)
-	ObserveReport(worker *placement.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration)
-	ObserveOverdue(worker *placement.Worker, isOverdue bool)
+	ObserveReport(worker placement.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration)
+	ObserveOverdue(worker placement.Worker, isOverdue bool)
 	ObserveReads(report *pb.GatewayReport, now time.Duration)
 	Plan(step *planner.Step)
 	IsIdle() bool
@@ -60,15 +60,15 @@ type Planner interface {
 // Explainer is the part of a Planner that only status queries use.
 type Explainer interface {
 	CountEndangered() (belowFloor, unavailable int64)
-	ListEndangered(limit int) []*placement.Version
-	GetRemainingBytes(version *placement.Version) int64
+	ListEndangered(limit int) []placement.Version
+	GetRemainingBytes(version placement.Version) int64
 	SumRemainingBytes() int64
-	ExplainWorker(worker *placement.Worker) string
+	ExplainWorker(worker placement.Worker) string
 	ExplainOrigin() string
-	GetDownloadRate(worker *placement.Worker) (rate float64, isMeasured bool)
-	ExplainChange(change *placement.Change) (readyCount int, reason string)
-	ExplainVersion(version *placement.Version) string
-	ExplainDownload(version *placement.Version, worker *placement.Worker) string
+	GetDownloadRate(worker placement.Worker) (rate float64, isMeasured bool)
+	ExplainChange(change placement.Change) (readyCount int, reason string)
+	ExplainVersion(version placement.Version) string
+	ExplainDownload(version placement.Version, worker placement.Worker) string
 }
 
 // Config configures a Core.

@@ -94,18 +94,18 @@ func (l *leader) isUrgentOperation(operation *pb.Operation) bool {
 }
 
 // isUrgentReport reports whether a download has failed, or has ended a wait.
-func (l *leader) isUrgentReport(worker *placement.Worker, report *pb.WorkerReport) bool {
+func (l *leader) isUrgentReport(worker placement.Worker, report *pb.WorkerReport) bool {
 	for _, failure := range report.GetFailures() {
-		if l.findDownload(worker, failure.GetVersion()) != nil {
+		if !l.findDownload(worker, failure.GetVersion()).IsZero() {
 			return true
 		}
 	}
 	for _, id := range report.GetComplete() {
 		replica := l.findDownload(worker, id)
-		if replica == nil {
+		if replica.IsZero() {
 			continue
 		}
-		isEmergency := replica.Reason == pb.Reason_REASON_UNAVAILABLE || replica.Reason == pb.Reason_REASON_LAST_COPY
+		isEmergency := replica.Reason() == pb.Reason_REASON_UNAVAILABLE || replica.Reason() == pb.Reason_REASON_LAST_COPY
 		if isEmergency || l.isAwaitingPublication(l.state.Version(id)) {
 			return true
 		}
@@ -114,24 +114,24 @@ func (l *leader) isUrgentReport(worker *placement.Worker, report *pb.WorkerRepor
 }
 
 // isAwaitingPublication is false until the last copy of the floor is complete: a cycle
-// for an earlier one could still be in flight then. version may be nil.
-func (l *leader) isAwaitingPublication(version *placement.Version) bool {
-	if version == nil || version.Phase != catalog.Pending {
+// for an earlier one could still be in flight then. version may be zero.
+func (l *leader) isAwaitingPublication(version placement.Version) bool {
+	if version.IsZero() || version.Phase() != catalog.Pending {
 		return false
 	}
-	return !version.Change.IsBulk() && l.hasCompleteFloor(version)
+	return !version.Change().IsBulk() && l.hasCompleteFloor(version)
 }
 
 // hasCompleteFloor also counts the copies whose confirmation is reported and not yet committed.
-func (l *leader) hasCompleteFloor(version *placement.Version) bool {
-	return version.CountOperators(func(replica *placement.Replica) bool {
-		if !replica.Worker.IsEligible() {
+func (l *leader) hasCompleteFloor(version placement.Version) bool {
+	return version.CountOperators(func(replica placement.Replica) bool {
+		if !replica.Worker().IsEligible() {
 			return false
 		}
-		if replica.State != placement.Assigned {
-			return replica.State == placement.Confirmed
+		if replica.State() != placement.Assigned {
+			return replica.State() == placement.Confirmed
 		}
-		tracker := l.workers.byName[replica.Worker.Name]
-		return slices.Contains(tracker.report.GetComplete(), version.ID) || slices.Contains(tracker.proposedReport.GetComplete(), version.ID)
+		tracker := l.workers.byName[replica.Worker().Name()]
+		return slices.Contains(tracker.report.GetComplete(), version.ID()) || slices.Contains(tracker.proposedReport.GetComplete(), version.ID())
 	}) >= version.Floor()
 }

@@ -32,7 +32,7 @@ func TestRepeatedPutEndsADecidedChangeThatLostItsCopiesAndItsObject(t *testing.T
 			for index, worker := range h.workers {
 				worker.findings.Reset()
 				switch state := placementtest.GetReplicaState(h.getVersion(), h.getRecord(index)); {
-				case state == placement.Assigned && h.getVersion().URL == uploadedURL:
+				case state == placement.Assigned && h.getVersion().URL() == uploadedURL:
 					worker.findings.Complete = []uint64{1}
 				case state == placement.Assigned:
 					worker.findings.Failures = []*pb.DownloadFailure{{Version: 1, Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: nodeprotocol.RefusalPrefix + "404"}}
@@ -54,11 +54,11 @@ func TestRepeatedPutEndsADecidedChangeThatLostItsCopiesAndItsObject(t *testing.T
 	runWorkers(5)
 	h.isArchiveStalled = false
 	runWorkers(300)
-	require.Equal(t, catalog.Pending, h.getVersion().Phase)
-	require.Equal(t, catalog.ObjectWrong, h.getVersion().Object)
+	require.Equal(t, catalog.Pending, h.getVersion().Phase())
+	require.Equal(t, catalog.ObjectWrong, h.getVersion().Object())
 
 	putChunk("second")
 	runWorkers(60)
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
 	assert.EqualValues(t, 1, stored.LastChange())
 }

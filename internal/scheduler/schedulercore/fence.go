@@ -79,13 +79,13 @@ func (l *leader) updateRoster(now time.Duration) {
 	}
 	var added, removed []string
 	for worker := range l.state.Workers() {
-		if _, isListed := slices.BinarySearch(l.getRoster(), worker.Name); !isListed && worker.Liveness != placement.Dead {
-			added = append(added, worker.Name)
+		if _, isListed := slices.BinarySearch(l.getRoster(), worker.Name()); !isListed && worker.Liveness() != placement.Dead {
+			added = append(added, worker.Name())
 		}
 	}
 	awaitsInventories := l.awaitsInventories(now)
 	for _, name := range l.getRoster() {
-		if worker := l.state.WorkerByName(name); worker == nil && !awaitsInventories || worker != nil && worker.Liveness == placement.Dead {
+		if worker := l.state.WorkerByName(name); worker.IsZero() && !awaitsInventories || !worker.IsZero() && worker.Liveness() == placement.Dead {
 			removed = append(removed, name)
 			delete(l.fence.reportsExpireAt, name)
 		}

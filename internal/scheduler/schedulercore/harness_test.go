@@ -224,7 +224,7 @@ func (h *harness) sendReports() {
 	}
 }
 
-func (h *harness) getRecord(index int) *placement.Worker {
+func (h *harness) getRecord(index int) placement.Worker {
 	return h.machine.State().WorkerByName(h.workers[index].name)
 }
 

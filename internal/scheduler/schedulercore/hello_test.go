@@ -170,11 +170,11 @@ func TestPendingChangeIsNotPublishedWhileNodesAwaitARestore(t *testing.T) {
 				refuseNodes(h)
 				h.runFor(2 * time.Second)
 			}
-			require.True(t, h.getVersion().Phase == catalog.Pending, "the change was published")
+			require.True(t, h.getVersion().Phase() == catalog.Pending, "the change was published")
 			require.Equal(t, "other", h.getStatus().GetAwaitedClusterId())
 
 			h.runFor(time.Minute)
-			assert.Equal(t, catalog.Visible, h.getVersion().Phase, "the refused nodes have stopped")
+			assert.Equal(t, catalog.Visible, h.getVersion().Phase(), "the refused nodes have stopped")
 		})
 	}
 }

@@ -23,12 +23,12 @@ type StoredChunk struct {
 	KeyField string
 }
 
-func describeStoredChunk(version *placement.Version) StoredChunk {
-	return StoredChunk{Version: version.ID, Spec: version.ToSpec(), KeyField: version.GetKeyField()}
+func describeStoredChunk(version placement.Version) StoredChunk {
+	return StoredChunk{Version: version.ID(), Spec: version.ToSpec(), KeyField: version.GetKeyField()}
 }
 
 // DescribeVersions returns the object and the range of each version.
-func DescribeVersions(versions []*catalog.Version) (specs []*pb.ChunkSpec) {
+func DescribeVersions(versions []catalog.Version) (specs []*pb.ChunkSpec) {
 	for _, version := range versions {
 		specs = append(specs, version.ToSpec())
 	}
@@ -88,6 +88,6 @@ type AuditResult struct {
 }
 
 // isCompleteCopy accepts nil.
-func isCompleteCopy(replica *placement.Replica) bool {
-	return replica != nil && (replica.State == placement.Confirmed || replica.State == placement.Listed || replica.State == placement.Retired)
+func isCompleteCopy(replica placement.Replica) bool {
+	return !replica.IsZero() && (replica.State() == placement.Confirmed || replica.State() == placement.Listed || replica.State() == placement.Retired)
 }

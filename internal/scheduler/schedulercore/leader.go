@@ -70,7 +70,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l := &leader{
 		core: core, state: current, settings: current.Settings(), term: term, startedAt: now,
 		planner: core.config.NewPlanner(current, now), collector: planner.NewCollector(current),
-		objects:           objectTable{tasks: map[*placement.Version]*objectTask{}},
+		objects:           objectTable{tasks: map[placement.Version]*objectTask{}},
 		intervalStartedAt: now, intervalNumber: current.Number(),
 		lastTickAt: now, nextBarrierAt: now, extraBarrierAt: timeline.Never, extraCycleAt: timeline.Never,
 	}
@@ -190,7 +190,7 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		l.observeObject(version)
 	}
 	for _, change := range commit.Changes {
-		for _, version := range change.Adds {
+		for _, version := range change.Adds() {
 			l.observeObject(version)
 		}
 	}

@@ -42,7 +42,7 @@ type workerTable struct {
 }
 
 type workerTracker struct {
-	worker *placement.Worker
+	worker placement.Worker
 	// liveness is the leader's verdict, which a cycle then commits.
 	liveness pb.Liveness
 	element  *list.Element
@@ -82,21 +82,21 @@ type workerTracker struct {
 
 func (t *workerTable) initialize(core *Core, now time.Duration) {
 	t.byName, t.massFailureAt = map[string]*workerTracker{}, timeline.Never
-	getHeardAt := func(worker *placement.Worker) time.Duration {
-		if worker.Liveness == placement.Suspect {
-			return now - worker.SuspectDuration - core.state.Settings().SilenceTimeout()
+	getHeardAt := func(worker placement.Worker) time.Duration {
+		if worker.Liveness() == placement.Suspect {
+			return now - worker.SuspectDuration() - core.state.Settings().SilenceTimeout()
 		}
-		return resumeTimer(core.timers.GetWorkerSilenceMilliseconds()[worker.ID], now)
+		return resumeTimer(core.timers.GetWorkerSilenceMilliseconds()[worker.ID()], now)
 	}
-	for _, worker := range slices.SortedStableFunc(core.state.Workers(), func(a, b *placement.Worker) int { return cmp.Compare(getHeardAt(a), getHeardAt(b)) }) {
+	for _, worker := range slices.SortedStableFunc(core.state.Workers(), func(a, b placement.Worker) int { return cmp.Compare(getHeardAt(a), getHeardAt(b)) }) {
 		t.addTracker(worker, getHeardAt(worker)).reportedAt = now
 	}
 }
 
-func (t *workerTable) addTracker(worker *placement.Worker, heardAt time.Duration) *workerTracker {
-	tracker := &workerTracker{worker: worker, session: worker.Session, liveness: worker.Liveness, heardAt: heardAt}
+func (t *workerTable) addTracker(worker placement.Worker, heardAt time.Duration) *workerTracker {
+	tracker := &workerTracker{worker: worker, session: worker.Session(), liveness: worker.Liveness(), heardAt: heardAt}
 	tracker.element = t.byLiveness[tracker.liveness].PushBack(tracker)
-	t.byName[worker.Name] = tracker
+	t.byName[worker.Name()] = tracker
 	return tracker
 }
 
@@ -142,33 +142,33 @@ func (t *workerTable) findExpired(liveness pb.Liveness, limit time.Duration) *wo
 }
 
 // observeWorkerStatus follows a registration, a removal or an operator's verdict.
-func (l *leader) observeWorkerStatus(worker *placement.Worker, now time.Duration) {
+func (l *leader) observeWorkerStatus(worker placement.Worker, now time.Duration) {
 	t := &l.workers
-	tracker := t.byName[worker.Name]
+	tracker := t.byName[worker.Name()]
 	switch {
-	case l.state.Worker(worker.ID) == nil:
+	case l.state.Worker(worker.ID()).IsZero():
 		t.byLiveness[tracker.liveness].Remove(tracker.element)
 		tracker.leaveQueue()
-		if t.byName[worker.Name] == tracker {
-			delete(t.byName, worker.Name)
+		if t.byName[worker.Name()] == tracker {
+			delete(t.byName, worker.Name())
 		}
 		return
 	case tracker == nil:
 		tracker = t.addTracker(worker, now)
-	case tracker.session != worker.Session:
-		tracker.formerSession, tracker.session = tracker.session, worker.Session
+	case tracker.session != worker.Session():
+		tracker.formerSession, tracker.session = tracker.session, worker.Session()
 		// A restart is no evidence that gateways can reach the worker.
 		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{gatewayFailures: tracker.reachability.gatewayFailures}
-	case worker.Liveness != placement.Dead || tracker.liveness == placement.Dead:
-	case tracker.liveness == placement.Suspect || l.state.IsRevoked(worker.Name):
+	case worker.Liveness() != placement.Dead || tracker.liveness == placement.Dead:
+	case tracker.liveness == placement.Suspect || l.state.IsRevoked(worker.Name()):
 		t.setVerdict(tracker, placement.Dead)
 	}
 	t.markChanged(tracker)
 	l.observeQuarantine(worker)
-	if worker.Liveness != placement.Dead {
+	if worker.Liveness() != placement.Dead {
 		tracker.minEvidenceNumber = min(tracker.minEvidenceNumber, l.state.Number())
 	}
-	if worker.Incarnation == l.state.Number() {
+	if worker.Incarnation() == l.state.Number() {
 		l.probeWorker(tracker, now)
 	}
 }
@@ -209,7 +209,7 @@ func (l *leader) detectMassFailure() {
 	}
 	// A worker is expected to stop once it is drained.
 	failed := slices.DeleteFunc(slices.Collect(t.iterateTrackers(placement.Suspect)), func(tracker *workerTracker) bool {
-		return tracker.worker.Draining && countRemainingReplicas(tracker.worker) == 0
+		return tracker.worker.IsDraining() && countRemainingReplicas(tracker.worker) == 0
 	})
 	toleratedCount := (len(failed) + t.byLiveness[placement.Alive].Len()) / 3
 	switch {

@@ -1,6 +1,7 @@
 package schedulercore_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,10 +25,10 @@ func TestSilentWorkerBecomesSuspectThenDeadThenIsRemoved(t *testing.T) {
 		expected pb.Liveness
 	}{{5 * time.Second, placement.Alive}, {3 * time.Second, placement.Suspect}, {110 * time.Second, placement.Suspect}, {4 * time.Second, placement.Dead}} {
 		h.runFor(stage.after)
-		assert.Equal(t, stage.expected, h.getRecord(0).Liveness, "at %s", h.now)
+		assert.Equal(t, stage.expected, h.getRecord(0).Liveness(), "at %s", h.now)
 	}
 	h.runFor(time.Hour)
-	assert.Nil(t, h.getRecord(0))
+	assert.Zero(t, h.getRecord(0))
 	assert.True(t, h.workers[0].isUnregistered)
 }
 
@@ -59,9 +60,9 @@ func TestOverloadPostponesVerdictsByOneRepairDelay(t *testing.T) {
 		}
 	}
 	runOverloaded(2 * time.Minute)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 	runOverloaded(20 * time.Second)
-	assert.Equal(t, placement.Dead, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Dead, h.getRecord(0).Liveness())
 }
 
 func TestPausedLeaderBlamesNoWorker(t *testing.T) {
@@ -93,8 +94,8 @@ func TestUnreachableWorkerIsToldSoAndNeverConnected(t *testing.T) {
 	h := newHarness(t, 4)
 	h.workers[0] = &scriptedWorker{name: "worker-0", session: 2, isUnreachable: true}
 	h.runFor(15 * time.Second)
-	assert.Contains(t, h.getRecord(0).ProbeError, "connection refused")
-	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness)
+	assert.Contains(t, h.getRecord(0).ProbeError(), "connection refused")
+	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
 	h.workers[0].isUnreachable = false
 	h.runFor(8 * time.Second)
 	assert.True(t, h.getRecord(0).IsEligible())
@@ -108,7 +109,7 @@ func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {
 			for i, name := range []string{"a", "b", "c"} {
 				batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name})
 				if i < gatewayCount {
-					batch.Gateways[i].UnreachableWorkers = []uint32{h.getRecord(0).ID}
+					batch.Gateways[i].UnreachableWorkers = []uint32{h.getRecord(0).ID()}
 				}
 			}
 			h.core.ReceiveBatch(batch, h.now)
@@ -116,11 +117,11 @@ func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {
 		}
 	}
 	reportFailures(1)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 	reportFailures(2)
-	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
 	reportFailures(0)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 }
 
 func TestFailoverDoesNotRestartRepairDelay(t *testing.T) {
@@ -129,14 +130,14 @@ func TestFailoverDoesNotRestartRepairDelay(t *testing.T) {
 	h.runFor(100 * time.Second)
 	h.core.BecomeLeader(1, h.now)
 	h.runFor(23 * time.Second)
-	assert.Equal(t, placement.Dead, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Dead, h.getRecord(0).Liveness())
 	assert.EqualValues(t, 3, h.getStatus().GetAliveWorkers())
 }
 
 // reportUnreachable reports the worker as unreachable from the only gateway, for a duration.
 func (h *harness) reportUnreachable(index int, applied uint64, duration time.Duration) {
 	for range duration / time.Second {
-		report := &pb.GatewayReport{Name: "gateway", Applied: applied, UnreachableWorkers: []uint32{h.getRecord(index).ID}}
+		report := &pb.GatewayReport{Name: "gateway", Applied: applied, UnreachableWorkers: []uint32{h.getRecord(index).ID()}}
 		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{report}}, h.now)
 		h.runFor(time.Second)
 	}
@@ -145,7 +146,7 @@ func (h *harness) reportUnreachable(index int, applied uint64, duration time.Dur
 func TestFailureReportOfAGatewayInAnotherEpochIsIgnored(t *testing.T) {
 	h := newHarness(t, 4)
 	h.reportUnreachable(0, 1<<40, 20*time.Second)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 }
 
 func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
@@ -156,14 +157,14 @@ func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
 	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 	h.apply(placement.NewEffectCommand(catalog.NewCancelEffect(1, "admin")))
 	h.reportUnreachable(0, 0, 130*time.Second)
-	require.Equal(t, placement.Dead, h.getRecord(0).Liveness)
+	require.Equal(t, placement.Dead, h.getRecord(0).Liveness())
 
 	number := h.machine.State().Number()
 	h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
 	h.reportUnreachable(0, 0, 10*time.Second)
 	assert.Equal(t, number, h.machine.State().Number())
 	h.runFor(10 * time.Second)
-	assert.Len(t, h.getRecord(0).Versions, 1, "the copy is recorded once the worker is reachable")
+	assert.Len(t, slices.Collect(h.getRecord(0).Versions()), 1, "the copy is recorded once the worker is reachable")
 }
 
 func TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded(t *testing.T) {
@@ -176,9 +177,9 @@ func TestCopyOfAnotherObjectUnderAKnownIDIsNeverRecorded(t *testing.T) {
 		h.workers[i] = &scriptedWorker{name: h.workers[i].name, session: 2, unknown: unknown}
 	}
 	h.runFor(10 * time.Second)
-	assert.Empty(t, h.getRecord(0).Versions)
-	assert.False(t, h.getRecord(0).Reconciled)
-	assert.Len(t, h.getRecord(1).Versions, 1)
+	assert.Empty(t, slices.Collect(h.getRecord(0).Versions()))
+	assert.False(t, h.getRecord(0).IsReconciled())
+	assert.Len(t, slices.Collect(h.getRecord(1).Versions()), 1)
 }
 
 func TestStoppingDrainedWorkersIsNoMassFailure(t *testing.T) {
@@ -190,5 +191,5 @@ func TestStoppingDrainedWorkersIsNoMassFailure(t *testing.T) {
 		worker.isSilent = true
 	}
 	h.runFor(125 * time.Second)
-	assert.Equal(t, placement.Dead, h.getRecord(4).Liveness, "the worker that failed is replaced after repair_delay")
+	assert.Equal(t, placement.Dead, h.getRecord(4).Liveness(), "the worker that failed is replaced after repair_delay")
 }

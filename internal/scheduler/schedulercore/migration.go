@@ -13,17 +13,17 @@ func (l *leader) describeMigration() *pb.MigrationStatus {
 		if !l.state.IsAdoptionOnly(change) {
 			continue
 		}
-		for _, version := range change.Adds {
-			lastImported = version.ID
+		for _, version := range change.Adds() {
+			lastImported = version.ID()
 			countAdoptions(status, version)
 		}
 	}
 	for worker := range l.state.Workers() {
-		if !worker.Spec.GetAdopts() || !worker.IsMember() {
+		if !worker.Spec().GetAdopts() || !worker.IsMember() {
 			continue
 		}
 		status.AdoptingWorkers++
-		if !worker.IsEligible() || l.workers.byName[worker.Name].offeredBelow <= lastImported {
+		if !worker.IsEligible() || l.workers.byName[worker.Name()].offeredBelow <= lastImported {
 			status.SearchingWorkers++
 		}
 	}
@@ -31,21 +31,21 @@ func (l *leader) describeMigration() *pb.MigrationStatus {
 	return status
 }
 
-func countAdoptions(status *pb.MigrationStatus, version *placement.Version) {
-	for _, replica := range version.Replicas {
-		if replica.State == placement.Assigned {
+func countAdoptions(status *pb.MigrationStatus, version placement.Version) {
+	for replica := range version.Replicas() {
+		if replica.State() == placement.Assigned {
 			status.AssignedCopies++
 		}
 	}
-	confirmedCount := version.CountOperators(func(replica *placement.Replica) bool {
-		return replica.State == placement.Confirmed && replica.Worker.IsEligible()
+	confirmedCount := version.CountOperators(func(replica placement.Replica) bool {
+		return replica.State() == placement.Confirmed && replica.Worker().IsEligible()
 	})
 	if confirmedCount >= version.Floor() {
 		return
 	}
-	heldCount := version.CountOperators(func(replica *placement.Replica) bool {
-		isOffered := (replica.State == placement.Retired || replica.State == placement.Assigned) && !replica.Worker.Draining
-		return (replica.State == placement.Confirmed || isOffered) && replica.Worker.IsEligible()
+	heldCount := version.CountOperators(func(replica placement.Replica) bool {
+		isOffered := (replica.State() == placement.Retired || replica.State() == placement.Assigned) && !replica.Worker().IsDraining()
+		return (replica.State() == placement.Confirmed || isOffered) && replica.Worker().IsEligible()
 	})
 	if heldCount > confirmedCount {
 		status.AdoptingChunks++

@@ -56,22 +56,22 @@ func TestOneMisreportingWorkerCannotPostponeAChangeOrARepair(t *testing.T) {
 				h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 				downloadSeconds, second := make([]int, len(h.workers)), 0
 				// Once the chunk is visible, a holder crashes. The repair has ended when the floor holds for a minute.
-				var crashed *placement.Worker
+				var crashed placement.Worker
 				floorSeconds := 0
 				for ; second < 3600 && floorSeconds < 60; second++ {
-					for index := 1; index < len(h.workers) && crashed == nil && h.getVersion().Phase == catalog.Visible; index++ {
-						if replica := h.getVersion().FindReplica(h.getRecord(index)); replica != nil && replica.State == placement.Listed {
-							crashed, h.workers[index].isSilent = replica.Worker, true
+					for index := 1; index < len(h.workers) && crashed.IsZero() && h.getVersion().Phase() == catalog.Visible; index++ {
+						if replica := h.getVersion().FindReplica(h.getRecord(index)); !replica.IsZero() && replica.State() == placement.Listed {
+							crashed, h.workers[index].isSilent = replica.Worker(), true
 						}
 					}
 					floorSeconds++
-					if crashed == nil || h.getVersion().CountEligible(placement.Listed) < 3 {
+					if crashed.IsZero() || h.getVersion().CountEligible(placement.Listed) < 3 {
 						floorSeconds = 0
 					}
 					for index, worker := range h.workers {
 						current := placement.Gone
-						if replica := h.getVersion().FindReplica(h.getRecord(index)); replica != nil {
-							current = replica.State
+						if replica := h.getVersion().FindReplica(h.getRecord(index)); !replica.IsZero() {
+							current = replica.State()
 						}
 						worker.findings.Reset()
 						downloadSeconds[index]++
@@ -91,7 +91,7 @@ func TestOneMisreportingWorkerCannotPostponeAChangeOrARepair(t *testing.T) {
 					h.runFor(time.Second)
 				}
 				t.Logf("%d s", second)
-				require.True(t, h.getVersion().Phase == catalog.Visible, "pending after an hour")
+				require.True(t, h.getVersion().Phase() == catalog.Visible, "pending after an hour")
 				require.Equal(t, 60, floorSeconds, "below its floor after an hour")
 			})
 		}

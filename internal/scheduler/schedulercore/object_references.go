@@ -18,7 +18,7 @@ const (
 	sampleIntervals = 4
 )
 
-func (l *leader) findReferences(version *placement.Version) (references []*pb.ChunkSpec) {
+func (l *leader) findReferences(version placement.Version) (references []*pb.ChunkSpec) {
 	routing := l.core.machine.routing
 	addFirstChunk := func(dataset string, from, to int64) {
 		for chunk := range routing.Chunks(dataset, from, to) {
@@ -26,8 +26,8 @@ func (l *leader) findReferences(version *placement.Version) (references []*pb.Ch
 			break
 		}
 	}
-	name := version.Dataset.Name
-	addFirstChunk(name, version.Start, version.End)
+	name := version.Dataset().Name()
+	addFirstChunk(name, version.Start(), version.End())
 	if dataset := routing.Dataset(name); dataset != nil {
 		start, end, _ := dataset.Bounds()
 		for index := range int64(sampleIntervals) {
@@ -42,21 +42,21 @@ func (l *leader) findReferences(version *placement.Version) (references []*pb.Ch
 	return references
 }
 
-func findSiblings(version *placement.Version) (siblings []*pb.ChunkSpec) {
-	if version.Phase != catalog.Pending {
+func findSiblings(version placement.Version) (siblings []*pb.ChunkSpec) {
+	if version.Phase() != catalog.Pending {
 		return nil
 	}
-	additions := version.Change.Adds
+	additions := version.Change().Adds()
 	for index := range sampleIntervals + 1 {
 		siblings = appendReference(siblings, version, additions[(len(additions)-1)*index/sampleIntervals])
 	}
 	return siblings
 }
 
-func appendReference(references []*pb.ChunkSpec, version, candidate *placement.Version) []*pb.ChunkSpec {
-	if len(references) == maxReferences || candidate == nil || candidate.URL == version.URL ||
-		nodeprotocol.GetOriginHost(candidate.URL) != nodeprotocol.GetOriginHost(version.URL) ||
-		slices.ContainsFunc(references, func(known *pb.ChunkSpec) bool { return known.GetUrl() == candidate.URL }) {
+func appendReference(references []*pb.ChunkSpec, version, candidate placement.Version) []*pb.ChunkSpec {
+	if len(references) == maxReferences || candidate.IsZero() || candidate.URL() == version.URL() ||
+		nodeprotocol.GetOriginHost(candidate.URL()) != nodeprotocol.GetOriginHost(version.URL()) ||
+		slices.ContainsFunc(references, func(known *pb.ChunkSpec) bool { return known.GetUrl() == candidate.URL() }) {
 		return references
 	}
 	return append(references, candidate.ToSpec())

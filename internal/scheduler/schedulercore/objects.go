@@ -60,7 +60,7 @@ type runningChecks struct {
 }
 
 type objectTable struct {
-	tasks  map[*placement.Version]*objectTask
+	tasks  map[placement.Version]*objectTask
 	queues [checkNothing][]*objectTask
 	// dirty holds the tasks to review in the next cycle.
 	dirty []*objectTask
@@ -69,7 +69,7 @@ type objectTable struct {
 }
 
 type objectTask struct {
-	version  *placement.Version
+	version  placement.Version
 	isDirty  bool
 	isQueued [checkNothing]bool
 	// isReportedWrong means that a worker has found a visible version's object missing or
@@ -88,7 +88,7 @@ type objectTask struct {
 	refusalDeadline, inconclusiveDeadline time.Duration
 }
 
-func (t *objectTable) getTask(version *placement.Version) *objectTask {
+func (t *objectTable) getTask(version placement.Version) *objectTask {
 	task := t.tasks[version]
 	if task == nil {
 		task = &objectTask{version: version}
@@ -118,46 +118,46 @@ func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
 }
 
 // observeObject follows every change of a version.
-func (l *leader) observeObject(version *placement.Version) {
-	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object != catalog.ObjectVerified || version.NeedsRoot() || version.AwaitsSchemaCheck()) {
+func (l *leader) observeObject(version placement.Version) {
+	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object() != catalog.ObjectVerified || version.NeedsRoot() || version.AwaitsSchemaCheck()) {
 		l.objects.markDirty(l.objects.getTask(version))
 	}
 }
 
 // receiveDownloadFailures checks an object that workers cannot get, which would otherwise
 // keep its change pending, or its repair failing without a warning.
-func (l *leader) receiveDownloadFailures(worker *placement.Worker, failures []*pb.DownloadFailure) {
+func (l *leader) receiveDownloadFailures(worker placement.Worker, failures []*pb.DownloadFailure) {
 	for _, failure := range failures {
-		if l.findDownload(worker, failure.GetVersion()) == nil {
+		if l.findDownload(worker, failure.GetVersion()).IsZero() {
 			continue
 		}
 		version := l.state.Version(failure.GetVersion())
 		switch {
-		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT && version.Phase == catalog.Visible:
+		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT && version.Phase() == catalog.Visible:
 			l.objects.recordSuspicion(version)
 		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT, failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS:
-			l.objects.recordRefusal(version, worker.Operator)
+			l.objects.recordRefusal(version, worker.Operator())
 		}
 	}
 }
 
 // receiveSuspectObjects heeds only a worker that is downloading the version, or has just done so.
-func (l *leader) receiveSuspectObjects(worker *placement.Worker, versionIDs []uint64) {
+func (l *leader) receiveSuspectObjects(worker placement.Worker, versionIDs []uint64) {
 	for _, id := range versionIDs {
 		replica := l.findReplica(worker, id)
-		if replica != nil && (replica.State == placement.Assigned || l.state.GetCommitAge(replica.Since) < l.settings.SilenceTimeout()) {
+		if !replica.IsZero() && (replica.State() == placement.Assigned || l.state.GetCommitAge(replica.Since()) < l.settings.SilenceTimeout()) {
 			l.objects.recordSuspicion(l.state.Version(id))
 		}
 	}
 }
 
-func (t *objectTable) recordSuspicion(version *placement.Version) {
+func (t *objectTable) recordSuspicion(version placement.Version) {
 	task := t.getTask(version)
 	task.isReportedWrong = true
 	t.markDirty(task)
 }
 
-func (t *objectTable) recordRefusal(version *placement.Version, operator string) {
+func (t *objectTable) recordRefusal(version placement.Version, operator string) {
 	task := t.getTask(version)
 	if !slices.Contains(task.refusedOperators, operator) {
 		task.refusedOperators = append(task.refusedOperators, operator)
@@ -166,25 +166,25 @@ func (t *objectTable) recordRefusal(version *placement.Version, operator string)
 }
 
 func (t *objectTask) isWidelyRefused() bool {
-	operatorCount := t.version.CountOperators(func(*placement.Replica) bool { return true })
+	operatorCount := t.version.CountOperators(func(placement.Replica) bool { return true })
 	return len(t.refusedOperators) >= min(max(operatorCount, 1), minRefusedOperators) && t.version.CountEligible(placement.Confirmed) == 0
 }
 
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := version.NeedsRoot()
-	needsContents := version.Phase == catalog.Pending && (!version.HasRoot() || l.state.NeedsObjectHash(version))
+	needsContents := version.Phase() == catalog.Pending && (!version.HasRoot() || l.state.NeedsObjectHash(version))
 	switch {
-	case needsContents && version.Change.IsBulk():
+	case needsContents && version.Change().IsBulk():
 		return checkBulkContents
 	case needsContents:
 		return checkPendingContents
-	case version.Phase == catalog.Pending && (needsRoot || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || task.isWidelyRefused()):
+	case version.Phase() == catalog.Pending && (needsRoot || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || task.isWidelyRefused()):
 		return checkSize
-	case version.Phase == catalog.Visible && (needsRoot || task.isReportedWrong || version.Object == catalog.ObjectWrong),
-		version.Phase == catalog.Visible && task.isAwaited && version.Object != catalog.ObjectVerified:
+	case version.Phase() == catalog.Visible && (needsRoot || task.isReportedWrong || version.Object() == catalog.ObjectWrong),
+		version.Phase() == catalog.Visible && task.isAwaited && version.Object() != catalog.ObjectVerified:
 		return checkVisibleContents
-	case version.Phase == catalog.Visible && version.Object != catalog.ObjectVerified:
+	case version.Phase() == catalog.Visible && version.Object() != catalog.ObjectVerified:
 		return checkUnsuspectedContents
 	}
 	return checkNothing
@@ -205,7 +205,7 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 			}
 			t.markDirty(task)
 		case task.report == nil && kind == checkNothing:
-			if task.version.Phase != catalog.Pending {
+			if task.version.Phase() != catalog.Pending {
 				delete(t.tasks, task.version)
 			}
 		case task.report != nil || step.Now < task.retryAt:
@@ -218,44 +218,44 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 }
 
 // addObjectResult reports whether the report is still needed, because the step may be fenced.
-func (l *leader) addObjectResult(step *planner.Step, version *placement.Version, report *pb.ObjectReport) bool {
+func (l *leader) addObjectResult(step *planner.Step, version placement.Version, report *pb.ObjectReport) bool {
 	result := report.GetState()
 	if schema := report.GetAcceptedSchema(); schema != nil && version.CanAcceptSchema(schema) {
-		step.Add(&pb.Operation{Kind: placement.OpAcceptSchema, Version: version.ID, Schema: schema})
+		step.Add(&pb.Operation{Kind: placement.OpAcceptSchema, Version: version.ID(), Schema: schema})
 		return true
 	}
 	hasFalseRoot := result == catalog.ObjectVerified && version.HasOtherRoot(report.GetRoot())
 	if hasFalseRoot {
-		step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: report.GetRoot(), Format: version.Format})
+		step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID(), Root: report.GetRoot(), Format: version.Format()})
 	}
 	needsRoot := version.NeedsRoot() && (result == catalog.ObjectVerified || result == catalog.ObjectPresent && version.HasRoot())
 	if needsRoot && !l.addRoot(step, version, report) {
 		return true
 	}
 	switch {
-	case !version.IsLive() || result == version.Object || result == catalog.ObjectUnchecked:
+	case !version.IsLive() || result == version.Object() || result == catalog.ObjectUnchecked:
 	case result == catalog.ObjectPresent && (!version.AwaitsObjectCheck() || l.state.NeedsObjectHash(version)):
 		// Another scheduler has already checked the contents, or the size is not enough.
-	case result == catalog.ObjectWrong && version.Phase == catalog.Pending && !version.Change.IsDecided():
-		message := fmt.Sprintf("chunk %d:%d: %s", version.Start, version.End, report.GetError())
-		step.Add(&pb.Operation{Kind: placement.OpFailChange, Change: version.Change.ID, Message: message})
+	case result == catalog.ObjectWrong && version.Phase() == catalog.Pending && !version.Change().IsDecided():
+		message := fmt.Sprintf("chunk %d:%d: %s", version.Start(), version.End(), report.GetError())
+		step.Add(&pb.Operation{Kind: placement.OpFailChange, Change: version.Change().ID(), Message: message})
 	default:
-		step.Add(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID, ObjectState: result})
+		step.Add(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: result})
 		return true
 	}
 	return version.IsLive() && (needsRoot || hasFalseRoot)
 }
 
 // addRoot sets the root and the format of version. It returns false if the call has to be repeated in a later cycle.
-func (l *leader) addRoot(step *planner.Step, version *placement.Version, report *pb.ObjectReport) bool {
-	if report.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && version.FindUndetectedFirstVersion() != nil {
+func (l *leader) addRoot(step *planner.Step, version placement.Version, report *pb.ObjectReport) bool {
+	if report.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE && !version.FindUndetectedFirstVersion().IsZero() {
 		return false
 	}
 	root := report.GetRoot()
 	if report.GetState() == catalog.ObjectPresent {
 		root = slices.Clone(version.RootBytes())
 	}
-	step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID, Root: root, Format: report.GetFormat()})
+	step.Add(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID(), Root: root, Format: report.GetFormat()})
 	return true
 }
 
@@ -264,21 +264,21 @@ func (l *leader) startObjectChecks() {
 	for kind := range checkNothing {
 		for len(t.queues[kind]) > 0 && running.counts[kind] < maxRunningChecks[kind] {
 			task := t.popTask(kind)
-			_, isRunning := running.byVersion[task.version.ID]
+			_, isRunning := running.byVersion[task.version.ID()]
 			if isRunning || task.isDirty || l.getNeededCheck(task) != kind {
 				t.markDirty(task)
 				continue
 			}
-			running.byVersion[task.version.ID] = kind
+			running.byVersion[task.version.ID()] = kind
 			running.counts[kind]++
 			check := ObjectCheck{
 				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, DetectsFormat: task.version.NeedsRoot(),
-				IsBackground: task.version.Phase == catalog.Visible,
+				IsBackground: task.version.Phase() == catalog.Visible,
 				NeedsRows:    task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			}
 			if version := task.version; version.AwaitsSchemaCheck() {
-				check.ComparesSchema, check.SchemaReferences = true, DescribeVersions(version.Dataset.ListSchemaReferences(version.Start, version.End))
+				check.ComparesSchema, check.SchemaReferences = true, DescribeVersions(version.Dataset().ListSchemaReferences(version.Start(), version.End()))
 			}
 			l.core.output.CheckObject(check)
 		}
@@ -286,7 +286,7 @@ func (l *leader) startObjectChecks() {
 }
 
 // PrioritizeObjectCheck moves the check of a visible version ahead of those that no caller awaits.
-func (c *Core) PrioritizeObjectCheck(version *placement.Version) {
+func (c *Core) PrioritizeObjectCheck(version placement.Version) {
 	if l := c.leader; l != nil {
 		if task := l.objects.getTask(version); !task.isAwaited {
 			task.isAwaited = true
@@ -321,13 +321,13 @@ func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
 
 func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration) {
 	version := l.state.Version(report.GetVersion())
-	if version == nil || !version.IsLive() {
+	if version.IsZero() || !version.IsLive() {
 		return
 	}
 	task := l.objects.getTask(version)
 	task.report, task.lastError, task.isReportedWrong, task.isAwaited = report, report.GetError(), false, false
 	l.objects.markDirty(task)
-	isWrong, isPending := report.GetState() == catalog.ObjectWrong, version.Phase == catalog.Pending
+	isWrong, isPending := report.GetState() == catalog.ObjectWrong, version.Phase() == catalog.Pending
 	if isWrong || report.GetState() == catalog.ObjectUnchecked {
 		limit := maxRecheckDelays * l.settings.RepairDelay
 		if isPending {
@@ -366,7 +366,7 @@ func computeBackoff(initial, limit time.Duration, failureCount int) time.Duratio
 }
 
 // explainObject returns why the last check of the version's object failed, or "".
-func (l *leader) explainObject(version *placement.Version) string {
+func (l *leader) explainObject(version placement.Version) string {
 	task := l.objects.tasks[version]
 	if task == nil || task.lastError == "" {
 		return ""
@@ -375,8 +375,8 @@ func (l *leader) explainObject(version *placement.Version) string {
 }
 
 // explainObjects returns the first such failure among a change's additions, or "".
-func (l *leader) explainObjects(change *placement.Change) string {
-	for _, version := range change.Adds {
+func (l *leader) explainObjects(change placement.Change) string {
+	for _, version := range change.Adds() {
 		if reason := l.explainObject(version); reason != "" {
 			return reason
 		}
@@ -388,15 +388,15 @@ func (l *leader) explainObjects(change *placement.Change) string {
 // An ambiguous refusal fails no change, so an operator has to act on it.
 func (l *leader) explainUnreadableObject() string {
 	const minFailureCount = 3
-	var oldest *placement.Version
+	var oldest placement.Version
 	for version, task := range l.objects.tasks {
-		isFailing := version.Phase == catalog.Pending && task.lastError != "" && task.failureCount >= minFailureCount
-		if isFailing && (oldest == nil || version.ID < oldest.ID) && l.getNeededCheck(task) != checkNothing {
+		isFailing := version.Phase() == catalog.Pending && task.lastError != "" && task.failureCount >= minFailureCount
+		if isFailing && (oldest.IsZero() || version.ID() < oldest.ID()) && l.getNeededCheck(task) != checkNothing {
 			oldest = version
 		}
 	}
-	if oldest == nil {
+	if oldest.IsZero() {
 		return ""
 	}
-	return fmt.Sprintf("change %d stays pending until its object is readable, or it is cancelled: %s", oldest.Change.ID, l.objects.tasks[oldest].lastError)
+	return fmt.Sprintf("change %d stays pending until its object is readable, or it is cancelled: %s", oldest.Change().ID(), l.objects.tasks[oldest].lastError)
 }

@@ -23,9 +23,9 @@ func TestPatchedObjectIsHashedBeforeVisibility(t *testing.T) {
 	// A scheduler of an earlier release checks only the size.
 	h.answerCheck(catalog.ObjectPresent, "")
 	h.runFor(2 * time.Second)
-	require.Equal(t, catalog.Pending, h.getVersion().Phase)
+	require.Equal(t, catalog.Pending, h.getVersion().Phase())
 	assert.True(t, h.answerCheck(catalog.ObjectVerified, "").ReadsContents)
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
 }
 
 func TestWrongHashFailsAPatchedChangeAtOnce(t *testing.T) {
@@ -50,9 +50,9 @@ func TestAdoptedObjectIsSizedBeforeVisibilityAndHashedAfter(t *testing.T) {
 		h.runFor(5 * time.Second)
 		h.completeChunk()
 		h.runFor(time.Second)
-		require.Equal(t, catalog.Pending, h.getVersion().Phase, "isOffered=%t", isOffered)
+		require.Equal(t, catalog.Pending, h.getVersion().Phase(), "isOffered=%t", isOffered)
 		assert.False(t, h.answerCheck(catalog.ObjectPresent, "").ReadsContents)
-		require.Equal(t, catalog.Visible, h.getVersion().Phase)
+		require.Equal(t, catalog.Visible, h.getVersion().Phase())
 
 		h.restartFromCheckpoint()
 		h.runFor(time.Second)
@@ -94,7 +94,7 @@ func TestCheckOfAPatchedObjectSuppliesItsRoot(t *testing.T) {
 	h.answerCheck(catalog.ObjectVerified, "")
 	h.runFor(3 * time.Second)
 	h.completeChunk()
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
 	assert.Empty(t, h.checks)
 }
 
@@ -128,7 +128,7 @@ func assertObjectCheckAfterUpgrade(t *testing.T, holderAdopts bool) {
 		holder.session, holder.incarnation, holder.findings.Spec = 2, 0, &pb.WorkerSpec{Adopts: true}
 	}
 	h.runFor(5 * time.Second)
-	require.Equal(t, catalog.Visible, h.getVersion().Phase)
+	require.Equal(t, catalog.Visible, h.getVersion().Phase())
 	require.Empty(t, h.checks)
 	h.requireBackgroundHashes()
 	h.runFor(10 * time.Second)
@@ -162,7 +162,7 @@ func TestFinishedCheckIsNotRepeatedBeforeItsReportArrives(t *testing.T) {
 	h.core.ObjectChecked(&pb.ObjectReport{Version: 1, State: catalog.ObjectVerified, Root: trueRoot, Format: jsonLines}, h.now)
 	h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 99, Sequence: 1}}, h.now)
 	h.runFor(time.Second)
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
 	assert.Len(t, h.checks, slotCount)
 }
 
@@ -196,7 +196,7 @@ func TestAwaitedObjectDoesNotQueueBehindTheChecksOfAnUpgrade(t *testing.T) {
 	assert.True(t, h.answerCheck(catalog.ObjectVerified, "").IsAwaited)
 	h.core.PrioritizeObjectCheck(version)
 	h.runFor(3 * time.Second)
-	assert.Equal(t, catalog.ObjectVerified, version.Object)
+	assert.Equal(t, catalog.ObjectVerified, version.Object())
 	assert.Empty(t, h.checks)
 }
 
@@ -225,6 +225,6 @@ func TestInconclusiveRefusalsFailAChangeAfterHalfAnHour(t *testing.T) {
 // requireBackgroundHashes does what the conversion does to the versions of an earlier release.
 func (h *harness) requireBackgroundHashes() {
 	for version := range h.machine.State().Versions() {
-		h.apply(placement.NewEffectCommand(catalog.NewObjectStateEffect(version.ID, catalog.ObjectPresent)))
+		h.apply(placement.NewEffectCommand(catalog.NewObjectStateEffect(version.ID(), catalog.ObjectPresent)))
 	}
 }

@@ -79,7 +79,7 @@ func (l *leader) markPostponedSuspects(now time.Duration) {
 		if now-tracker.heardAt < l.settings.SilenceTimeout() {
 			return
 		}
-		if tracker.worker.Usage.Count[placement.Assigned] > 0 {
+		if tracker.worker.Usage().Count[placement.Assigned] > 0 {
 			tracker.moveToQueue(&l.workers.overdue)
 			l.setOverdue(tracker, true)
 		}

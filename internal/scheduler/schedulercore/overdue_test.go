@@ -22,9 +22,9 @@ func (h *harness) newPlanner(current *placement.State, now time.Duration) schedu
 	return recordingPlanner{planner.New(current, now), h}
 }
 
-func (p recordingPlanner) ObserveOverdue(worker *placement.Worker, isOverdue bool) {
+func (p recordingPlanner) ObserveOverdue(worker placement.Worker, isOverdue bool) {
 	if isOverdue {
-		p.harness.overdueNames = append(p.harness.overdueNames, worker.Name)
+		p.harness.overdueNames = append(p.harness.overdueNames, worker.Name())
 	}
 	p.Planner.ObserveOverdue(worker, isOverdue)
 }
@@ -45,7 +45,7 @@ func TestWorkerIsOverdueAfterOneAndAHalfHeartbeats(t *testing.T) {
 	assert.Empty(t, h.overdueNames)
 	h.silenceWorkers(300*time.Millisecond, h.workers[0])
 	assert.Equal(t, []string{"worker-0"}, h.overdueNames)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 }
 
 func TestOnlyRepeatedlyLateReportsExtendTheOverdueTimeout(t *testing.T) {
@@ -140,5 +140,5 @@ func TestDownloadingWorkerOfALostSchedulerIsOverdueBeforeItIsSuspect(t *testing.
 	assert.Empty(t, h.overdueNames)
 	h.silenceWorkers(1100*time.Millisecond, remote)
 	assert.Equal(t, []string{"worker-0"}, h.overdueNames)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 }

@@ -43,7 +43,7 @@ type faultTable struct {
 }
 
 type faultRecord struct {
-	worker *placement.Worker
+	worker placement.Worker
 	// verdict is the quarantine reason until it is committed: "" for a release.
 	verdict *string
 	// gatewayReports holds when each gateway last reported an invalid proof.
@@ -62,18 +62,18 @@ type faultRecord struct {
 	nextAuditAt                  time.Duration
 }
 
-func (t *faultTable) getRecord(worker *placement.Worker) *faultRecord {
-	record, found := t.Get(worker.ID)
+func (t *faultTable) getRecord(worker placement.Worker) *faultRecord {
+	record, found := t.Get(worker.ID())
 	if !found {
 		record = &faultRecord{worker: worker, gatewayReports: map[string]time.Duration{}, testFailures: map[*gatewayTracker]time.Duration{}}
-		t.Set(worker.ID, record)
+		t.Set(worker.ID(), record)
 	}
 	return record
 }
 
 func (t *faultTable) countQuarantined() (count int) {
 	for _, record := range t.Scan {
-		if record.worker.IsQuarantined() && record.worker.Liveness != placement.Dead {
+		if record.worker.IsQuarantined() && record.worker.Liveness() != placement.Dead {
 			count++
 		}
 	}
@@ -81,7 +81,7 @@ func (t *faultTable) countQuarantined() (count int) {
 }
 
 // quarantineWorker keeps the reason of a quarantine that has already begun.
-func (l *leader) quarantineWorker(worker *placement.Worker, reason string) *faultRecord {
+func (l *leader) quarantineWorker(worker placement.Worker, reason string) *faultRecord {
 	record := l.faults.getRecord(worker)
 	if !worker.IsQuarantined() {
 		record.verdict = new(truncateMessage(reason))
@@ -158,8 +158,8 @@ func expireGatewayReports[K comparable](reports map[K]time.Duration, heartbeatIn
 }
 
 // explainOutvoting returns "" unless the worker's engine was recently outvoted.
-func (t *faultTable) explainOutvoting(worker *placement.Worker) string {
-	record, found := t.Get(worker.ID)
+func (t *faultTable) explainOutvoting(worker placement.Worker) string {
+	record, found := t.Get(worker.ID())
 	if !found || record.outvotedVersion == 0 {
 		return ""
 	}
@@ -175,8 +175,8 @@ func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 		record.outvotedVersion = 0
 	}
 	switch {
-	case l.state.Worker(worker.ID) == nil:
-		l.faults.Delete(worker.ID)
+	case l.state.Worker(worker.ID()).IsZero():
+		l.faults.Delete(worker.ID())
 	case record.verdict != nil:
 		l.addVerdict(step, record)
 	case record.isAuditing || now < record.nextAuditAt:
@@ -187,25 +187,25 @@ func (l *leader) reviewFaultRecord(step *planner.Step, record *faultRecord) {
 	case record.isAuditRequested:
 		l.startAudit(record, now)
 	case len(record.testFailures) == 0 && now >= max(record.nextAuditAt+l.settings.RepairDelay, record.outvotedUntil):
-		l.faults.Delete(worker.ID)
+		l.faults.Delete(worker.ID())
 	}
 }
 
 func (l *leader) addVerdict(step *planner.Step, record *faultRecord) {
 	worker := record.worker
-	count := int64(worker.QuarantineCount)
+	count := int64(worker.QuarantineCount())
 	switch {
 	case worker.IsQuarantined():
-		l.workers.byName[worker.Name].minEvidenceNumber = l.state.Number() + 1
+		l.workers.byName[worker.Name()].minEvidenceNumber = l.state.Number() + 1
 	case isDiskError(*record.verdict):
-	case l.state.Elapsed()-worker.QuarantineChangedAt >= maxQuarantineDelays*l.settings.RepairDelay:
+	case l.state.Elapsed()-worker.QuarantineChangedAt() >= maxQuarantineDelays*l.settings.RepairDelay:
 		count = 1
 	default:
 		count++
 	}
 	clear(record.gatewayReports)
 	record.isAuditRequested, record.auditCount, record.nextAuditAt = false, 0, step.Now
-	step.Add(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: worker.ID, Message: *record.verdict, Amount: count})
+	step.Add(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: worker.ID(), Message: *record.verdict, Amount: count})
 }
 
 func (l *leader) startAudit(record *faultRecord, now time.Duration) {
@@ -216,23 +216,23 @@ func (l *leader) startAudit(record *faultRecord, now time.Duration) {
 	record.isAuditing, record.isAuditRequested = true, false
 	l.core.runningAuditCount++
 	l.core.output.AuditWorker(Audit{
-		Worker: worker.ID, Session: worker.Session, Name: worker.Name, Address: worker.Spec.GetAddress(), Copies: l.sampleCopies(record, now),
+		Worker: worker.ID(), Session: worker.Session(), Name: worker.Name(), Address: worker.Spec().GetAddress(), Copies: l.sampleCopies(record, now),
 	})
 }
 
 // sampleCopies returns the accused version, and then consecutive ones from a random start.
 func (l *leader) sampleCopies(record *faultRecord, now time.Duration) (copies []StoredChunk) {
 	worker := record.worker
-	addCopy := func(version *placement.Version) {
-		isProvable := version != nil && version.HasRoot() && version.Size > 0
-		if isProvable && version.Dataset != nil && isCompleteCopy(version.FindReplica(worker)) {
+	addCopy := func(version placement.Version) {
+		isProvable := !version.IsZero() && version.HasRoot() && version.Size() > 0
+		if isProvable && !version.Dataset().IsZero() && isCompleteCopy(version.FindReplica(worker)) {
 			copies = append(copies, describeStoredChunk(version))
 		}
 	}
 	addCopy(l.state.Version(record.accusedVersion))
-	first := rand.New(rand.NewPCG(l.core.config.Session, uint64(now))).IntN(len(worker.Versions) + 1)
-	for offset := 0; offset < len(worker.Versions) && len(copies) < maxAuditedCopies; offset++ {
-		addCopy(worker.Versions[(first+offset)%len(worker.Versions)])
+	first := rand.New(rand.NewPCG(l.core.config.Session, uint64(now))).IntN(worker.VersionCount() + 1)
+	for offset := 0; offset < worker.VersionCount() && len(copies) < maxAuditedCopies; offset++ {
+		addCopy(worker.VersionAt((first + offset) % worker.VersionCount()))
 	}
 	return copies
 }
@@ -241,7 +241,7 @@ func (l *leader) sampleCopies(record *faultRecord, now time.Duration) (copies []
 func (c *Core) AuditFinished(audit Audit, result AuditResult, now time.Duration) {
 	c.runningAuditCount--
 	l := c.leader
-	if l == nil || c.state.Worker(audit.Worker) == nil {
+	if l == nil || c.state.Worker(audit.Worker).IsZero() {
 		return
 	}
 	record, found := l.faults.Get(audit.Worker)
@@ -253,7 +253,7 @@ func (c *Core) AuditFinished(audit Audit, result AuditResult, now time.Duration)
 	record.nextAuditAt = now + computeBackoff(l.settings.HeartbeatInterval, l.settings.RepairDelay, record.auditCount)
 	record.auditCount++
 	switch {
-	case worker.Session != audit.Session:
+	case worker.Session() != audit.Session:
 	case result.Outcome == AuditFailed && isCompleteCopy(l.findReplica(worker, result.Version)):
 		l.quarantineWorker(worker, fmt.Sprintf("a scheduler's read of version %d failed: %v", result.Version, result.Err)).accusedVersion = result.Version
 	case result.Outcome == AuditPassed && worker.IsQuarantined() && l.canRelease(worker, now):
@@ -262,7 +262,7 @@ func (c *Core) AuditFinished(audit Audit, result AuditResult, now time.Duration)
 }
 
 // observeQuarantine follows every change of a worker's status.
-func (l *leader) observeQuarantine(worker *placement.Worker) {
+func (l *leader) observeQuarantine(worker placement.Worker) {
 	if worker.IsQuarantined() {
 		l.faults.getRecord(worker)
 	}

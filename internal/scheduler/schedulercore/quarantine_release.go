@@ -25,21 +25,21 @@ const (
 func isDiskError(reason string) bool { return strings.HasPrefix(reason, diskErrorPrefix) }
 
 // canRelease reports whether a passed audit would end the worker's quarantine.
-func (l *leader) canRelease(worker *placement.Worker, now time.Duration) bool {
-	if !isDiskError(worker.QuarantineReason) && (l.explainTestFailures(worker, now) != "" || !l.haveAllGatewaysReported()) {
+func (l *leader) canRelease(worker placement.Worker, now time.Duration) bool {
+	if !isDiskError(worker.QuarantineReason()) && (l.explainTestFailures(worker, now) != "" || !l.haveAllGatewaysReported()) {
 		return false
 	}
-	return l.workers.byName[worker.Name].hasWorkingDisk && l.state.Elapsed()-worker.QuarantineChangedAt >= l.getMinQuarantine(worker, now)
+	return l.workers.byName[worker.Name()].hasWorkingDisk && l.state.Elapsed()-worker.QuarantineChangedAt() >= l.getMinQuarantine(worker, now)
 }
 
-func (l *leader) getMinQuarantine(worker *placement.Worker, now time.Duration) time.Duration {
-	if isDiskError(worker.QuarantineReason) {
+func (l *leader) getMinQuarantine(worker placement.Worker, now time.Duration) time.Duration {
+	if isDiskError(worker.QuarantineReason()) {
 		return l.settings.SilenceTimeout()
 	}
 	if now >= l.faults.needExpiresAt {
 		l.faults.areWorkersNeeded, l.faults.needExpiresAt = needsQuarantinedWorkers(l.state), now+l.settings.HeartbeatInterval
 	}
-	repairDelay, repeatCount := l.settings.RepairDelay, max(int(worker.QuarantineCount)-1, 0)
+	repairDelay, repeatCount := l.settings.RepairDelay, max(int(worker.QuarantineCount())-1, 0)
 	if l.faults.areWorkersNeeded {
 		repeatCount = 0
 	}
@@ -53,20 +53,20 @@ func needsQuarantinedWorkers(current *placement.State) bool {
 	var freeBytes, quarantinedCapacity int64
 	operators := map[string]bool{}
 	for worker := range current.Workers() {
-		if !worker.IsConnected() || worker.Draining {
+		if !worker.IsConnected() || worker.IsDraining() {
 			continue
 		}
-		freeBytes += worker.Spec.GetCapacity()
+		freeBytes += worker.Spec().GetCapacity()
 		if worker.IsQuarantined() {
-			quarantinedCapacity += worker.Spec.GetCapacity()
+			quarantinedCapacity += worker.Spec().GetCapacity()
 		} else {
-			operators[worker.Operator] = true
+			operators[worker.Operator()] = true
 		}
 	}
 	maxFloor := 0
 	for dataset := range current.Datasets() {
-		freeBytes -= dataset.VisibleBytes * int64(dataset.Replicas)
-		maxFloor = max(maxFloor, dataset.Replicas)
+		freeBytes -= dataset.VisibleBytes() * int64(dataset.Replicas())
+		maxFloor = max(maxFloor, dataset.Replicas())
 	}
 	return len(operators) <= maxFloor || quarantinedCapacity > freeBytes/freeSpaceDivisor
 }

@@ -25,7 +25,7 @@ func newServingHarness(t *testing.T) *harness {
 
 func (h *harness) buildFaults(indexes ...int) (faults []*pb.WorkerFault) {
 	for _, index := range indexes {
-		faults = append(faults, &pb.WorkerFault{Worker: h.getRecord(index).ID, Version: 1, Kind: pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF})
+		faults = append(faults, &pb.WorkerFault{Worker: h.getRecord(index).ID(), Version: 1, Kind: pb.WorkerFaultKind_WORKER_FAULT_KIND_INVALID_PROOF})
 	}
 	return faults
 }
@@ -145,9 +145,9 @@ func TestDiskErrorQuarantinesWhileItLasts(t *testing.T) {
 	h := newServingHarness(t)
 	h.workers[0].findings.DiskError = "fsync hangs"
 	h.answerAudits(schedulercore.AuditPassed, 5*time.Minute)
-	assert.Equal(t, "disk error: fsync hangs", h.getRecord(0).QuarantineReason)
-	assert.Zero(t, h.getRecord(0).QuarantineCount, "a disk error lengthens no later quarantine")
-	assert.Greater(t, h.machine.State().Elapsed()-h.getRecord(0).QuarantineChangedAt, 290*time.Second, "it was never released")
+	assert.Equal(t, "disk error: fsync hangs", h.getRecord(0).QuarantineReason())
+	assert.Zero(t, h.getRecord(0).QuarantineCount(), "a disk error lengthens no later quarantine")
+	assert.Greater(t, h.machine.State().Elapsed()-h.getRecord(0).QuarantineChangedAt(), 290*time.Second, "it was never released")
 	h.workers[0].findings.Reset()
 	h.answerAudits(schedulercore.AuditPassed, 5*time.Second)
 	assert.True(t, h.getRecord(0).IsEligible())

@@ -55,9 +55,9 @@ func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 	r, worker := &tracker.reachability, tracker.worker
 	isProbeUnresolved := r.isProbing || r.probeResult != nil
 	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
-	if (!worker.Reachable || len(r.probeRequests) > 0) && !isProbeUnresolved && now >= r.nextProbeAt {
+	if (!worker.IsReachable() || len(r.probeRequests) > 0) && !isProbeUnresolved && now >= r.nextProbeAt {
 		r.isProbing = true
-		l.core.output.Probe(worker.Name, worker.Spec.GetAddress(), worker.Session)
+		l.core.output.Probe(worker.Name(), worker.Spec().GetAddress(), worker.Session())
 	}
 }
 
@@ -72,11 +72,11 @@ func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Du
 	}
 	message := ""
 	if err != nil {
-		message = truncateMessage("cannot reach " + tracker.worker.Spec.GetAddress() + ": " + err.Error())
+		message = truncateMessage("cannot reach " + tracker.worker.Spec().GetAddress() + ": " + err.Error())
 	}
 	r := &tracker.reachability
 	r.isProbing, r.nextProbeAt, r.probeResult = false, now+c.leader.settings.HeartbeatInterval, &message
-	if err == nil && tracker.worker.Reachable {
+	if err == nil && tracker.worker.IsReachable() {
 		r.nextProbeAt = max(r.nextProbeAt, now+c.leader.settings.RepairDelay/repeatedProbeDivisor)
 		r.confirmedUntil = r.nextProbeAt + c.leader.settings.SilenceTimeout()
 	}
@@ -97,7 +97,7 @@ func truncateMessage(message string) string {
 // detectReturn discards what gateways found while a dead worker was silent. They probe
 // it rarely, and would otherwise keep it dead.
 func (l *leader) detectReturn(tracker *workerTracker, now time.Duration) {
-	if tracker.worker.Liveness == placement.Dead && now-tracker.reportedAt > l.settings.SilenceTimeout() {
+	if tracker.worker.Liveness() == placement.Dead && now-tracker.reportedAt > l.settings.SilenceTimeout() {
 		// The commit that makes the worker alive lowers the number.
 		tracker.reachability.gatewayFailures, tracker.minEvidenceNumber = nil, math.MaxUint64
 	}
@@ -108,10 +108,10 @@ func (l *leader) detectReturn(tracker *workerTracker, now time.Duration) {
 // that has applied the number applied is outdated.
 func (l *leader) findAccusedWorker(id uint32, applied uint64) *workerTracker {
 	worker := l.state.Worker(id)
-	if worker == nil || applied < l.workers.byName[worker.Name].minEvidenceNumber {
+	if worker.IsZero() || applied < l.workers.byName[worker.Name()].minEvidenceNumber {
 		return nil
 	}
-	return l.workers.byName[worker.Name]
+	return l.workers.byName[worker.Name()]
 }
 
 // requestProbes counts nothing against the workers unless the schedulers' probes fail.
@@ -137,8 +137,8 @@ func (l *leader) recordGatewayFailures(gateway *gatewayTracker, workerIDs []uint
 	}
 	var previous []*workerTracker
 	for _, id := range gateway.unreachableWorkers {
-		if worker := l.state.Worker(id); worker != nil {
-			tracker := l.workers.byName[worker.Name]
+		if worker := l.state.Worker(id); !worker.IsZero() {
+			tracker := l.workers.byName[worker.Name()]
 			delete(tracker.reachability.gatewayFailures, gateway)
 			previous = append(previous, tracker)
 		}
@@ -191,7 +191,7 @@ func (l *leader) isReportedByGateways(tracker *workerTracker, now time.Duration)
 func (l *leader) isDisputed(tracker *workerTracker, now time.Duration) bool {
 	r := &tracker.reachability
 	expireGatewayReports(r.gatewayFailures, l.settings.HeartbeatInterval, now)
-	return now < r.confirmedUntil && tracker.worker.Reachable && len(r.gatewayFailures) > 0
+	return now < r.confirmedUntil && tracker.worker.IsReachable() && len(r.gatewayFailures) > 0
 }
 
 // listDisputedWorkers returns the IDs that all gateways are to probe. Otherwise one that
@@ -199,7 +199,7 @@ func (l *leader) isDisputed(tracker *workerTracker, now time.Duration) bool {
 func (l *leader) listDisputedWorkers(now time.Duration) (workerIDs []uint32) {
 	for _, tracker := range l.workers.byName {
 		if l.isDisputed(tracker, now) {
-			workerIDs = append(workerIDs, tracker.worker.ID)
+			workerIDs = append(workerIDs, tracker.worker.ID())
 		}
 	}
 	slices.Sort(workerIDs)
@@ -211,7 +211,7 @@ func (l *leader) detectGatewayPartition(now time.Duration) {
 	for _, tracker := range l.workers.byName {
 		if l.isDisputed(tracker, now) && l.isReportedByGateways(tracker, now) {
 			disputedCount++
-		} else if now < tracker.reachability.confirmedUntil && tracker.worker.Reachable && l.haveMostGatewaysRequestedProbes(tracker, now) {
+		} else if now < tracker.reachability.confirmedUntil && tracker.worker.IsReachable() && l.haveMostGatewaysRequestedProbes(tracker, now) {
 			requestedCount++
 		}
 	}
@@ -251,7 +251,7 @@ func (l *leader) detectPartitionedSites(maxCount int, now time.Duration) {
 // listReportingSites returns the sorted sites where most gateway processes request probes of a worker that a scheduler reaches.
 func (l *leader) listReportingSites(tracker *workerTracker, now time.Duration) (sites []string) {
 	r := &tracker.reachability
-	if now >= r.confirmedUntil || !tracker.worker.Reachable {
+	if now >= r.confirmedUntil || !tracker.worker.IsReachable() {
 		return nil
 	}
 	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
@@ -274,9 +274,9 @@ func (l *leader) haveMostGatewaysRequestedProbes(tracker *workerTracker, now tim
 
 // explainReachability returns "" unless gateways report a worker that a scheduler reaches.
 // Requests for probes count only from most gateways.
-func (l *leader) explainReachability(worker *placement.Worker, now time.Duration) string {
-	tracker := l.workers.byName[worker.Name]
-	if now >= tracker.reachability.confirmedUntil || !worker.Reachable {
+func (l *leader) explainReachability(worker placement.Worker, now time.Duration) string {
+	tracker := l.workers.byName[worker.Name()]
+	if now >= tracker.reachability.confirmedUntil || !worker.IsReachable() {
 		return ""
 	}
 	reporterCount, gatewayCount := l.countReportingGateways(tracker.reachability.probeRequests, now), l.gateways.byName.Len()
@@ -296,5 +296,5 @@ func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
 	if r.probeResult != nil && *r.probeResult == "" {
 		return false
 	}
-	return tracker.worker.ProbeError != "" || (tracker.liveness != placement.Alive && !tracker.worker.Reachable)
+	return tracker.worker.ProbeError() != "" || (tracker.liveness != placement.Alive && !tracker.worker.IsReachable())
 }

@@ -20,11 +20,11 @@ func TestWorkerWithARecentReportIsAliveOnceGatewaysReachIt(t *testing.T) {
 		h.reportUnreachable(0, 0, 10*time.Second)
 		h.workers[0].isSilent = true
 		h.reportUnreachable(0, 0, silence)
-		require.Equal(t, placement.Suspect, h.getRecord(0).Liveness)
+		require.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
 
 		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{{Name: "gateway"}}}, h.now)
 		h.runFor(1100 * time.Millisecond)
-		assert.Equal(t, expected, h.getRecord(0).Liveness, "last report %s ago", silence)
+		assert.Equal(t, expected, h.getRecord(0).Liveness(), "last report %s ago", silence)
 	}
 }
 
@@ -33,12 +33,12 @@ func TestRestartedWorkerIsAliveInTheCommitOfItsProbe(t *testing.T) {
 	h.workers[0].isSilent = true
 	h.runFor(10 * time.Second)
 	h.workers[0] = &scriptedWorker{name: "worker-0", session: 2}
-	for deadline := h.now + 10*time.Second; h.getRecord(0).Session != 2 || !h.getRecord(0).Reachable; {
+	for deadline := h.now + 10*time.Second; h.getRecord(0).Session() != 2 || !h.getRecord(0).IsReachable(); {
 		require.Less(t, h.now, deadline)
-		require.Equal(t, placement.Suspect, h.getRecord(0).Liveness)
+		require.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
 		h.runFor(50 * time.Millisecond)
 	}
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 }
 
 func TestRestartedWorkerStaysSuspectWhileGatewaysCannotReachIt(t *testing.T) {
@@ -47,25 +47,25 @@ func TestRestartedWorkerStaysSuspectWhileGatewaysCannotReachIt(t *testing.T) {
 	h.workers[1] = &scriptedWorker{name: "worker-1", session: 2}
 	for range 4 {
 		h.runFor(time.Second)
-		require.Equal(t, placement.Suspect, h.getRecord(1).Liveness)
+		require.Equal(t, placement.Suspect, h.getRecord(1).Liveness())
 		h.runFor(time.Second)
 		h.reportUnreachable(1, 0, time.Second)
-		require.Equal(t, placement.Suspect, h.getRecord(1).Liveness)
+		require.Equal(t, placement.Suspect, h.getRecord(1).Liveness())
 	}
-	assert.True(t, h.getRecord(1).Reachable)
+	assert.True(t, h.getRecord(1).IsReachable())
 }
 
 func TestReturningWorkerIsJudgedOnlyByReportsThatFollowItsReturn(t *testing.T) {
 	h := newHarness(t, 4)
 	h.workers[0].isSilent = true
 	h.reportUnreachable(0, 0, 130*time.Second)
-	require.Equal(t, placement.Dead, h.getRecord(0).Liveness)
+	require.Equal(t, placement.Dead, h.getRecord(0).Liveness())
 
 	h.workers[0] = &scriptedWorker{name: "worker-0", session: 2}
 	h.reportUnreachable(0, h.machine.State().Number(), 15*time.Second)
 	require.True(t, h.getRecord(0).IsEligible())
 	h.reportUnreachable(0, h.machine.State().Number(), 10*time.Second)
-	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
 }
 
 // reportFromGateways lets the first reporterCount of gatewayCount gateways report the first workerCount workers as unreachable.
@@ -75,7 +75,7 @@ func (h *harness) reportFromGateways(reporterCount, gatewayCount, workerCount in
 		for gatewayIndex := range gatewayCount {
 			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", gatewayIndex), Applied: h.machine.State().Number()}
 			for index := 0; index < workerCount && gatewayIndex < reporterCount; index++ {
-				report.UnreachableWorkers = append(report.UnreachableWorkers, h.getRecord(index).ID)
+				report.UnreachableWorkers = append(report.UnreachableWorkers, h.getRecord(index).ID())
 			}
 			batch.Gateways = append(batch.Gateways, report)
 		}
@@ -91,8 +91,8 @@ func TestWorkerThatOneGatewayReportsIsProbedAgain(t *testing.T) {
 
 	h.workers[0].isUnreachable = true
 	h.reportFromGateways(1, 2, 1, 160*time.Second)
-	assert.Contains(t, h.getRecord(0).ProbeError, "connection refused")
-	assert.Equal(t, placement.Dead, h.getRecord(0).Liveness)
+	assert.Contains(t, h.getRecord(0).ProbeError(), "connection refused")
+	assert.Equal(t, placement.Dead, h.getRecord(0).Liveness())
 
 	h.workers[0].isUnreachable = false
 	h.runFor(10 * time.Second)
@@ -127,7 +127,7 @@ func TestGatewaysAreAskedToProbeADisputedWorker(t *testing.T) {
 	}
 	h.workers[2].isUnreachable = true
 	h.reportFromGateways(1, 4, 3, 10*time.Second)
-	assert.ElementsMatch(t, []uint32{h.getRecord(0).ID, h.getRecord(1).ID}, getDisputedWorkers())
+	assert.ElementsMatch(t, []uint32{h.getRecord(0).ID(), h.getRecord(1).ID()}, getDisputedWorkers())
 	h.reportFromGateways(0, 4, 0, 5*time.Second)
 	assert.Empty(t, getDisputedWorkers())
 }
@@ -138,7 +138,7 @@ func TestReportOfMostWorkersCountsOnlyWhereTheSchedulersProbeFails(t *testing.T)
 		var workerIDs []uint32
 		for index, worker := range h.workers {
 			worker.isUnreachable = index < 9
-			workerIDs = append(workerIDs, h.getRecord(index).ID)
+			workerIDs = append(workerIDs, h.getRecord(index).ID())
 		}
 		for range 15 {
 			report := &pb.GatewayReport{Name: "gateway", Applied: h.machine.State().Number(), UnreachableWorkers: workerIDs}
@@ -149,7 +149,7 @@ func TestReportOfMostWorkersCountsOnlyWhereTheSchedulersProbeFails(t *testing.T)
 			h.runFor(time.Second)
 		}
 		for index, worker := range h.workers {
-			assert.Equal(t, worker.isUnreachable, h.getRecord(index).Liveness == placement.Suspect, "%s, isProbeRequest=%t", worker.name, isProbeRequest)
+			assert.Equal(t, worker.isUnreachable, h.getRecord(index).Liveness() == placement.Suspect, "%s, isProbeRequest=%t", worker.name, isProbeRequest)
 		}
 	}
 }
@@ -162,14 +162,14 @@ func TestGatewayNameReportsAWorkerOnlyIfMostOfItsProcessesDo(t *testing.T) {
 			for index := range 4 {
 				report := &pb.GatewayReport{Name: "gateway", Sequence: uint64(index) << 40, Applied: h.machine.State().Number()}
 				if index < reporterCount {
-					report.UnreachableWorkers = []uint32{h.getRecord(0).ID}
+					report.UnreachableWorkers = []uint32{h.getRecord(0).ID()}
 				}
 				batch.Gateways = append(batch.Gateways, report)
 			}
 			h.core.ReceiveBatch(batch, h.now)
 			h.runFor(time.Second)
 		}
-		assert.Equal(t, expected, h.getRecord(0).Liveness, "%d of 4 processes report the worker", reporterCount)
+		assert.Equal(t, expected, h.getRecord(0).Liveness(), "%d of 4 processes report the worker", reporterCount)
 	}
 }
 
@@ -188,7 +188,7 @@ func TestStatusNamesAWorkerForWhichMostGatewaysRequestProbes(t *testing.T) {
 			for index := range 4 {
 				report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number()}
 				if index < reporterCount {
-					report.ProbeRequests = []uint32{h.getRecord(0).ID}
+					report.ProbeRequests = []uint32{h.getRecord(0).ID()}
 				}
 				batch.Gateways = append(batch.Gateways, report)
 			}
@@ -209,11 +209,11 @@ func (h *harness) reportProbeRequests(reporterCount int, reporterSite string, is
 		for index := range 4 {
 			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
 			if index < reporterCount {
-				report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID, h.getRecord(1).ID, h.getRecord(2).ID}, []uint64{1}
+				report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID(), h.getRecord(1).ID(), h.getRecord(2).ID()}, []uint64{1}
 				report.Site = reporterSite
 			}
 			if isServed {
-				report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID}
+				report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID()}
 			}
 			batch.Gateways = append(batch.Gateways, report)
 		}
@@ -236,7 +236,7 @@ func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t
 			h := newServingHarness(t)
 			h.addWorkers(2)
 			h.reportProbeRequests(test.reporterCount, "", test.isServed)
-			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas)
+			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas())
 			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
 		})
 	}
@@ -246,7 +246,7 @@ func TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica(t *testing.T) {
 	h := newServingHarness(t)
 	h.addWorkers(2)
 	h.reportProbeRequests(1, "remote", true)
-	assert.EqualValues(t, 1, h.machine.State().Version(1).ExtraReplicas, "the site's gateways reach no replica")
+	assert.EqualValues(t, 1, h.machine.State().Version(1).ExtraReplicas(), "the site's gateways reach no replica")
 }
 
 func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T) {
@@ -267,17 +267,17 @@ func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T
 				for index, site := range []string{"remote", "remote", "local", "local", "local"} {
 					report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Site: site, Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
 					if index < test.reporterCount {
-						report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID, h.getRecord(1).ID, h.getRecord(2).ID}, []uint64{1}
+						report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID(), h.getRecord(1).ID(), h.getRecord(2).ID()}, []uint64{1}
 					}
 					if test.isServed || site == "local" {
-						report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID}
+						report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID()}
 					}
 					batch.Gateways = append(batch.Gateways, report)
 				}
 				h.core.ReceiveBatch(batch, h.now)
 				h.runFor(time.Second)
 			}
-			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas)
+			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas())
 			assert.Empty(t, h.getStatus().GetFaultyWorkers())
 			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
 		})
@@ -296,7 +296,7 @@ func TestMinoritySiteKeepsAWorkerThatServesIt(t *testing.T) {
 	h := newHarness(t, 12)
 	var workerIDs []uint32
 	for index := range h.workers {
-		workerIDs = append(workerIDs, h.getRecord(index).ID)
+		workerIDs = append(workerIDs, h.getRecord(index).ID())
 	}
 	for range 3 * int(h.machine.State().Settings().RepairDelay.Seconds()) {
 		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
@@ -312,6 +312,6 @@ func TestMinoritySiteKeepsAWorkerThatServesIt(t *testing.T) {
 		h.core.ReceiveBatch(batch, h.now)
 		h.runFor(time.Second)
 	}
-	isAlive := func(index int) bool { return h.getRecord(index).Liveness == placement.Alive }
+	isAlive := func(index int) bool { return h.getRecord(index).Liveness() == placement.Alive }
 	assert.True(t, slices.ContainsFunc([]int{0, 1, 2, 3}, isAlive), "no worker that the site reaches is alive")
 }

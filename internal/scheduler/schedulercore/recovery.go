@@ -73,7 +73,7 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 func (l *leader) awaitsInventories(now time.Duration) bool {
 	isReconciled := func(name string) bool {
 		worker := l.state.WorkerByName(name)
-		return l.state.IsRevoked(name) || worker != nil && (worker.Reconciled || worker.Liveness == placement.Dead)
+		return l.state.IsRevoked(name) || !worker.IsZero() && (worker.IsReconciled() || worker.Liveness() == placement.Dead)
 	}
 	isRecent := l.recovery.hasMajority && now-l.recovery.majorityAt < l.settings.RepairDelay
 	return isRecent && countNames(l.getRoster(), isReconciled) < len(l.getRoster())
@@ -130,13 +130,13 @@ func (l *leader) hasLeftFormerEpoch(name string) bool {
 func (l *leader) isFleetConnected() bool {
 	names := slices.Clone(l.getRoster())
 	for worker := range l.state.Workers() {
-		if worker.Liveness == placement.Alive {
-			names = append(names, worker.Name)
+		if worker.Liveness() == placement.Alive {
+			names = append(names, worker.Name())
 		}
 	}
 	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
 		worker := l.state.WorkerByName(name)
-		return !l.state.IsRevoked(name) && (worker == nil || !worker.IsConnected())
+		return !l.state.IsRevoked(name) && (worker.IsZero() || !worker.IsConnected())
 	})
 }
 
@@ -144,17 +144,17 @@ func (l *leader) isFleetConnected() bool {
 func (l *leader) getInventoryTimeout() time.Duration {
 	replicaCount := 0
 	for dataset := range l.state.Datasets() {
-		replicaCount += int(dataset.VisibleChunks) * dataset.Replicas
+		replicaCount += int(dataset.VisibleChunks()) * dataset.Replicas()
 	}
 	return l.settings.RepairDelay + time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
 }
 
 func (l *leader) countChunksWithoutHolder() (count int) {
 	isReadable := func(replica placement.Replica) bool {
-		return replica.State == placement.Listed && replica.Worker.IsConnected()
+		return replica.State() == placement.Listed && replica.Worker().IsConnected()
 	}
 	for version := range l.state.UnsettledVersions() {
-		if version.Phase == catalog.Visible && !slices.ContainsFunc(version.Replicas, isReadable) {
+		if version.Phase() == catalog.Visible && !version.HasReplica(isReadable) {
 			count++
 		}
 	}

@@ -102,7 +102,7 @@ func TestUnknownCopiesAreBounded(t *testing.T) {
 		}
 		h.runFor(time.Second)
 	}
-	assert.Len(t, h.getRecord(0).Versions, 50_000)
+	assert.Len(t, slices.Collect(h.getRecord(0).Versions()), 50_000)
 }
 
 func TestInventoryTimeoutSurvivesLeaderChanges(t *testing.T) {
@@ -151,9 +151,9 @@ func TestWorkerWithManyOrphansDeletesThemAll(t *testing.T) {
 		for id := uint64(1); id <= fileCount; id++ {
 			version := h.machine.State().Version(id)
 			switch {
-			case version == nil && !isDeleted[id] && len(worker.unknown) < nodeprotocol.MaxReportEntries:
+			case version.IsZero() && !isDeleted[id] && len(worker.unknown) < nodeprotocol.MaxReportEntries:
 				worker.unknown = append(worker.unknown, &pb.UnknownCopy{Version: id})
-			case version != nil && version.Replicas[0].State == placement.Dropping && len(worker.findings.Absent) < nodeprotocol.MaxReportEntries:
+			case !version.IsZero() && version.ReplicaAt(0).State() == placement.Dropping && len(worker.findings.Absent) < nodeprotocol.MaxReportEntries:
 				worker.findings.Absent, isDeleted[id] = append(worker.findings.Absent, id), true
 			}
 		}
@@ -167,7 +167,7 @@ func startRecoveryOfChunk(t *testing.T) (h *harness, holderIndex int) {
 	h = newHarness(t, 5)
 	h.submitChunk(1, nil)
 	h.completeChunk()
-	holderIndex = slices.IndexFunc(h.workers, func(worker *scriptedWorker) bool { return worker.name == h.getVersion().Replicas[0].Worker.Name })
+	holderIndex = slices.IndexFunc(h.workers, func(worker *scriptedWorker) bool { return worker.name == h.getVersion().ReplicaAt(0).Worker().Name() })
 	h.recoverFromArchive()
 	return h, holderIndex
 }
@@ -207,10 +207,10 @@ func TestRecoveryWaitsOneRepairDelayForAnAbsentHolder(t *testing.T) {
 	}
 	h.runFor(h.machine.State().Settings().RepairDelay)
 	assert.Contains(t, h.getStatus().GetRestoreWaitingReason(), "a holder of 1 chunk")
-	assert.Empty(t, h.getVersion().Replicas)
+	assert.Empty(t, slices.Collect(h.getVersion().Replicas()))
 	h.runFor(10 * time.Second)
 	assert.False(t, h.machine.State().IsRestoring())
-	assert.NotEmpty(t, h.getVersion().Replicas)
+	assert.NotEmpty(t, slices.Collect(h.getVersion().Replicas()))
 }
 
 func TestRecoveryDoesNotWaitForAChunkThatNoWorkerHas(t *testing.T) {

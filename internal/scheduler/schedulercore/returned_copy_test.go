@@ -1,6 +1,7 @@
 package schedulercore_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func TestCopiesThatReturnAfterALossAreListedAgain(t *testing.T) {
 			worker.findings.DiskError = "no such file or directory"
 		}
 		h.runFor(30 * time.Second)
-		require.Len(t, h.getVersion().Replicas, 3-lostCount)
+		require.Len(t, slices.Collect(h.getVersion().Replicas()), 3-lostCount)
 		for index := range lostCount {
 			h.restartInEpoch(index, 0)
 			h.workers[index].unknown = []*pb.UnknownCopy{{Version: 1, Size: 10, Fingerprint: nodeprotocol.ComputeFingerprint(strings.Repeat("a", 64))}}

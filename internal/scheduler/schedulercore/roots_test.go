@@ -3,6 +3,7 @@ package schedulercore_test
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,10 +42,10 @@ func (h *harness) submitSpec(floor uint32, chunk *pb.ChunkSpec) {
 	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events", Replicas: floor}))
 	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 	h.runFor(50 * time.Millisecond)
-	require.Len(h.t, h.getVersion().Replicas, int(floor), "the assignment must not wait for the periodic cycle")
+	require.Len(h.t, slices.Collect(h.getVersion().Replicas()), int(floor), "the assignment must not wait for the periodic cycle")
 }
 
-func (h *harness) getVersion() *placement.Version { return h.machine.State().Version(1) }
+func (h *harness) getVersion() placement.Version { return h.machine.State().Version(1) }
 
 // completeChunk makes each worker report version 1 at once.
 func (h *harness) completeChunk() {
@@ -72,8 +73,8 @@ func TestFormatOfAChunkWithARootNeedsOnlyItsFirstBytes(t *testing.T) {
 	check := h.answerCheck(catalog.ObjectPresent, "")
 	assert.True(t, check.DetectsFormat && !check.ReadsContents)
 	h.completeChunk()
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
-	assert.Equal(t, jsonLines, h.getVersion().Format)
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
+	assert.Equal(t, jsonLines, h.getVersion().Format())
 	assert.Empty(t, h.checks)
 }
 
@@ -86,12 +87,12 @@ func TestOnlyTheOriginSuppliesAMissingRoot(t *testing.T) {
 		h.completeChunk()
 		h.restartFromCheckpoint()
 		h.runFor(time.Minute)
-		require.Equal(t, catalog.Pending, h.getVersion().Phase)
+		require.Equal(t, catalog.Pending, h.getVersion().Phase())
 
 		assert.True(t, h.answerCheck(catalog.ObjectVerified, "").ReadsContents)
 		h.runFor(2 * time.Second)
 		assert.Equal(t, trueRoot, h.getVersion().RootBytes())
-		assert.Equal(t, catalog.Visible, h.getVersion().Phase)
+		assert.Equal(t, catalog.Visible, h.getVersion().Phase())
 	}
 }
 
@@ -116,13 +117,13 @@ func TestBackgroundHashReplacesAFalseRoot(t *testing.T) {
 	h.submitSpec(3, &pb.ChunkSpec{Root: hex.EncodeToString(falseRoot), Format: jsonLines})
 	h.completeChunk()
 	h.requireBackgroundHashes()
-	require.Equal(t, catalog.Visible, h.getVersion().Phase)
+	require.Equal(t, catalog.Visible, h.getVersion().Phase())
 	h.restartFromCheckpoint()
 	h.runFor(2 * time.Second)
 	assert.True(t, h.answerCheck(catalog.ObjectVerified, "").IsBackground)
 	h.runFor(5 * time.Second)
 	assert.Equal(t, trueRoot, h.machine.Snapshot().Version(1).Root[:])
-	assert.Equal(t, catalog.ObjectVerified, h.getVersion().Object)
+	assert.Equal(t, catalog.ObjectVerified, h.getVersion().Object())
 }
 
 func TestFencedCycleDoesNotRepeatTheHashForARoot(t *testing.T) {
@@ -136,5 +137,5 @@ func TestFencedCycleDoesNotRepeatTheHashForARoot(t *testing.T) {
 	h.isPartitioned = false
 	h.runFor(3 * time.Second)
 	assert.Empty(t, h.checks)
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase)
+	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
 }

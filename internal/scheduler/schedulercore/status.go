@@ -38,7 +38,7 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		status.WatermarkAgeSeconds = c.commitTimes.GetAgeAbove(c.state.Watermark(), now).Seconds()
 	}
 	for dataset := range c.state.Datasets() {
-		status.VisibleChunks += dataset.VisibleChunks
+		status.VisibleChunks += dataset.VisibleChunks()
 	}
 	for oldest := range c.state.PendingChanges() {
 		status.OldestChangeSeconds = l.getChangeAge(oldest, now).Seconds()
@@ -58,8 +58,8 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 }
 
 // getChangeAge counts from the start of the term if an earlier release recorded the submission.
-func (l *leader) getChangeAge(change *placement.Change, now time.Duration) time.Duration {
-	status, _ := l.state.Catalog().GetChange(change.ID) // A pending change is always found.
+func (l *leader) getChangeAge(change placement.Change, now time.Duration) time.Duration {
+	status, _ := l.state.Catalog().GetChange(change.ID()) // A pending change is always found.
 	submittedAt := status.GetSubmittedAtUnixMilliseconds()
 	if submittedAt == 0 {
 		return now - l.startedAt
@@ -69,8 +69,8 @@ func (l *leader) getChangeAge(change *placement.Change, now time.Duration) time.
 
 func (l *leader) listWrongObjects() (ids []uint64) {
 	for version := range l.objects.tasks {
-		if version.Phase == catalog.Visible && version.Object == catalog.ObjectWrong {
-			ids = append(ids, version.ID)
+		if version.Phase() == catalog.Visible && version.Object() == catalog.ObjectWrong {
+			ids = append(ids, version.ID())
 		}
 	}
 	slices.Sort(ids)
@@ -95,7 +95,7 @@ func (c *Core) GetChange(id uint64, now time.Duration) (*pb.Change, error) {
 		return nil, err
 	}
 	status.ClusterId = c.state.ClusterID()
-	if change := c.state.PendingChange(id); change != nil {
+	if change := c.state.PendingChange(id); !change.IsZero() {
 		readyCount, reason := c.leader.planner.ExplainChange(change)
 		status.ReadyCount, status.WaitingReason = uint32(readyCount), joinReasons(reason, c.leader.explainObjects(change))
 	} else if status.GetState() == pb.ChangeState_CHANGE_STATE_VISIBLE {
@@ -153,7 +153,7 @@ func (c *Core) isSelected(change *pb.Change, request *pb.ListChangesRequest) boo
 
 func countVersionsWithoutRoot(current *placement.State) (count int64) {
 	for dataset := range current.Datasets() {
-		count += dataset.ChunksWithoutRoot
+		count += dataset.ChunksWithoutRoot()
 	}
 	return count
 }

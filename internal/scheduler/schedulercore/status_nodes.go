@@ -15,7 +15,7 @@ import (
 
 func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 	for worker := range l.state.Workers() {
-		switch worker.Liveness {
+		switch worker.Liveness() {
 		case placement.Dead:
 			status.DeadWorkers++
 			continue
@@ -24,14 +24,14 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 		default:
 			status.AliveWorkers++
 		}
-		status.CapacityBytes += worker.Spec.GetCapacity()
+		status.CapacityBytes += worker.Spec().GetCapacity()
 		if problem := l.explainWorker(worker, now); problem != "" {
-			status.FaultyWorkers = append(status.FaultyWorkers, &pb.WorkerProblem{Name: worker.Name, Reason: problem})
+			status.FaultyWorkers = append(status.FaultyWorkers, &pb.WorkerProblem{Name: worker.Name(), Reason: problem})
 		}
-		if worker.Draining {
+		if worker.IsDraining() {
 			status.DrainingWorkers++
 		}
-		if l.workers.byName[worker.Name].isLagging {
+		if l.workers.byName[worker.Name()].isLagging {
 			status.LaggingWorkers++
 		}
 	}
@@ -53,9 +53,9 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 	}
 	nodes := &pb.ListNodesResponse{}
 	for worker := range c.state.Workers() {
-		tracker, usage := l.workers.byName[worker.Name], &worker.Usage
+		tracker, usage := l.workers.byName[worker.Name()], worker.Usage()
 		info := &pb.WorkerInfo{
-			Name: worker.Name, Operator: worker.Operator, Spec: worker.Spec, Status: worker.ToStatus(),
+			Name: worker.Name(), Operator: worker.Operator(), Spec: worker.Spec(), Status: worker.ToStatus(),
 			Lagging: tracker.isLagging, Applied: tracker.applied,
 			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: usage.Bytes[placement.Retired] + usage.Bytes[placement.Dropping],
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
@@ -91,9 +91,9 @@ func (l *leader) describeGateway(processes []*gatewayTracker, now time.Duration)
 	return &pb.GatewayInfo{Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site}
 }
 
-func (l *leader) explainWorker(worker *placement.Worker, now time.Duration) string {
+func (l *leader) explainWorker(worker placement.Worker, now time.Duration) string {
 	if worker.IsQuarantined() {
-		return "quarantined: " + worker.QuarantineReason
+		return "quarantined: " + worker.QuarantineReason()
 	}
 	return joinReasons(l.planner.ExplainWorker(worker), joinReasons(l.faults.explainOutvoting(worker), l.explainReachability(worker, now)))
 }
@@ -118,13 +118,13 @@ func (l *leader) listSites() []*pb.SiteInfo {
 		return site
 	}
 	for worker := range l.state.Workers() {
-		site := getSite(worker.Spec.GetSite())
+		site := getSite(worker.Spec().GetSite())
 		site.Workers++
-		site.ListedBytes += worker.Usage.Bytes[placement.Listed]
-		if worker.Liveness != placement.Dead {
-			site.CapacityBytes += worker.Spec.GetCapacity()
+		site.ListedBytes += worker.Usage().Bytes[placement.Listed]
+		if worker.Liveness() != placement.Dead {
+			site.CapacityBytes += worker.Spec().GetCapacity()
 		}
-		if worker.Liveness == placement.Alive {
+		if worker.Liveness() == placement.Alive {
 			site.AliveWorkers++
 		}
 	}
@@ -139,14 +139,14 @@ func (l *leader) listSites() []*pb.SiteInfo {
 
 // countRemainingReplicas lets the drain of a worker with a failed disk end. Such a worker
 // never acknowledges a delete, and no query needs a copy whose delete is ordered.
-func countRemainingReplicas(worker *placement.Worker) uint32 {
-	count := int64(len(worker.Versions))
+func countRemainingReplicas(worker placement.Worker) uint32 {
+	count := int64(worker.VersionCount())
 	if worker.IsQuarantined() {
-		count -= worker.Usage.Count[placement.Dropping] + worker.Usage.Count[placement.Cancelling]
+		count -= worker.Usage().Count[placement.Dropping] + worker.Usage().Count[placement.Cancelling]
 	}
 	// A backup has no replica records, so after a restore only the inventory shows that a drain has ended.
-	isInventoryUnknown := worker.Session == 0 || !worker.Reconciled && worker.Liveness != placement.Dead && !worker.IsQuarantined()
-	if worker.Draining && isInventoryUnknown {
+	isInventoryUnknown := worker.Session() == 0 || !worker.IsReconciled() && worker.Liveness() != placement.Dead && !worker.IsQuarantined()
+	if worker.IsDraining() && isInventoryUnknown {
 		count = max(count, 1)
 	}
 	return uint32(count)

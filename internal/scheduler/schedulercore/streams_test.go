@@ -97,8 +97,8 @@ func TestSupersededSessionIsUnregisteredAndItsReportsAreIgnored(t *testing.T) {
 	h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Workers: []*pb.WorkerReport{{Name: "worker-0", Session: 2, Sequence: 1, Spec: spec}}}, h.now)
 	h.runFor(5 * time.Second)
 	assert.True(t, h.workers[0].isUnregistered)
-	assert.EqualValues(t, 2, h.getRecord(0).Session)
-	assert.False(t, h.getRecord(0).Reconciled)
+	assert.EqualValues(t, 2, h.getRecord(0).Session())
+	assert.False(t, h.getRecord(0).IsReconciled())
 }
 
 func TestRestartingGatewaysShareARecentSnapshot(t *testing.T) {
@@ -140,5 +140,5 @@ func TestOversizedSpecIsRefused(t *testing.T) {
 	h.workers[0].findings.Spec = spec
 	h.runFor(5 * time.Second)
 	require.ErrorContains(t, h.closed[0], "the spec has")
-	assert.Empty(t, h.getRecord(0).Spec.ProtoReflect().GetUnknown())
+	assert.Empty(t, h.getRecord(0).Spec().ProtoReflect().GetUnknown())
 }

@@ -15,7 +15,7 @@ import (
 // receiveFailedTestReads ignores a copy that no longer counts toward a floor, such as one on an emptied disk.
 func (l *leader) receiveFailedTestReads(gateway *gatewayTracker, report *pb.GatewayReport, now time.Duration) {
 	for _, failure := range report.GetFailedTestReads() {
-		if worker := l.state.Worker(failure.GetWorker()); worker != nil && isCompleteCopy(l.findReplica(worker, failure.GetVersion())) {
+		if worker := l.state.Worker(failure.GetWorker()); !worker.IsZero() && isCompleteCopy(l.findReplica(worker, failure.GetVersion())) {
 			record := l.faults.getRecord(worker)
 			record.testFailures[gateway], record.accusedVersion = now, failure.GetVersion()
 		}
@@ -23,8 +23,8 @@ func (l *leader) receiveFailedTestReads(gateway *gatewayTracker, report *pb.Gate
 }
 
 // explainTestFailures returns "" unless most gateways report that the worker fails their test reads.
-func (l *leader) explainTestFailures(worker *placement.Worker, now time.Duration) string {
-	record, found := l.faults.Get(worker.ID)
+func (l *leader) explainTestFailures(worker placement.Worker, now time.Duration) string {
+	record, found := l.faults.Get(worker.ID())
 	if !found {
 		return ""
 	}

@@ -44,8 +44,8 @@ func TestWorkerThatServesOnlyAuditsStaysQuarantined(t *testing.T) {
 	h.restartFromCheckpoint()
 	h.answerAudits(schedulercore.AuditPassed, 3*time.Second)
 	h.repeatGatewayReports(accusation, 2, 2, time.Minute)
-	require.Contains(t, h.getRecord(0).QuarantineReason, "test reads of 2 of 2 gateways")
-	require.EqualValues(t, 1, h.getRecord(0).QuarantineCount, "it was released meanwhile")
+	require.Contains(t, h.getRecord(0).QuarantineReason(), "test reads of 2 of 2 gateways")
+	require.EqualValues(t, 1, h.getRecord(0).QuarantineCount(), "it was released meanwhile")
 	h.repeatGatewayReports(nil, 0, 2, 10*time.Second)
 	assert.True(t, h.getRecord(0).IsEligible())
 }
@@ -58,10 +58,10 @@ func TestFailedTestReadsQuarantineAtMostAThirdOfTheFleet(t *testing.T) {
 
 func TestRefusedReadsAndUnheldVersionsQuarantineNoWorker(t *testing.T) {
 	h := newServingHarness(t)
-	id := h.getRecord(0).ID
+	id := h.getRecord(0).ID()
 	h.repeatGatewayReports(&pb.GatewayReport{
 		WorkerFaults:    []*pb.WorkerFault{{Worker: id, Version: 1, Kind: pb.WorkerFaultKind_WORKER_FAULT_KIND_REFUSAL}},
 		UnansweredReads: h.buildFaults(0), FailedTestReads: []*pb.WorkerFault{{Worker: id, Version: 2}},
 	}, 2, 2, 25*time.Minute)
-	assert.Zero(t, h.getRecord(0).QuarantineCount)
+	assert.Zero(t, h.getRecord(0).QuarantineCount())
 }

@@ -59,7 +59,7 @@ func (l *leader) renewFormerIntervalNodes(now time.Duration) {
 	}
 	for _, tracker := range slices.Collect(l.workers.iterateTrackers(placement.Alive)) {
 		// A worker that registers later gets the new interval with its first assignment.
-		if l.formerInterval.isUsedBy(max(tracker.applied, tracker.worker.Incarnation), now) {
+		if l.formerInterval.isUsedBy(max(tracker.applied, tracker.worker.Incarnation()), now) {
 			tracker.heardAt = now
 			tracker.leaveQueue()
 			l.workers.setVerdict(tracker, placement.Alive)
@@ -142,7 +142,7 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 		if !isSilent(tracker.heardAt) {
 			break
 		}
-		timers.WorkerSilenceMilliseconds[tracker.worker.ID] = (now - tracker.heardAt).Milliseconds()
+		timers.WorkerSilenceMilliseconds[tracker.worker.ID()] = (now - tracker.heardAt).Milliseconds()
 	}
 	for name, processes := range l.gateways.byName.Scan {
 		for index, tracker := range slices.SortedFunc(slices.Values(processes), compareHeardAt) {

@@ -49,8 +49,8 @@ func (h *harness) repeatUntil(limit time.Duration, step func(*harness), isDone f
 func (h *harness) deleteChunk() func() bool {
 	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Replace: []*pb.KeyRange{{End: 1}}})
 	h.runFor(100*time.Millisecond + publicationTime)
-	require.Equal(h.t, catalog.Replaced, h.getVersion().Phase)
-	return func() bool { return h.getVersion().FindReplica(h.getRecord(1)).State == placement.Dropping }
+	require.Equal(h.t, catalog.Replaced, h.getVersion().Phase())
+	return func() bool { return h.getVersion().FindReplica(h.getRecord(1)).State() == placement.Dropping }
 }
 
 func TestTimeoutsExpireDuringRecurringDisturbances(t *testing.T) {
@@ -61,8 +61,8 @@ func TestTimeoutsExpireDuringRecurringDisturbances(t *testing.T) {
 			h.reportFaults(nil, h.machine.State().Number(), "stopped")
 			h.runFor(2 * time.Second)
 			h.workers[0].isSilent = true
-			t.Log("suspect after", h.repeatUntil(30*time.Second, disturb, func() bool { return h.getRecord(0).Liveness == placement.Suspect }))
-			t.Log("dead after another", h.repeatUntil(4*time.Minute, disturb, func() bool { return h.getRecord(0).Liveness == placement.Dead }))
+			t.Log("suspect after", h.repeatUntil(30*time.Second, disturb, func() bool { return h.getRecord(0).Liveness() == placement.Suspect }))
+			t.Log("dead after another", h.repeatUntil(4*time.Minute, disturb, func() bool { return h.getRecord(0).Liveness() == placement.Dead }))
 			assert.Equal(t, []string{"stopped"}, h.getStatus().GetSilentGateways())
 			assert.EqualValues(t, 2, h.getStatus().GetAliveWorkers())
 			h.repeatUntil(40*time.Minute, disturb, isDropped)
@@ -87,8 +87,8 @@ func TestTimeWithoutALeaderIsNotSilence(t *testing.T) {
 	h.now += time.Hour
 	h.core.BecomeLeader(1, h.now)
 	h.silenceWorkers(8*time.Second, h.workers[:2]...)
-	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness)
-	assert.Equal(t, placement.Alive, h.getRecord(1).Liveness)
+	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
+	assert.Equal(t, placement.Alive, h.getRecord(1).Liveness())
 }
 
 func TestExtraCyclesHaveABoundedRate(t *testing.T) {
@@ -116,9 +116,9 @@ func TestLoweredHeartbeatIntervalAppliesToEachWorkerThatHasIt(t *testing.T) {
 	h.runFor(15 * time.Second)
 	h.workers[1].isSilent = true
 	h.runFor(8 * time.Second)
-	assert.Equal(t, placement.Suspect, h.getRecord(1).Liveness)
+	assert.Equal(t, placement.Suspect, h.getRecord(1).Liveness())
 	h.runFor(time.Minute)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness, "within three former intervals")
+	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness(), "within three former intervals")
 	h.runFor(20 * time.Second)
-	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness)
+	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
 }

@@ -19,7 +19,7 @@ func TestNewLeaderVisitsOnlyUnsettledVersions(t *testing.T) {
 		require.NoError(t, current.Apply(0, command).Err)
 		require.NoError(t, current.CheckInvariants())
 		for version := range current.UnsettledVersions() {
-			ids = append(ids, version.ID)
+			ids = append(ids, version.ID())
 		}
 		return ids
 	}
@@ -37,12 +37,12 @@ func TestNewLeaderVisitsOnlyUnsettledVersions(t *testing.T) {
 	assert.Equal(t, expected, applyAndList(placementtest.NewSubmitCommand(t, current, request)))
 
 	// A registration disconnects the worker, and this one also merges two operators.
-	holders := current.Version(9).Replicas
-	worker := holders[0].Worker
-	for _, version := range worker.Versions {
-		expected = append(expected, version.ID)
+	holders := slices.Collect(current.Version(9).Replicas())
+	worker := holders[0].Worker()
+	for version := range worker.Versions() {
+		expected = append(expected, version.ID())
 	}
-	registration := &pb.Registration{Name: worker.Name, Operator: holders[1].Worker.Operator, Session: 2, Spec: worker.Spec}
+	registration := &pb.Registration{Name: worker.Name(), Operator: holders[1].Worker().Operator(), Session: 2, Spec: worker.Spec()}
 	assert.Equal(t, slices.Compact(slices.Sorted(slices.Values(expected))), applyAndList(buildCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})))
 
 	assert.Len(t, applyAndList(placement.NewEffectCommand(&pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: &pb.Dataset{Name: "history", Replicas: 2}}})), chunkCount+1)

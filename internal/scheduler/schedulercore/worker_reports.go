@@ -40,7 +40,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	l.probeWorker(tracker, now)
 	tracker.reachability.deferredSource, tracker.reachability.deferredAt = source, now
 	l.acceptDeferredReport(tracker, now)
-	if report.GetIncarnation() != worker.Incarnation {
+	if report.GetIncarnation() != worker.Incarnation() {
 		return
 	}
 	tracker.applied = min(report.GetApplied(), l.state.Number())
@@ -57,7 +57,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	}
 	tracker.report = nil
 	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0
-	if hasDifferences || !worker.Reconciled || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
+	if hasDifferences || !worker.IsReconciled() || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		tracker.report = report
 		t.markChanged(tracker)
 	}
@@ -70,21 +70,21 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 }
 
 func (l *leader) isDeadAndRevoked(tracker *workerTracker) bool {
-	return tracker.liveness == placement.Dead && l.state.IsRevoked(tracker.worker.Name)
+	return tracker.liveness == placement.Dead && l.state.IsRevoked(tracker.worker.Name())
 }
 
-func (l *leader) findReplica(worker *placement.Worker, versionID uint64) *placement.Replica {
-	if version := l.state.Version(versionID); version != nil {
+func (l *leader) findReplica(worker placement.Worker, versionID uint64) placement.Replica {
+	if version := l.state.Version(versionID); !version.IsZero() {
 		return version.FindReplica(worker)
 	}
-	return nil
+	return placement.Replica{}
 }
 
-func (l *leader) findDownload(worker *placement.Worker, versionID uint64) *placement.Replica {
-	if replica := l.findReplica(worker, versionID); replica != nil && replica.State == placement.Assigned {
+func (l *leader) findDownload(worker placement.Worker, versionID uint64) placement.Replica {
+	if replica := l.findReplica(worker, versionID); !replica.IsZero() && replica.State() == placement.Assigned {
 		return replica
 	}
-	return nil
+	return placement.Replica{}
 }
 
 // addWorkerOperations leaves half of the step to the planner.
@@ -96,7 +96,7 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 	for _, report := range slices.Backward(t.registrations) {
 		name := report.GetName()
 		worker := l.state.WorkerByName(name)
-		isNewSession := worker == nil || worker.Session != report.GetSession()
+		isNewSession := worker.IsZero() || worker.Session() != report.GetSession()
 		if isNewSession && !isRegistering[name] && len(isRegistering) < maxRegistrations {
 			isRegistering[name] = true
 			registration := &pb.Registration{Name: name, Operator: report.GetOperator(), Session: report.GetSession(), Spec: report.GetSpec()}
@@ -109,10 +109,10 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 		tracker := t.changed[0]
 		t.changed[0], t.changed = nil, t.changed[1:]
 		tracker.isChanged = false
-		if t.byName[tracker.worker.Name] != tracker {
+		if t.byName[tracker.worker.Name()] != tracker {
 			continue
 		}
-		if isRegistering[tracker.worker.Name] {
+		if isRegistering[tracker.worker.Name()] {
 			tracker.isRemovable = false
 		}
 		countBefore := len(step.Operations)
@@ -144,58 +144,58 @@ func (t *workerTable) finishCycle(isRejected bool) {
 
 func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker) {
 	worker := tracker.worker
-	if tracker.liveness != worker.Liveness {
-		step.Add(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID, Liveness: tracker.liveness})
+	if tracker.liveness != worker.Liveness() {
+		step.Add(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: tracker.liveness})
 	}
 	if result := tracker.reachability.probeResult; result != nil {
 		// Failures differ in details such as port numbers, which are not worth a commit.
-		if *result == "" && !worker.Reachable || *result != "" && worker.ProbeError == "" {
-			step.Add(&pb.Operation{Kind: placement.OpRecordProbe, Worker: worker.ID, Incarnation: worker.Incarnation, Message: *result})
+		if *result == "" && !worker.IsReachable() || *result != "" && worker.ProbeError() == "" {
+			step.Add(&pb.Operation{Kind: placement.OpRecordProbe, Worker: worker.ID(), Incarnation: worker.Incarnation(), Message: *result})
 		} else {
 			tracker.reachability.probeResult = nil
 		}
 	}
-	if tracker.isRemovable && len(worker.Versions) == 0 {
-		step.Add(&pb.Operation{Kind: placement.OpRemoveWorker, Worker: worker.ID})
+	if tracker.isRemovable && worker.VersionCount() == 0 {
+		step.Add(&pb.Operation{Kind: placement.OpRemoveWorker, Worker: worker.ID()})
 	}
 }
 
 // addReportOperations omits what the state already holds, since a report repeats
 // a difference until the worker has applied its resolution.
-func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worker, report *pb.WorkerReport) {
+func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker, report *pb.WorkerReport) {
 	applied := report.GetApplied()
 	add := func(kind pb.OperationKind, version uint64, amount int64) {
-		step.Add(&pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount})
+		step.Add(&pb.Operation{Kind: kind, Worker: worker.ID(), Incarnation: report.GetIncarnation(), Applied: applied, Version: version, Amount: amount})
 	}
 	// A worker that reports and is unreachable stays dead, and the planner would
 	// forget each of its copies as soon as it was recorded.
-	isDead := l.workers.byName[worker.Name].liveness == placement.Dead
+	isDead := l.workers.byName[worker.Name()].liveness == placement.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
 	var listed []uint64
 	for _, unknown := range l.listRecordableCopies(worker, report.GetUnknown()) {
 		switch version := l.state.Version(unknown.GetVersion()); {
-		case isDead || applied < worker.LastRemoval:
-		case l.state.IsRestoring() && version != nil && version.Phase == catalog.Visible:
-			listed = append(listed, version.ID)
+		case isDead || applied < worker.LastRemoval():
+		case l.state.IsRestoring() && !version.IsZero() && version.Phase() == catalog.Visible:
+			listed = append(listed, version.ID())
 		default:
 			add(placement.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize())
 		}
 	}
 	if len(listed) > 0 {
-		step.Add(&pb.Operation{Kind: placement.OpListInventory, Worker: worker.ID, Incarnation: report.GetIncarnation(), Applied: applied, Versions: listed})
+		step.Add(&pb.Operation{Kind: placement.OpListInventory, Worker: worker.ID(), Incarnation: report.GetIncarnation(), Applied: applied, Versions: listed})
 	}
 	for _, id := range report.GetComplete() {
-		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {
+		if replica := l.findReplica(worker, id); !replica.IsZero() && applied >= replica.Since() {
 			add(placement.OpRecordComplete, id, 0)
 		}
 	}
 	for _, id := range report.GetAbsent() {
-		if replica := l.findReplica(worker, id); replica != nil && applied >= replica.Since {
+		if replica := l.findReplica(worker, id); !replica.IsZero() && applied >= replica.Since() {
 			add(placement.OpRecordAbsent, id, 0)
 		}
 	}
-	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval
-	if !worker.Reconciled && matchesRecords && !isDead {
+	matchesRecords := len(report.GetUnknown())+len(report.GetAbsent()) == 0 && !report.GetTruncated() && applied >= worker.LastRemoval()
+	if !worker.IsReconciled() && matchesRecords && !isDead {
 		add(placement.OpReconcileWorker, 0, 0)
 	}
 	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
@@ -204,23 +204,23 @@ func (l *leader) addReportOperations(step *planner.Step, worker *placement.Worke
 }
 
 // listRecordableCopies returns the unknown copies that still lack a record.
-func (l *leader) listRecordableCopies(worker *placement.Worker, copies []*pb.UnknownCopy) []*pb.UnknownCopy {
+func (l *leader) listRecordableCopies(worker placement.Worker, copies []*pb.UnknownCopy) []*pb.UnknownCopy {
 	if len(copies) == 0 {
 		return nil
 	}
 	orphanCount := 0
-	for _, version := range worker.Versions {
-		if version.Dataset == nil {
+	for version := range worker.Versions() {
+		if version.Dataset().IsZero() {
 			orphanCount++
 		}
 	}
 	var recordable []*pb.UnknownCopy
 	for _, unknown := range copies {
 		id := unknown.GetVersion()
-		if id == 0 || id > l.state.LastVersion() || l.findReplica(worker, id) != nil || l.isOtherObject(unknown) {
+		if id == 0 || id > l.state.LastVersion() || !l.findReplica(worker, id).IsZero() || l.isOtherObject(unknown) {
 			continue
 		}
-		isOrphan := l.state.Version(id) == nil
+		isOrphan := l.state.Version(id).IsZero()
 		if isOrphan {
 			orphanCount++
 		}
@@ -232,11 +232,11 @@ func (l *leader) listRecordableCopies(worker *placement.Worker, copies []*pb.Unk
 }
 
 // getDrainOperation returns the operation, if any, that the worker's request to leave or its withdrawal needs.
-func getDrainOperation(worker *placement.Worker, report *pb.WorkerReport) pb.OperationKind {
+func getDrainOperation(worker placement.Worker, report *pb.WorkerReport) pb.OperationKind {
 	switch {
-	case report.GetLeaving() && !worker.Draining:
+	case report.GetLeaving() && !worker.IsDraining():
 		return placement.OpDrainWorker
-	case !report.GetLeaving() && worker.DrainIsVoluntary:
+	case !report.GetLeaving() && worker.IsDrainVoluntary():
 		return placement.OpUndrainWorker
 	}
 	return pb.OperationKind_OPERATION_KIND_UNSPECIFIED
@@ -247,5 +247,5 @@ func getDrainOperation(worker *placement.Worker, report *pb.WorkerReport) pb.Ope
 // unreconciled: the copy is neither served as this version nor deleted.
 func (l *leader) isOtherObject(unknown *pb.UnknownCopy) bool {
 	version := l.state.Version(unknown.GetVersion())
-	return version != nil && version.Dataset != nil && nodeprotocol.ComputeFingerprint(version.ToSpec().GetSha256()) != unknown.GetFingerprint()
+	return !version.IsZero() && !version.Dataset().IsZero() && nodeprotocol.ComputeFingerprint(version.ToSpec().GetSha256()) != unknown.GetFingerprint()
 }

@@ -116,8 +116,8 @@ func (c *Core) synchronizeWorker(stream *workerStream) {
 	}
 	worker := c.state.WorkerByName(stream.name)
 	switch {
-	case worker != nil && worker.Session == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation):
-		stream.isSynchronized, stream.incarnation = true, worker.Incarnation
+	case !worker.IsZero() && worker.Session() == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation()):
+		stream.isSynchronized, stream.incarnation = true, worker.Incarnation()
 		for _, page := range c.state.BuildFullAssignment(worker) {
 			c.sendAssignment(stream, page)
 		}
@@ -137,11 +137,11 @@ func (c *Core) pushAssignments(commit *Commit) {
 	// maxDeltaEntries keeps a delta below the message limit.
 	const maxDeltaEntries = 400
 	for _, delta := range commit.Assignments {
-		stream := c.findWorkerStream(delta.Worker.Name)
+		stream := c.findWorkerStream(delta.Worker.Name())
 		if stream == nil {
 			continue
 		}
-		isRegistered := stream.incarnation == delta.Worker.Incarnation && c.state.Worker(delta.Worker.ID) != nil
+		isRegistered := stream.incarnation == delta.Worker.Incarnation() && !c.state.Worker(delta.Worker.ID()).IsZero()
 		if isRegistered && stream.isSynchronized && len(delta.Assignment.GetEntries()) <= maxDeltaEntries {
 			c.sendAssignment(stream, delta.Assignment)
 		} else {

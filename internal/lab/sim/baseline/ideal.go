@@ -29,15 +29,15 @@ type slot struct {
 	holdersStart, holdersEnd int32
 }
 
-func hashVersion(version *placement.Version) uint64 {
-	return hashPair(version.Dataset.Name, uint64(version.Start))
+func hashVersion(version placement.Version) uint64 {
+	return hashPair(version.Dataset().Name(), uint64(version.Start()))
 }
 
 func computeIdeal(current *placement.State, r *ring, loadFactor float64) *Ideal {
 	var slots []slot
 	for version := range current.Versions() {
 		if version.IsLive() {
-			slots = append(slots, slot{position: hashVersion(version), versionID: version.ID, size: version.Size, floor: version.Floor()})
+			slots = append(slots, slot{position: hashVersion(version), versionID: version.ID(), size: version.Size(), floor: version.Floor()})
 		}
 	}
 	ideal := &Ideal{ring: r, slots: sortByPosition(slots, func(s *slot) uint64 { return s.position })}
@@ -108,7 +108,7 @@ func (ideal *Ideal) getHolders(s *slot) []int { return ideal.holders[s.holdersSt
 
 // FindHolders returns the indexes of the members that should hold a live version.
 // They are fewer than its floor if too few operators have space.
-func (ideal *Ideal) FindHolders(version *placement.Version) []int {
+func (ideal *Ideal) FindHolders(version placement.Version) []int {
 	index, exists := slices.BinarySearchFunc(ideal.slots, hashVersion(version), func(s slot, target uint64) int { return cmp.Compare(s.position, target) })
 	if !exists {
 		return nil

@@ -17,13 +17,13 @@ import (
 const chunkCount, chunkSize = 10_000, 100
 
 // newCatalog returns a state with chunkCount live versions, whose floor is 3.
-func newCatalog(t *testing.T) (*placementtest.Fixture, []*placement.Version) {
+func newCatalog(t *testing.T) (*placementtest.Fixture, []placement.Version) {
 	fixture := placementtest.New(t, nil)
 	var chunks []*pb.ChunkSpec
 	for index := range int64(chunkCount) {
 		chunks = append(chunks, fixture.NewChunk(index, index+1, chunkSize))
 	}
-	return fixture, fixture.Put(chunks...).Adds
+	return fixture, fixture.Put(chunks...).Adds()
 }
 
 // buildMembers returns members of 20 operators, with the capacities in rotation.
@@ -80,7 +80,7 @@ func TestJoinMovesAboutTheFairShare(t *testing.T) {
 
 func TestCorrectionKeepsTheIdeal(t *testing.T) {
 	fixture, versions := newCatalog(t)
-	change := versions[0].Change
+	change := versions[0].Change()
 	fixture.Start(change)
 	workers := fixture.AddWorkers(3, chunkCount*chunkSize)
 	for _, kind := range []pb.OperationKind{placement.OpAssign, placement.OpRecordComplete} {
@@ -95,7 +95,7 @@ func TestCorrectionKeepsTheIdeal(t *testing.T) {
 	require.True(t, fixture.TryPublish(change))
 	members := buildMembers(100, 40_000)
 	before := computeIdeal(fixture, 1, members)
-	correction := fixture.Put(fixture.NewChunk(7, 8, chunkSize)).Adds[0]
+	correction := fixture.Put(fixture.NewChunk(7, 8, chunkSize)).Adds()[0]
 	after := computeIdeal(fixture, 1, members)
 	assert.Equal(t, before.FindHolders(versions[7]), after.FindHolders(correction))
 	for _, version := range versions {
@@ -105,7 +105,7 @@ func TestCorrectionKeepsTheIdeal(t *testing.T) {
 
 func TestIdealIsShortOfTheFloorWithTooFewOperators(t *testing.T) {
 	fixture := placementtest.New(t, nil)
-	version := fixture.Put(fixture.NewChunk(0, 1, chunkSize)).Adds[0]
+	version := fixture.Put(fixture.NewChunk(0, 1, chunkSize)).Adds()[0]
 	for memberCount := range 3 {
 		assert.Len(t, computeIdeal(fixture, 1.1, buildMembers(memberCount, 1000)).FindHolders(version), memberCount)
 	}

@@ -12,7 +12,7 @@ import (
 
 // node is the planner's bookkeeping for one worker.
 type node struct {
-	worker *placement.Worker
+	worker placement.Worker
 	// member is the zero value while the worker is not on the ring.
 	member    Member
 	isLagging bool
@@ -23,25 +23,25 @@ type node struct {
 	downloads, proposals []download
 	// waiting holds the versions that it could not accept, by reason, oldest first.
 	// An entry only causes a review, so it may be repeated or out of date.
-	waiting   [balance + 1][]*placement.Version
+	waiting   [balance + 1][]placement.Version
 	isWaiting bool
 }
 
 type download struct {
-	version   *placement.Version
+	version   placement.Version
 	reason    pb.Reason
 	hasFailed bool
 }
 
 // getMember keeps a silent worker on the ring for repair_delay, so that a restart moves nothing.
-func getMember(worker *placement.Worker) Member {
+func getMember(worker placement.Worker) Member {
 	if !worker.IsMember() {
 		return Member{}
 	}
-	return Member{worker.Name, worker.Operator, worker.Spec.GetCapacity()}
+	return Member{worker.Name(), worker.Operator(), worker.Spec().GetCapacity()}
 }
 
-func (p *Planner) getNode(worker *placement.Worker) *node {
+func (p *Planner) getNode(worker placement.Worker) *node {
 	current := p.nodes[worker]
 	if current == nil {
 		current = &node{worker: worker, member: getMember(worker)}
@@ -51,18 +51,18 @@ func (p *Planner) getNode(worker *placement.Worker) *node {
 }
 
 // findDownload returns the index of the version in n.downloads, or -1.
-func (n *node) findDownload(version *placement.Version) int {
+func (n *node) findDownload(version placement.Version) int {
 	return slices.IndexFunc(n.downloads, func(entry download) bool { return entry.version == version })
 }
 
 // updateDownload brings n.downloads in line with the version's record.
-func (n *node) updateDownload(version *placement.Version) {
+func (n *node) updateDownload(version placement.Version) {
 	index, replica := n.findDownload(version), version.FindReplica(n.worker)
-	switch isAssigned := replica != nil && replica.State == placement.Assigned; {
+	switch isAssigned := !replica.IsZero() && replica.State() == placement.Assigned; {
 	case isAssigned && index < 0:
-		n.downloads = append(n.downloads, download{version: version, reason: replica.Reason})
+		n.downloads = append(n.downloads, download{version: version, reason: replica.Reason()})
 	case isAssigned:
-		n.downloads[index].reason = replica.Reason
+		n.downloads[index].reason = replica.Reason()
 	case index >= 0:
 		n.downloads = slices.Delete(n.downloads, index, index+1)
 	}
@@ -72,10 +72,10 @@ func (p *Planner) observeAssignment(delta placement.WorkerAssignment) {
 	worker := delta.Worker
 	current := p.getNode(worker)
 	for _, entry := range delta.Assignment.GetEntries() {
-		if version := p.state.Version(entry.GetVersion()); version != nil {
+		if version := p.state.Version(entry.GetVersion()); !version.IsZero() {
 			current.updateDownload(version)
 		} else {
-			current.downloads = slices.DeleteFunc(current.downloads, func(other download) bool { return other.version.ID == entry.GetVersion() })
+			current.downloads = slices.DeleteFunc(current.downloads, func(other download) bool { return other.version.ID() == entry.GetVersion() })
 		}
 	}
 	if !delta.StatusChanged {
@@ -84,23 +84,23 @@ func (p *Planner) observeAssignment(delta placement.WorkerAssignment) {
 	if member := getMember(worker); member != current.member {
 		current.member, p.isRingStale = member, true
 	}
-	for _, version := range worker.Versions {
+	for version := range worker.Versions() {
 		p.markDirty(version)
 	}
 	p.markDependentsDirty(current)
-	if p.state.Worker(worker.ID) == nil {
+	if p.state.Worker(worker.ID()).IsZero() {
 		delete(p.nodes, worker)
 	}
 }
 
 // ObserveReport takes an accepted report of the worker's current incarnation.
-func (p *Planner) ObserveReport(worker *placement.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration) {
+func (p *Planner) ObserveReport(worker placement.Worker, report *pb.WorkerReport, lag planner.Lag, now time.Duration) {
 	current := p.getNode(worker)
 	isChanged := current.isLagging != lag.IsLagging
 	current.isLagging = lag.IsLagging
 	for _, failure := range report.GetFailures() {
 		version := p.state.Version(failure.GetVersion())
-		if index := current.findDownload(version); index >= 0 && report.GetApplied() >= version.FindReplica(worker).Since {
+		if index := current.findDownload(version); index >= 0 && report.GetApplied() >= version.FindReplica(worker).Since() {
 			current.downloads[index].hasFailed, current.excludedUntil, isChanged = true, now+p.state.Settings().RepairDelay, true
 		}
 	}
@@ -121,16 +121,16 @@ func (p *Planner) markDependentsDirty(current *node) {
 }
 
 // lacksSpace reports whether the worker has neither a record of the version nor the space for one.
-func (n *node) lacksSpace(version *placement.Version) bool {
-	freeBytes := n.worker.Spec.GetCapacity() - n.worker.Usage.UsedBytes
+func (n *node) lacksSpace(version placement.Version) bool {
+	freeBytes := n.worker.Spec().GetCapacity() - n.worker.Usage().UsedBytes
 	for _, entry := range n.proposals {
 		freeBytes -= n.worker.GetCharge(entry.version)
 	}
-	return n.worker.GetCharge(version) > freeBytes && version.FindReplica(n.worker) == nil
+	return n.worker.GetCharge(version) > freeBytes && version.FindReplica(n.worker).IsZero()
 }
 
 // isAvailable reports whether the worker can be expected to download the version soon.
-func (p *Planner) isAvailable(current *node, version *placement.Version) bool {
+func (p *Planner) isAvailable(current *node, version placement.Version) bool {
 	if !current.worker.IsEligible() || p.config.UseSubstitutes && current.isLagging {
 		return false
 	}
@@ -163,7 +163,7 @@ func (p *Planner) hasQueueSpace(current *node, reason pb.Reason) bool {
 	return count < p.config.MaxDownloads
 }
 
-func (p *Planner) addProposal(current *node, version *placement.Version, reason pb.Reason) {
+func (p *Planner) addProposal(current *node, version placement.Version, reason pb.Reason) {
 	if len(current.proposals) == 0 {
 		p.proposedNodes = append(p.proposedNodes, current)
 	}
@@ -178,7 +178,7 @@ func (p *Planner) clearProposals() {
 	p.proposedNodes = nil
 }
 
-func (p *Planner) addWaiting(current *node, version *placement.Version, reason pb.Reason) {
+func (p *Planner) addWaiting(current *node, version placement.Version, reason pb.Reason) {
 	if !current.isWaiting {
 		current.isWaiting, p.waitingNodes = true, append(p.waitingNodes, current)
 	}
@@ -198,7 +198,7 @@ func (p *Planner) reviewWaitingVersions() {
 		}
 	}
 	p.waitingNodes = slices.DeleteFunc(p.waitingNodes, func(current *node) bool {
-		current.isWaiting = slices.ContainsFunc(current.waiting[:], func(queue []*placement.Version) bool { return len(queue) > 0 })
+		current.isWaiting = slices.ContainsFunc(current.waiting[:], func(queue []placement.Version) bool { return len(queue) > 0 })
 		return !current.isWaiting
 	})
 }

@@ -50,20 +50,20 @@ type Planner struct {
 
 	ideal *Ideal
 	// members holds the worker of each member of the ideal's ring.
-	members                     []*placement.Worker
+	members                     []placement.Worker
 	isRingStale, isCatalogStale bool
 
-	nodes map[*placement.Worker]*node
+	nodes map[placement.Worker]*node
 	// waitingNodes holds the nodes for which versions wait, and proposedNodes those
 	// to which the last step assigned.
 	waitingNodes, proposedNodes []*node
 
 	// dirty holds the versions to review, in order, and isDirty is its set.
-	dirty   []*placement.Version
-	isDirty map[*placement.Version]bool
+	dirty   []placement.Version
+	isDirty map[placement.Version]bool
 	// isReviewed holds the versions that the current step has reviewed, and
 	// isConfirming the replicas that it confirms.
-	isReviewed   map[*placement.Version]bool
+	isReviewed   map[placement.Version]bool
 	isConfirming map[replicaKey]bool
 }
 
@@ -74,11 +74,11 @@ type replicaKey struct {
 
 // NewPlanner is a value for schedulercore.Config.NewPlanner. It returns a *Planner.
 func (c Config) NewPlanner(current *placement.State, _ time.Duration) schedulercore.Planner {
-	p := &Planner{config: c, state: current, ideal: &Ideal{ring: &ring{}}, isRingStale: true, nodes: map[*placement.Worker]*node{}, isDirty: map[*placement.Version]bool{}}
+	p := &Planner{config: c, state: current, ideal: &Ideal{ring: &ring{}}, isRingStale: true, nodes: map[placement.Worker]*node{}, isDirty: map[placement.Version]bool{}}
 	for version := range current.Versions() {
-		for _, replica := range version.Replicas {
-			if replica.State == placement.Assigned {
-				p.getNode(replica.Worker).updateDownload(version)
+		for replica := range version.Replicas() {
+			if replica.State() == placement.Assigned {
+				p.getNode(replica.Worker()).updateDownload(version)
 			} else if !version.IsLive() {
 				p.markDirty(version)
 			}
@@ -105,7 +105,7 @@ func (p *Planner) ObserveCommit(result *placement.Result, _ time.Duration) {
 }
 
 // ObserveOverdue does nothing, because the ideal depends only on committed liveness.
-func (p *Planner) ObserveOverdue(*placement.Worker, bool) {}
+func (p *Planner) ObserveOverdue(placement.Worker, bool) {}
 
 // ObserveReads does nothing, because the ideal does not depend on the query load.
 func (p *Planner) ObserveReads(*pb.GatewayReport, time.Duration) {}
@@ -115,11 +115,11 @@ func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 }
 
 // Plan adds the operations of one cycle to step.
 func (p *Planner) Plan(step *planner.Step) {
-	p.step, p.isReviewed, p.isConfirming = step, map[*placement.Version]bool{}, map[replicaKey]bool{}
+	p.step, p.isReviewed, p.isConfirming = step, map[placement.Version]bool{}, map[replicaKey]bool{}
 	p.clearProposals()
 	for _, operation := range step.Operations {
-		if version := p.state.Version(operation.GetVersion()); version != nil && operation.GetKind() == placement.OpRecordComplete {
-			p.isConfirming[replicaKey{version.ID, operation.GetWorker()}] = true
+		if version := p.state.Version(operation.GetVersion()); !version.IsZero() && operation.GetKind() == placement.OpRecordComplete {
+			p.isConfirming[replicaKey{version.ID(), operation.GetWorker()}] = true
 			p.markDirty(version)
 		}
 	}
@@ -138,7 +138,7 @@ func (p *Planner) Plan(step *planner.Step) {
 	p.publishChanges()
 }
 
-func (p *Planner) markDirty(version *placement.Version) {
+func (p *Planner) markDirty(version placement.Version) {
 	if !p.isDirty[version] {
 		p.isDirty[version] = true
 		p.dirty = append(p.dirty, version)
@@ -180,23 +180,23 @@ func (p *Planner) recomputeIdeal() {
 // and the size leaves the ideal's input as it is, and costs no recomputation.
 func (p *Planner) startChanges() {
 	for change := range p.state.PendingChanges() {
-		if change.Started {
+		if change.IsStarted() {
 			continue
 		}
 		if p.step.IsFull() {
 			return
 		}
-		p.step.Add(&pb.Operation{Kind: placement.OpStartChange, Change: change.ID})
+		p.step.Add(&pb.Operation{Kind: placement.OpStartChange, Change: change.ID()})
 		p.isCatalogStale = p.isCatalogStale || !isLikeForLike(change)
-		for _, version := range change.Adds {
+		for _, version := range change.Adds() {
 			p.markDirty(version)
 		}
 	}
 }
 
 // isLikeForLike reports whether the additions have the first keys and the sizes of the removals.
-func isLikeForLike(change *placement.Change) bool {
-	return slices.EqualFunc(change.Adds, change.Removes, func(a, b *placement.Version) bool { return a.Start == b.Start && a.Size == b.Size })
+func isLikeForLike(change placement.Change) bool {
+	return slices.EqualFunc(change.Adds(), change.Removes(), func(a, b placement.Version) bool { return a.Start() == b.Start() && a.Size() == b.Size() })
 }
 
 func (p *Planner) publishChanges() {
@@ -205,30 +205,30 @@ func (p *Planner) publishChanges() {
 			return
 		}
 		switch {
-		case p.step.WithholdsPublications || slices.ContainsFunc(change.Adds, p.lacksConfirmations):
+		case p.step.WithholdsPublications || slices.ContainsFunc(change.Adds(), p.lacksConfirmations):
 		case !change.IsDecided():
-			p.step.Add(&pb.Operation{Kind: placement.OpDecideChange, Change: change.ID})
+			p.step.Add(&pb.Operation{Kind: placement.OpDecideChange, Change: change.ID()})
 		case change.IsDecisionArchived(p.step.ArchivedSequence):
-			p.step.Add(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
-			p.isCatalogStale = p.isCatalogStale || len(change.Removes) > 0 && !isLikeForLike(change)
+			p.step.Add(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID()})
+			p.isCatalogStale = p.isCatalogStale || len(change.Removes()) > 0 && !isLikeForLike(change)
 		}
 	}
 }
 
-func (p *Planner) lacksConfirmations(version *placement.Version) bool {
-	return version.CountOperators(func(replica *placement.Replica) bool {
-		return p.getState(version, replica.Worker) == placement.Confirmed && replica.Worker.IsEligible()
+func (p *Planner) lacksConfirmations(version placement.Version) bool {
+	return version.CountOperators(func(replica placement.Replica) bool {
+		return p.getState(version, replica.Worker()) == placement.Confirmed && replica.Worker().IsEligible()
 	}) < version.Floor()
 }
 
 // getState returns the state of a replica once the current step's reports are recorded.
-func (p *Planner) getState(version *placement.Version, worker *placement.Worker) pb.ReplicaState {
+func (p *Planner) getState(version placement.Version, worker placement.Worker) pb.ReplicaState {
 	switch replica := version.FindReplica(worker); {
-	case replica == nil:
+	case replica.IsZero():
 		return placement.Gone
-	case replica.State == placement.Assigned && p.isConfirming[replicaKey{version.ID, worker.ID}]:
+	case replica.State() == placement.Assigned && p.isConfirming[replicaKey{version.ID(), worker.ID()}]:
 		return placement.Confirmed
 	default:
-		return replica.State
+		return replica.State()
 	}
 }

@@ -71,8 +71,8 @@ func TestOnlyHashStepsLimitsTheQueueOfAJoiner(t *testing.T) {
 	spec := parseScenario(t, "events: [{at: 1s, action: join_workers, count: 1}]")
 	runJoin := func(name string) (bytesMoved, peakDownloadCount int64) {
 		result := runPlanner(t, name, spec, sim.Options{Scale: sim.ScaleLarge, AfterStep: func(cluster sim.Inspector) error {
-			if joiner := cluster.State().WorkerByName("worker-21"); joiner != nil {
-				peakDownloadCount = max(peakDownloadCount, joiner.Usage.Count[placement.Assigned])
+			if joiner := cluster.State().WorkerByName("worker-21"); !joiner.IsZero() {
+				peakDownloadCount = max(peakDownloadCount, joiner.Usage().Count[placement.Assigned])
 			}
 			return nil
 		}})

@@ -26,74 +26,74 @@ var reasonsByUrgency = []pb.Reason{lastCopy, normalChange, repair, drain, bulkCh
 const maxSubstitutePoints = 256
 
 // reviewVersion emits the operations that take a version one step toward the ideal.
-func (p *Planner) reviewVersion(version *placement.Version) {
+func (p *Planner) reviewVersion(version placement.Version) {
 	if p.isReviewed[version] {
 		// The state does not yet show what this step has planned.
 		p.markDirty(version)
 		return
 	}
 	p.isReviewed[version] = true
-	for _, replica := range version.Replicas {
-		if replica.Worker.Liveness == placement.Dead && replica.State != placement.Listed {
-			p.emitOperation(placement.OpForget, version, replica.Worker, noReason)
+	for replica := range version.Replicas() {
+		if replica.Worker().Liveness() == placement.Dead && replica.State() != placement.Listed {
+			p.emitOperation(placement.OpForget, version, replica.Worker(), noReason)
 		}
 	}
 	if !version.IsLive() {
 		return
 	}
-	var holders []*placement.Worker
+	var holders []placement.Worker
 	for _, memberIndex := range p.ideal.FindHolders(version) {
 		holders = append(holders, p.members[memberIndex])
 	}
-	if version.Phase == catalog.Visible {
+	if version.Phase() == catalog.Visible {
 		p.updateListing(version, holders)
 	}
 	p.updateDownloads(version, holders)
 }
 
 // emitOperation also marks the version, because the operation may take no effect.
-func (p *Planner) emitOperation(kind pb.OperationKind, version *placement.Version, worker *placement.Worker, reason pb.Reason) {
-	p.step.Add(&pb.Operation{Kind: kind, Version: version.ID, Worker: worker.ID, Reason: reason})
+func (p *Planner) emitOperation(kind pb.OperationKind, version placement.Version, worker placement.Worker, reason pb.Reason) {
+	p.step.Add(&pb.Operation{Kind: kind, Version: version.ID(), Worker: worker.ID(), Reason: reason})
 	p.markDirty(version)
 }
 
 // updateListing lists the complete copies or, if there are none to list, retires
 // one replica that is not on an ideal holder.
-func (p *Planner) updateListing(version *placement.Version, holders []*placement.Worker) {
-	var surplus *placement.Worker
+func (p *Planner) updateListing(version placement.Version, holders []placement.Worker) {
+	var surplus placement.Worker
 	isListing := false
-	for _, replica := range version.Replicas {
-		worker := replica.Worker
+	for replica := range version.Replicas() {
+		worker := replica.Worker()
 		replicaState, isHolder := p.getState(version, worker), slices.Contains(holders, worker)
 		switch {
 		case worker.IsEligible() && (replicaState == placement.Confirmed || replicaState == placement.Retired && isHolder):
 			p.emitOperation(placement.OpList, version, worker, noReason)
 			isListing = true
 		case replicaState == placement.Listed && !isHolder && canRetire(version, worker):
-			if surplus == nil || rankSurplus(worker) > rankSurplus(surplus) {
+			if surplus.IsZero() || rankSurplus(worker) > rankSurplus(surplus) {
 				surplus = worker
 			}
 		}
 	}
-	if !isListing && surplus != nil {
+	if !isListing && !surplus.IsZero() {
 		p.emitOperation(placement.OpRetire, version, surplus, noReason)
 	}
 }
 
 // canRetire reports whether the floor stays listed on distinct operators without the worker.
-func canRetire(version *placement.Version, worker *placement.Worker) bool {
-	isOtherListed := func(replica *placement.Replica) bool {
-		return replica.State == placement.Listed && replica.Worker != worker && replica.Worker.IsMember()
+func canRetire(version placement.Version, worker placement.Worker) bool {
+	isOtherListed := func(replica placement.Replica) bool {
+		return replica.State() == placement.Listed && replica.Worker() != worker && replica.Worker().IsMember()
 	}
 	return placement.CanUnlist(version, worker) && (!worker.IsMember() || version.CountOperators(isOtherListed) >= version.Floor())
 }
 
 // rankSurplus is highest for the worker whose replica is the least useful.
-func rankSurplus(worker *placement.Worker) int {
+func rankSurplus(worker placement.Worker) int {
 	switch {
-	case worker.Liveness == placement.Dead:
+	case worker.Liveness() == placement.Dead:
 		return 2
-	case worker.Draining:
+	case worker.IsDraining():
 		return 1
 	default:
 		return 0
@@ -102,7 +102,7 @@ func rankSurplus(worker *placement.Worker) int {
 
 // coverage counts the copies of a version that exist or are expected.
 type coverage struct {
-	version *placement.Version
+	version placement.Version
 	// operators holds those of the copies that stay.
 	operators     []string
 	drainingCount int
@@ -110,31 +110,31 @@ type coverage struct {
 	usesSubstitutes bool
 }
 
-func (p *Planner) countCopies(version *placement.Version, holders []*placement.Worker) coverage {
+func (p *Planner) countCopies(version placement.Version, holders []placement.Worker) coverage {
 	// Changes that each waited for a full holder could deadlock on the space that they hold.
-	lacksSpace := func(worker *placement.Worker) bool { return p.getNode(worker).lacksSpace(version) }
+	lacksSpace := func(worker placement.Worker) bool { return p.getNode(worker).lacksSpace(version) }
 	c := coverage{version: version, usesSubstitutes: p.config.UseSubstitutes || slices.ContainsFunc(holders, lacksSpace)}
-	for _, replica := range version.Replicas {
-		worker, replicaState := replica.Worker, p.getState(version, replica.Worker)
-		isRelisted := replicaState == placement.Retired && version.Phase == catalog.Visible && worker.IsEligible() && slices.Contains(holders, worker)
+	for replica := range version.Replicas() {
+		worker, replicaState := replica.Worker(), p.getState(version, replica.Worker())
+		isRelisted := replicaState == placement.Retired && version.Phase() == catalog.Visible && worker.IsEligible() && slices.Contains(holders, worker)
 		switch {
 		case replicaState != placement.Confirmed && replicaState != placement.Listed && !isRelisted:
-		case version.Phase == catalog.Pending && worker.IsEligible(), version.Phase == catalog.Visible && worker.IsMember():
+		case version.Phase() == catalog.Pending && worker.IsEligible(), version.Phase() == catalog.Visible && worker.IsMember():
 			c.addCopy(worker)
-		case version.Phase == catalog.Visible && worker.Liveness != placement.Dead:
+		case version.Phase() == catalog.Visible && worker.Liveness() != placement.Dead:
 			c.drainingCount++
 		}
 	}
 	return c
 }
 
-func (c *coverage) hasOperator(worker *placement.Worker) bool {
-	return slices.Contains(c.operators, worker.Operator)
+func (c *coverage) hasOperator(worker placement.Worker) bool {
+	return slices.Contains(c.operators, worker.Operator())
 }
 
-func (c *coverage) addCopy(worker *placement.Worker) {
+func (c *coverage) addCopy(worker placement.Worker) {
 	if !c.hasOperator(worker) {
-		c.operators = append(c.operators, worker.Operator)
+		c.operators = append(c.operators, worker.Operator())
 	}
 }
 
@@ -144,9 +144,9 @@ func (c *coverage) getDeficit() pb.Reason {
 	switch {
 	case count >= floor:
 		return balance
-	case c.version.Phase == catalog.Pending && c.version.Change.IsBulk():
+	case c.version.Phase() == catalog.Pending && c.version.Change().IsBulk():
 		return bulkChange
-	case c.version.Phase == catalog.Pending:
+	case c.version.Phase() == catalog.Pending:
 		return normalChange
 	case count+c.drainingCount < min(2, floor):
 		return lastCopy
@@ -159,7 +159,7 @@ func (c *coverage) getDeficit() pb.Reason {
 
 // addDownload returns the reason for a download by the worker, and counts it if it
 // reduces the deficit. With substitutes, that of an unavailable worker does not.
-func (p *Planner) addDownload(c *coverage, worker *placement.Worker) pb.Reason {
+func (p *Planner) addDownload(c *coverage, worker placement.Worker) pb.Reason {
 	if c.hasOperator(worker) || c.usesSubstitutes && c.getDeficit() != drain && !p.isAvailable(p.getNode(worker), c.version) {
 		return balance
 	}
@@ -169,21 +169,21 @@ func (p *Planner) addDownload(c *coverage, worker *placement.Worker) pb.Reason {
 }
 
 // updateDownloads counts the downloads in progress toward the floor before new ones.
-func (p *Planner) updateDownloads(version *placement.Version, holders []*placement.Worker) {
+func (p *Planner) updateDownloads(version placement.Version, holders []placement.Worker) {
 	c := p.countCopies(version, holders)
-	for _, replica := range version.Replicas {
-		if p.getState(version, replica.Worker) == placement.Assigned && replica.Worker.Liveness != placement.Dead {
-			p.reviewDownload(&c, replica, slices.Contains(holders, replica.Worker))
+	for replica := range version.Replicas() {
+		if p.getState(version, replica.Worker()) == placement.Assigned && replica.Worker().Liveness() != placement.Dead {
+			p.reviewDownload(&c, replica, slices.Contains(holders, replica.Worker()))
 		}
 	}
 	for _, worker := range holders {
-		if replicaState := p.getState(version, worker); replicaState == placement.Gone || replicaState == placement.Retired && version.Phase == catalog.Pending {
+		if replicaState := p.getState(version, worker); replicaState == placement.Gone || replicaState == placement.Retired && version.Phase() == catalog.Pending {
 			p.requestDownload(version, p.getNode(worker), p.addDownload(&c, worker))
 		}
 	}
 	for reason := c.getDeficit(); c.usesSubstitutes && reason != balance && reason != drain; reason = c.getDeficit() {
 		substitute := p.findSubstitute(&c, reason)
-		if substitute == nil {
+		if substitute.IsZero() {
 			p.markDirty(version)
 			return
 		}
@@ -195,8 +195,8 @@ func (p *Planner) updateDownloads(version *placement.Version, holders []*placeme
 // reviewDownload cancels a download that is not needed, and promotes one that has
 // become more urgent.
 func (p *Planner) reviewDownload(c *coverage, replica placement.Replica, isHolder bool) {
-	worker, current := replica.Worker, p.getNode(replica.Worker)
-	if current.downloads[current.findDownload(c.version)].hasFailed || !isHolder && (!c.usesSubstitutes || worker.Draining) {
+	worker, current := replica.Worker(), p.getNode(replica.Worker())
+	if current.downloads[current.findDownload(c.version)].hasFailed || !isHolder && (!c.usesSubstitutes || worker.IsDraining()) {
 		p.emitOperation(placement.OpCancel, c.version, worker, noReason)
 		return
 	}
@@ -204,14 +204,14 @@ func (p *Planner) reviewDownload(c *coverage, replica placement.Replica, isHolde
 	switch {
 	case reason == balance && !isHolder:
 		p.emitOperation(placement.OpCancel, c.version, worker, noReason)
-	case nodeprotocol.Precedes(reason, replica.Reason) && worker.IsEligible():
+	case nodeprotocol.Precedes(reason, replica.Reason()) && worker.IsEligible():
 		p.emitOperation(placement.OpAssign, c.version, worker, reason)
 	}
 }
 
-func (p *Planner) requestDownload(version *placement.Version, destination *node, reason pb.Reason) {
+func (p *Planner) requestDownload(version placement.Version, destination *node, reason pb.Reason) {
 	switch {
-	case reason == balance && version.Phase == catalog.Pending:
+	case reason == balance && version.Phase() == catalog.Pending:
 		// Its publication marks it again.
 	case p.isAvailable(destination, version) && p.hasQueueSpace(destination, reason):
 		p.addProposal(destination, version, reason)
@@ -221,8 +221,8 @@ func (p *Planner) requestDownload(version *placement.Version, destination *node,
 	}
 }
 
-// findSubstitute returns the nearest member that can start the download now, or nil.
-func (p *Planner) findSubstitute(c *coverage, reason pb.Reason) *placement.Worker {
+// findSubstitute returns the nearest member that can start the download now, or zero.
+func (p *Planner) findSubstitute(c *coverage, reason pb.Reason) placement.Worker {
 	r, position := p.ideal.ring, hashVersion(c.version)
 	memberIndex := r.findMember(position, r.findFirstPoint(position), maxSubstitutePoints, func(memberIndex int) bool {
 		worker := p.members[memberIndex]
@@ -231,7 +231,7 @@ func (p *Planner) findSubstitute(c *coverage, reason pb.Reason) *placement.Worke
 			p.isAvailable(current, c.version) && p.hasQueueSpace(current, reason)
 	})
 	if memberIndex < 0 {
-		return nil
+		return placement.Worker{}
 	}
 	return p.members[memberIndex]
 }

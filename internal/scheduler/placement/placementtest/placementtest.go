@@ -104,16 +104,16 @@ func (f *Fixture) RunCycle(operations ...*pb.Operation) {
 
 // NewOperation returns an operation on a replica or, without a version, on a
 // worker, as of the worker's current incarnation and the current number.
-func (f *Fixture) NewOperation(kind pb.OperationKind, version *placement.Version, worker *placement.Worker) *pb.Operation {
-	operation := &pb.Operation{Kind: kind, Worker: worker.ID, Incarnation: worker.Incarnation, Applied: f.Number(), Reason: pb.Reason_REASON_REPAIR}
-	if version != nil {
-		operation.Version, operation.Amount = version.ID, version.Size
+func (f *Fixture) NewOperation(kind pb.OperationKind, version placement.Version, worker placement.Worker) *pb.Operation {
+	operation := &pb.Operation{Kind: kind, Worker: worker.ID(), Incarnation: worker.Incarnation(), Applied: f.Number(), Reason: pb.Reason_REASON_REPAIR}
+	if !version.IsZero() {
+		operation.Version, operation.Amount = version.ID(), version.Size()
 	}
 	return operation
 }
 
 // Register starts a new incarnation, whose budget is 100 bytes per second.
-func (f *Fixture) Register(name, operator string, capacity int64) *placement.Worker {
+func (f *Fixture) Register(name, operator string, capacity int64) placement.Worker {
 	f.sessionCount++
 	spec := &pb.WorkerSpec{Address: name + ":1", Capacity: capacity, DownloadBudget: 100, FeatureLevel: nodeprotocol.FeatureLevel}
 	f.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{Name: name, Operator: operator, Session: f.sessionCount, Spec: spec}})
@@ -121,15 +121,15 @@ func (f *Fixture) Register(name, operator string, capacity int64) *placement.Wor
 }
 
 // Connect makes a registered worker alive, reachable and reconciled.
-func (f *Fixture) Connect(worker *placement.Worker) *placement.Worker {
+func (f *Fixture) Connect(worker placement.Worker) placement.Worker {
 	f.SetLiveness(worker, placement.Alive)
-	f.RunCycle(f.NewOperation(placement.OpRecordProbe, nil, worker), f.NewOperation(placement.OpReconcileWorker, nil, worker))
+	f.RunCycle(f.NewOperation(placement.OpRecordProbe, placement.Version{}, worker), f.NewOperation(placement.OpReconcileWorker, placement.Version{}, worker))
 	return worker
 }
 
 // AddWorkers connects new workers, each of its own operator.
-func (f *Fixture) AddWorkers(count int, capacity int64) []*placement.Worker {
-	workers := make([]*placement.Worker, count)
+func (f *Fixture) AddWorkers(count int, capacity int64) []placement.Worker {
+	workers := make([]placement.Worker, count)
 	for i := range workers {
 		name := fmt.Sprintf("worker-%d", f.sessionCount)
 		workers[i] = f.Connect(f.Register(name, "operator-of-"+name, capacity))
@@ -138,8 +138,8 @@ func (f *Fixture) AddWorkers(count int, capacity int64) []*placement.Worker {
 }
 
 // SetLiveness commits a verdict, if it is new.
-func (f *Fixture) SetLiveness(worker *placement.Worker, liveness pb.Liveness) {
-	f.TryCycle(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID, Liveness: liveness})
+func (f *Fixture) SetLiveness(worker placement.Worker, liveness pb.Liveness) {
+	f.TryCycle(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: liveness})
 }
 
 // SetSetting changes one cluster setting.
@@ -174,19 +174,19 @@ func (f *Fixture) Submit(request *pb.ChangeRequest) (*pb.Change, error) {
 }
 
 // Put submits a change that adds the chunks, and returns it while it is pending.
-func (f *Fixture) Put(chunks ...*pb.ChunkSpec) *placement.Change {
+func (f *Fixture) Put(chunks ...*pb.ChunkSpec) placement.Change {
 	status, err := f.Submit(&pb.ChangeRequest{Add: chunks, AllowShrink: true, BasedOn: new(f.Number())})
 	require.NoError(f.T, err)
 	return f.PendingChange(status.GetId())
 }
 
 // Start starts a change unless it is started.
-func (f *Fixture) Start(change *placement.Change) {
-	f.TryCycle(&pb.Operation{Kind: placement.OpStartChange, Change: change.ID})
+func (f *Fixture) Start(change placement.Change) {
+	f.TryCycle(&pb.Operation{Kind: placement.OpStartChange, Change: change.ID()})
 }
 
 // Place assigns and confirms replicas.
-func (f *Fixture) Place(version *placement.Version, workers ...*placement.Worker) {
+func (f *Fixture) Place(version placement.Version, workers ...placement.Worker) {
 	for _, worker := range workers {
 		f.RunCycle(f.NewOperation(placement.OpAssign, version, worker))
 		f.RunCycle(f.NewOperation(placement.OpRecordComplete, version, worker))
@@ -194,15 +194,15 @@ func (f *Fixture) Place(version *placement.Version, workers ...*placement.Worker
 }
 
 // TryPublish decides the change, and reports whether it became visible.
-func (f *Fixture) TryPublish(change *placement.Change) bool {
-	f.TryCycle(&pb.Operation{Kind: placement.OpDecideChange, Change: change.ID})
-	return f.TryCycle(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID})
+func (f *Fixture) TryPublish(change placement.Change) bool {
+	f.TryCycle(&pb.Operation{Kind: placement.OpDecideChange, Change: change.ID()})
+	return f.TryCycle(&pb.Operation{Kind: placement.OpPublishChange, Change: change.ID()})
 }
 
 // AddVisible makes a new version visible on the workers.
-func (f *Fixture) AddVisible(start, end, size int64, workers ...*placement.Worker) *placement.Version {
+func (f *Fixture) AddVisible(start, end, size int64, workers ...placement.Worker) placement.Version {
 	change := f.Put(f.NewChunk(start, end, size))
-	version := change.Adds[0]
+	version := change.Adds()[0]
 	f.Start(change)
 	f.Place(version, workers...)
 	require.True(f.T, f.TryPublish(change))
@@ -210,9 +210,9 @@ func (f *Fixture) AddVisible(start, end, size int64, workers ...*placement.Worke
 }
 
 // GetReplicaState returns the state of the worker's record, or placement.Gone.
-func GetReplicaState(version *placement.Version, worker *placement.Worker) pb.ReplicaState {
-	if replica := version.FindReplica(worker); replica != nil {
-		return replica.State
+func GetReplicaState(version placement.Version, worker placement.Worker) pb.ReplicaState {
+	if replica := version.FindReplica(worker); !replica.IsZero() {
+		return replica.State()
 	}
 	return placement.Gone
 }
