@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
 )
@@ -269,13 +270,14 @@ func TestUnusableArchiveIsRefusedAndChangesNothing(t *testing.T) {
 	}
 }
 
-// A machine that is reverted with its memory has its disk and its mark of the same moment.
-func TestRevertedMachinesLoseNoChange(t *testing.T) {
-	w := newWorkspace(t)
+// startRevertibleCluster publishes revision 1 on two schedulers. revertMachines returns their
+// disks and marks to revision 0, as a snapshot of their memory would.
+func (w workspace) startRevertibleCluster() (dev *devCluster, revertMachines func()) {
+	t := w.t
 	marks := w.getPath("marks")
 	w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
-	dev := w.startWithRows(2, 2, "heartbeat_interval=1s")
-	stopReaders, reverted := startReaders(t, dev), dev.getSchedulers()[:2]
+	dev = w.startWithRows(2, 2, "heartbeat_interval=1s")
+	reverted := dev.getSchedulers()[:2]
 	restartMachines := func(changeDirectory func(directory string) error) {
 		killNode(t, *reverted[0])
 		killNode(t, *reverted[1])
@@ -288,8 +290,33 @@ func TestRevertedMachinesLoseNoChange(t *testing.T) {
 	killNode(t, dev.getNode("scheduler-3"))
 	restartMachines(copyDisk)
 	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
-	version := w.listChunks()[0].Version
-	restartMachines(rollBackDisk)
+	return dev, func() { restartMachines(rollBackDisk) }
+}
+
+func TestRevertWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
+	testenv.ExpectFailure(t, "the gateway serves the replaced revision")
+	w := newWorkspace(t)
+	dev, revertMachines := w.startRevertibleCluster()
+	killNode(t, dev.getNode("origin"))
+	nodes := slices.Concat(dev.listNodes("gateway"), dev.listNodes("worker"))
+	for _, witness := range nodes {
+		killNode(t, witness)
+	}
+	revertMachines()
+	for index := range nodes {
+		w.startNode(&nodes[index])
+	}
+	waitUntilNodeIsReady(t, nodes[0])
+	rows, _, err := fetchRows(nodes[0], 100)
+	require.NoError(t, err)
+	require.True(t, rows == buildRows(0, 100, 1), "the gateway serves the replaced revision")
+}
+
+func TestRevertedMachinesLoseNoChange(t *testing.T) {
+	w := newWorkspace(t)
+	dev, revertMachines := w.startRevertibleCluster()
+	stopReaders, version := startReaders(t, dev), w.listChunks()[0].Version
+	revertMachines()
 	w.waitForEpoch(1)
 	assert.Equal(t, version, w.listChunks()[0].Version)
 	w.putRows(100, 2)
