@@ -44,7 +44,7 @@ type conversion struct {
 	isPending       atomic.Bool
 	// leadership is the current period, while it is withheld from the core.
 	leadership *consensus.Leadership
-	// precondition is the latest result of checkPreconditions, or nil before the first.
+	// precondition is the latest result of checkPreconditions or error of commitConversion, or nil before the first.
 	precondition atomic.Pointer[error]
 }
 
@@ -79,6 +79,9 @@ func (s *server) runConversion(ctx context.Context) error {
 		if period := s.getConversionPeriod(); period != nil {
 			if err == nil {
 				err = s.commitConversion(ctx, period)
+			}
+			if err != nil && !errors.Is(err, errNoUpgradedPeer) {
+				s.conversion.precondition.Store(new(err))
 			}
 			if err != nil {
 				s.handOverLeadership(ctx, errors.Is(err, errNoUpgradedPeer))

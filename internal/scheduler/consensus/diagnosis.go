@@ -49,6 +49,8 @@ func (n *Node) describeRemedy() string {
 		return "restart " + n.config.Name
 	case needsProof && !n.recovery.getEvidence().showsLostData():
 		return fmt.Sprintf("if %s last served from this very disk, and not on a copy, run 'chunksched scheduler vouch --data-dir %s' on its machine", n.config.Name, n.config.Directory)
+	case n.describeLeadershipProblem() != "":
+		return fmt.Sprintf("fix the upgrade error that %s reports", n.config.Name)
 	}
 	return ""
 }
