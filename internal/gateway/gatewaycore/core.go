@@ -292,13 +292,15 @@ func (c *Core) acceptSnapshot(next *snapshot.Snapshot, now time.Duration) {
 		return
 	}
 	c.current, c.settings = next, next.Settings()
-	if nodeprotocol.GetEpoch(next.Number()) > nodeprotocol.GetEpoch(previous.Number()) && previous.VersionCount() > 0 {
+	isNewEpoch := nodeprotocol.GetEpoch(next.Number()) > nodeprotocol.GetEpoch(previous.Number())
+	if isNewEpoch && previous.VersionCount() > 0 {
 		c.selector.recordFormerHolders(previous, next, now)
 	}
 	c.selector.expireFormerHolders(now)
 	c.selector.SetSnapshot(next)
 	c.freshness.recordApplied(next.Number())
-	if next.LastChange() > previous.LastChange() {
+	// No report is acknowledged during a recovery, so the lease may have ended.
+	if isNewEpoch || next.LastChange() > previous.LastChange() {
 		c.sendReport(now)
 	}
 }

@@ -52,3 +52,11 @@ func TestFormerHoldersOfOtherBytesAreNotTried(t *testing.T) {
 	h.adoptRecovery(t, 1, bytes.Repeat([]byte{1}, 32))
 	assert.Len(t, h.rankReplicas(), 1)
 }
+
+func TestStaleGatewayRequestsABarrierAtTheEndOfARecovery(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 3, 1))
+	h.now = 2 * graceWindow
+	h.adoptRecovery(t, 1, nil)
+	assert.Equal(t, h.Snapshot().Number(), h.getLastReport().Applied)
+	assert.True(t, h.getLastReport().BarrierRequested)
+}

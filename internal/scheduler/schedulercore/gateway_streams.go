@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -79,8 +80,9 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	stream.unacknowledged = append(stream.unacknowledged, forwardedReport{c.forwarder.sequence, report.GetSequence()})
 	lastChange := c.machine.routing.LastChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
+	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
 	stream.reportedNumber = report.GetApplied()
-	c.queueGatewayReport(report, confirmsChange, now)
+	c.queueGatewayReport(report, confirmsChange || confirmsEpoch, now)
 }
 
 // synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
