@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
+)
+
+func TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt(t *testing.T) {
+	testenv.ExpectFailure(t, "it has no listed replica")
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "3", "--gateways", "1", "--set", "heartbeat_interval=300ms", "--set", "repair_delay=2s")
+	w.runCommand("dataset create events --replicas 1")
+	w.putRows(10, 1)
+	w.runCommand("pause downloads")
+	gateway, holder := dev.getNode("gateway-1"), dev.getNode(w.listChunks()[0].Replicas[0].Worker)
+	closedProxy, err := proxy.Start(getAddress(dev.getNode("scheduler-1")))
+	require.NoError(t, err)
+	closedProxy.Close()
+	killNode(t, holder)
+	holder.Command[slices.Index(holder.Command, "--schedulers")+1] = closedProxy.Address()
+	w.startProcess(holder.Command...)
+
+	killNode(t, gateway)
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitForEpoch(1)
+	w.startNode(&gateway)
+	waitUntilNodeIsReady(t, gateway)
+	rows, _, err := fetchRows(gateway, 10)
+	require.NoError(t, err)
+	require.Equal(t, buildRows(0, 10, 1), rows)
+}
