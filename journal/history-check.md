@@ -1,0 +1,119 @@
+# Independent check of preconditions, the archive and the lease
+
+The authors of a mechanism test what they thought of. So a model that wrote none of the product's code built `e2e/history`,
+tried the new commands, and reviewed the changed tests. Every check and judgement below is that model's; no person made them.
+All runs shared 32 cores with other work, at load averages of 30 to 220, so their times are upper estimates.
+
+## Promises
+
+| promise | checked here by |
+| --- | --- |
+| P1, a recent snapshot finds its chunks | No query fails, except by its gateway's own fault or an expired lease. Listed URLs are read up to `max_query_duration` later. |
+| P2, P6: one version, no step backward, complete answers | Each answer equals the content that the jobs' inputs give for its snapshot number. |
+| P4, no stale publication; no number or ID repeats | The same comparison, and one author for each change ID and one hash for each version ID. |
+| P8, nothing acknowledged is lost | Changes, cancellations, settings and revocations are read back after all scheduler disks are emptied. |
+| P9, wrong clocks and old disks | Every rule, with each process up to 11 hours off. No clock steps while its process runs. |
+| P11, progress without an operator | A correction is served after each fault, and no change stays pending. The timeout is 90 s. |
+| P12, no lost update; no refusal without a conflict | Each write's base against the previous write, cancellation or unchanged request; each refusal against the record. |
+| P13, the lease | No answer without `allow_stale` starts `grace_window` after any client knew a higher number. |
+| no worker downloads a copy that it has | One file on every worker keeps its inode and time. In an idle recovery, downloaded bytes equal new files. |
+| queries, repairs and drains continue without the archive | Queries by the test; repairs and drains by commands. |
+| a damaged or foreign archive is refused; rolling upgrade; schemas, units, `chunk manifest`, files by content | Commands, below. |
+
+Not checked here: P3, P5, P7 and P10, which `e2e/audit`, `bench` and `sim` check; false roots; a recovery within 30 s at Fathom's size;
+the count of archive writes; a crash at *each* step, since these crashes have random times; directories of b376605 and 673dc45.
+
+## Design of the test
+
+Each job has its own publisher name and its own bytes, so `change list` attributes every change, also one whose command was killed.
+Three publishers run puts, imports, deletions, reverts, cancellations and supersessions. A job without `--force` usually runs twice, from fresh directories.
+A proxy before each node holds bytes back, as TCP does in a partition, and delays some requests past their retries.
+Workers and one of two gateways fail throughout. Each seed spreads 19 faults of the schedulers over six clusters, two of them on SeaweedFS.
+
+| need | chosen | rejected |
+| --- | --- | --- |
+| partitions | one proxy for each node, which finds the dialling process with `sock_diag` | A proxy for each link is bypassed by advertised addresses. Namespaces need privileges. |
+| wrong clocks | `go build -overlay` adds an offset to `time.Now`. It recompiles everything, 50 s under load, so it is the flag `-wrong-clocks` | Go reads the clock without libc, so libfaketime has no effect. |
+
+A recovery reports its first number for a change whose visibility was not archived. Only then does the model take the change's first snapshot from the answers.
+
+## Can the checks fail?
+
+On 43b8777 the test found lost updates, cancelled changes that a rerun published, and stale answers in every cluster that was inspected.
+That release timed out on four kinds of disk loss. With its manual restore, one run showed 180 violations for lost changes, 10 for cancellations and 2 for settings.
+
+`TestEachCheckCanFail` plants 32 faults in a record, at least one for each of the 16 rules. Six more were planted in the product, with one run of one fault each:
+
+| planted fault | first workload | final workload |
+| --- | --- | --- |
+| stamps tolerate three snapshots | missed | P12 |
+| deleted keys get no stamp | missed | P12 |
+| the base is lowered by four | refusal | refusal |
+| answers do not wait for the archive | P8 | P8 |
+| publication does not wait for the archive | missed | P6, P8 |
+| the lease is 2 s too long | P13 | not repeated |
+
+Random contention was a wrong guess: it rarely hits a stamp's exact boundary, and during an outage every publisher hangs in an upload.
+The workload now follows a change with a base at or just below its snapshot, and deletes a chunk during an outage.
+
+The checker itself had three faults. It reported a forced import that would split a chunk, and a URL that was read from a gateway behind the listing one.
+And it excused any refusal while a conflict was possible, which hid find 1 until the error texts were counted.
+
+## Runs and finds
+
+| commit | clusters | clocks | scheduler faults | commands | queries | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| e802a10, before recoveries | 4 | right | 21 | 694 | 12,514 | no violation |
+| 3c828ef | 8 | right | 42 | 1,538 | 53,752 | no violation |
+| c8cdf87 | 25 | wrong | 120 | 3,743 | 123,825 | find 1, three times |
+| cd4464e, in CI | 6 | right | | | | find 2, once |
+| 1990fa1 | 42 | wrong | 174 | 5,300 | 190,195 | 41 without a violation; one unfinished |
+| 53ed496 | 48 | wrong | 200 | 6,902 | 214,732 | no violation |
+
+In the unfinished run a paused worker exited with status 0. By its code only SIGINT, SIGTERM or SIGHUP causes that, and the test sends none; the sender is unknown.
+Eighteen further clusters showed only the checker's faults and find 1, and one batch was discarded because the disk filled.
+In the last batch, 64 losses of two or three disks took 5 s in the median and at most 6.7 s, until gateways and all three schedulers worked again.
+With the test's lease of 4 s, that fails queries without `allow_stale`, by design. The default run took 73 s.
+
+| find | outcome |
+| --- | --- |
+| 1. A put that spanned a recovery was refused as "an upload of another cluster", with the advice to force it. | `CreateUpload` waits for the archive. Not seen again in 90 clusters. |
+| 2. A recovery forgot holders that reached only gateways, so reads failed with "no listed replica". | Running gateways keep them: `TestRecoveryKeepsHoldersThatReachOnlyGateways`. **Open** for a gateway that starts later. |
+| 3. Empty schedulers recovered from an old copy of the archive, and gateways served a replaced version without a warning. | Nodes report the archive's length, and the recovery waits. Repeated, with the remedy that `status` gives. |
+| 4. For a damaged archive, `status` advised checking the network. Restarts in a recovery took 3 of its 5 s. | Changed by their author; not repeated. |
+| 5. `chunk manifest` gave no remedy for a file origin's certificate, or for a torn last line with `--resume`. | Reported; not repeated. |
+
+Tried by commands, once each, without a find:
+
+- Eight kinds of damage to the archive, and another cluster's archive, stopped the recovery. The damaged ones stayed unchanged.
+- Repairs, a drain, a leader's restart and a gateway's start worked without the archive.
+- 600 appends survived the loss of all disks just after an archive checkpoint was written, and again after a collection.
+- `restore` on a running cluster, and into an empty one. The lease on five routes. Seven kinds of rate.
+- Changed Parquet types, names and columns were refused in puts and in imports, also among a dataset's first chunks. Reordered columns are accepted.
+- Three datasets shared one file through a deletion and the corruption of two copies.
+- Beside a flood of workers limited to 30 reads a second, another gateway got 88 of 88 answers within 81 ms, and no worker was quarantined.
+- Twelve rolling upgrades from 43b8777 under this checker: four on SeaweedFS, six with crashes, and six with the loss of all disks under the old workers and gateways.
+  Its only reports were the old gateways' marked stale answers, and the old client's exit status 1 for conflicts. That driver is not kept.
+
+## Review of the changed tests
+
+Since 600f8eb, 534 test names are gone and 221 are new. The review read the diffs of the checkers, the names of the deleted tests, the bodies of 13 doubtful ones,
+the changed limits, and the statement coverage of `catalog` and `placement`. It did not map the deleted tests one by one. No scenario file changed, and no seed was removed.
+
+| group | verdict |
+| --- | --- |
+| `e2e/audit` | Stricter: P12 and P13 are new, and lost and dependent changes lost their excuses. An excuse for every refused supersession was removed after the review. |
+| simulator and `lab/checker` | Stricter in P8, P13 and the causes of a failure. Three time bounds rose by the archive's write. A forged answer in flight gets the time of a hung one. Convergence may run `recover`. |
+| bench P5 and P7 | Narrower, to end false reports: a shared file counts once, and a first write that fails not at all. Each has a test. |
+| order, reruns, markers and chains | Covered by class of trigger: the catalog's scripts and model, `e2e/rerun_test.go` and this test. |
+| restores, lost commits, witnesses, links, votes and old releases | Gone with their mechanisms. The recovery, lease, content and upgrade tests have their triggers, except the last two items below. |
+| starvation and unanswered reads | About 30 cases became a dozen on shares and test reads. |
+| tests whose mechanism remains | Seven had been deleted, and ten branches of the catalog had no unit test. Six came back, with nine new ones for those branches. `TestOnlyABarrierThatLosesAGatewayTakesANumber` did not. |
+
+These are **weaker**, because the product now does less:
+
+- An engine query without agreement no longer survives a broken or trickling worker in mid-answer. Its tests expect an explicit error.
+- A worker that refuses or ignores audits is no longer quarantined for that, but only after test reads fail for `repair_delay`.
+- After a backup fills a cluster, reads of a chunk without a copy fail until its download. The test now waits for it.
+- Nine expected failures (rows 18, 19, 27, 28, 30, 31, 36, 42 and 43 of the known issues of 43b8777) now assert the unchanged behaviour, or need a flag. They are reclassified, not fixed.
+- No test steps a scheduler's clock during an election, and none restores a backup onto full disks.
