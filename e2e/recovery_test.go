@@ -297,17 +297,10 @@ func TestRevertWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 	testenv.ExpectFailure(t, "the gateway serves the replaced revision")
 	w := newWorkspace(t)
 	dev, revertMachines := w.startRevertibleCluster()
-	killNode(t, dev.getNode("origin"))
-	nodes := slices.Concat(dev.listNodes("gateway"), dev.listNodes("worker"))
-	for _, witness := range nodes {
-		killNode(t, witness)
-	}
-	revertMachines()
-	for index := range nodes {
-		w.startNode(&nodes[index])
-	}
-	waitUntilNodeIsReady(t, nodes[0])
-	rows, _, err := fetchRows(nodes[0], 100)
+	// Such a worker is like one that stopped before it stored the last sequence.
+	gateway := w.revertWithoutArchive(dev, revertMachines, func(directory string) error { return os.RemoveAll(filepath.Join(directory, "worker.json")) })
+	waitUntilNodeIsReady(t, gateway)
+	rows, _, err := fetchRows(gateway, 100)
 	require.NoError(t, err)
 	require.True(t, rows == buildRows(0, 100, 1), "the gateway serves the replaced revision")
 }
@@ -389,4 +382,33 @@ func TestBackupThatFillsAClusterRepeatsNoEpochOfStoppedNodes(t *testing.T) {
 			requireRevision(t, gateway, 2)
 		})
 	}
+}
+
+func TestRestartedWorkersFenceRevertedMachinesWithoutTheArchive(t *testing.T) {
+	w := newWorkspace(t)
+	dev, revertMachines := w.startRevertibleCluster()
+	time.Sleep(3 * time.Second) // Each worker gets a heartbeat, and stores its sequence.
+	gateway := w.revertWithoutArchive(dev, revertMachines, keepDisk)
+	w.getStatus()
+	time.Sleep(3 * time.Second)
+	_, _, err := fetchRows(gateway, 100)
+	require.Error(t, err)
+	w.startNode(new(dev.getNode("origin")))
+	waitUntilNodeIsReady(t, gateway)
+	requireRevision(t, gateway, 1)
+}
+
+// revertWithoutArchive restarts every worker after changeDisk, and the gateway, which it returns.
+func (w workspace) revertWithoutArchive(dev *devCluster, revertMachines func(), changeDisk func(directory string) error) node {
+	killNode(w.t, dev.getNode("origin"))
+	nodes := slices.Concat(dev.listNodes("gateway"), dev.listNodes("worker"))
+	for _, witness := range nodes {
+		killNode(w.t, witness)
+		require.NoError(w.t, changeDisk(witness.DataDirectory))
+	}
+	revertMachines()
+	for index := range nodes {
+		w.startNode(&nodes[index])
+	}
+	return nodes[0]
 }

@@ -31,6 +31,8 @@ type storedState struct {
 	Leaving        bool     `json:"leaving"`
 	RevokedNodes   []string `json:"revoked_nodes"`
 	SchedulerNames []string `json:"scheduler_names,omitempty"`
+	// ArchivedSequence keeps this worker from supporting a leader whose machines were reverted.
+	ArchivedSequence uint64 `json:"archived_sequence,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
 	Limits     Limits `json:"limits"`
 	Configured Limits `json:"configured"`
@@ -127,6 +129,7 @@ func (w *worker) requestSave() {
 func (w *worker) saveStateChanges() {
 	saveState := func() error {
 		return w.state.updateState(func(state *storedState) {
+			state.ArchivedSequence = w.archivedSequence.Load()
 			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
 		})
 	}

@@ -43,9 +43,10 @@ type worker struct {
 	fetcher     *fetcher
 	queryServer *queryserver.Server
 	// settings lets a query read the core's settings without mutex.
-	settings     atomic.Pointer[settings.Settings]
-	metrics      metrics
-	revokedNodes atomic.Pointer[[]string]
+	settings         atomic.Pointer[settings.Settings]
+	metrics          metrics
+	revokedNodes     atomic.Pointer[[]string]
+	archivedSequence atomic.Uint64
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
@@ -107,6 +108,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	}
 	state := w.state.getState()
 	w.revokedNodes.Store(&state.RevokedNodes)
+	w.archivedSequence.Store(state.ArchivedSequence)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
 	if err := w.createQueryServer(state.Limits.UploadLimit); err != nil {
@@ -142,6 +144,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
+		ArchivedSequence: state.ArchivedSequence,
 	}
 	for _, held := range w.store.ListCopies() {
 		described := w.describeCopy(held)
@@ -240,6 +243,9 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			return
 		}
 		w.core.Receive(update, now)
+		if sequence := w.core.GetArchivedSequence(); w.archivedSequence.Swap(sequence) != sequence {
+			w.requestSave()
+		}
 		if update.GetHeartbeat() == nil {
 			w.settings.Store(new(w.core.GetSettings()))
 			revoked, hasRevoked = w.core.GetRevokedNodes()

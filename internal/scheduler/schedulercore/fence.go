@@ -36,7 +36,7 @@ func (c *Core) ObserveConflict() {
 func (l *leader) observeWorkerContact(report *pb.WorkerReport, now time.Duration) {
 	if report.GetApplied() > l.state.Number() {
 		l.witnesses.recordNumber(report.GetName(), report.GetApplied())
-	} else if now >= l.fence.reportsCountAt {
+	} else if now >= l.fence.reportsCountAt && max(report.GetArchivedSequence(), report.GetStoredArchivedSequence()) <= l.state.Catalog().Sequence() {
 		l.fence.reportsExpireAt[report.GetName()] = now + l.getFenceTimeout()
 	}
 }

@@ -30,9 +30,11 @@ type Config struct {
 	Number    uint64
 	// RevokedNodes is the last result of GetRevokedNodes.
 	RevokedNodes []string
-	Copies       []Copy
-	Partials     []Partial
-	Leaving      bool
+	// ArchivedSequence is the last result of GetArchivedSequence.
+	ArchivedSequence uint64
+	Copies           []Copy
+	Partials         []Partial
+	Leaving          bool
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
@@ -80,10 +82,10 @@ type Core struct {
 	clusterID string
 	// highestNumber never decreases, even across sessions.
 	highestNumber uint64
-	// archivedSequence is that of pb.WorkerReport.
-	archivedSequence uint64
-	stream           streamState
-	session          sessionState
+	// archivedSequence and storedArchivedSequence are those of pb.WorkerReport.
+	archivedSequence, storedArchivedSequence uint64
+	stream                                   streamState
+	session                                  sessionState
 	// registerAt is when the next session starts, or Never.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.
@@ -149,14 +151,16 @@ func New(config Config, output Output, now time.Duration) *Core {
 		clusterID:        config.ClusterID,
 		highestNumber:    config.Number,
 		revokedNodes:     config.RevokedNodes,
-		replicas:         make(map[uint64]replica, len(config.Copies)),
-		referenceCounts:  map[sharedFile]int32{},
-		downloads:        map[uint64]*download{},
-		budget:           budget{startedAt: now},
-		contents:         make(contentIndex, 0, len(config.Copies)),
-		originDelays:     map[string]sourceDelays{},
-		slowUntil:        map[sourceKey]time.Duration{},
-		scheduleAt:       timeline.Never,
+
+		storedArchivedSequence: config.ArchivedSequence,
+		replicas:               make(map[uint64]replica, len(config.Copies)),
+		referenceCounts:        map[sharedFile]int32{},
+		downloads:              map[uint64]*download{},
+		budget:                 budget{startedAt: now},
+		contents:               make(contentIndex, 0, len(config.Copies)),
+		originDelays:           map[string]sourceDelays{},
+		slowUntil:              map[sourceKey]time.Duration{},
+		scheduleAt:             timeline.Never,
 	}
 	c.reporter.phase = c.random.Float64()
 	for _, partial := range config.Partials {

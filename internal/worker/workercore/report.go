@@ -120,6 +120,9 @@ func (c *Core) sendReport(now time.Duration) {
 		PeerFaults:       c.listPeerFaults(now),
 		SuspectObjects:   c.reporter.listSuspectObjects(now),
 	}
+	if c.archivedSequence == 0 {
+		report.StoredArchivedSequence = c.storedArchivedSequence
+	}
 	if c.session.incarnation == 0 {
 		report.Spec = c.spec
 	} else {

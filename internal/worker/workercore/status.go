@@ -1,6 +1,7 @@
 package workercore
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -90,4 +91,9 @@ func (c *Core) ListReplicas() []ReplicaStatus {
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// GetArchivedSequence returns the last catalog sequence that a scheduler has announced as archived.
+func (c *Core) GetArchivedSequence() uint64 {
+	return cmp.Or(c.archivedSequence, c.storedArchivedSequence)
 }

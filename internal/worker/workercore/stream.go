@@ -107,7 +107,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
-	c.clusterID, c.highestNumber, c.archivedSequence = clusterID, 0, 0
+	c.clusterID, c.highestNumber, c.archivedSequence, c.storedArchivedSequence = clusterID, 0, 0, 0
 	c.hasCommittedSettings, c.revokedNodes = false, nil
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)

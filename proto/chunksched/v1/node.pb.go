@@ -1056,6 +1056,8 @@ type WorkerReport struct {
 	Applied  uint64 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The last nonzero one of a Heartbeat. It shows a recovery that the archive was rolled back.
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
+	// The same value of an earlier process, until this one has its own. A leader below it has lost commits.
+	StoredArchivedSequence uint64 `protobuf:"varint,151,opt,name=stored_archived_sequence,json=storedArchivedSequence,proto3" json:"stored_archived_sequence,omitempty"`
 	// Set while incarnation is zero.
 	Spec *WorkerSpec `protobuf:"bytes,7,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Complete copies whose entry is ASSIGNED or CANCELLING.
@@ -1166,6 +1168,13 @@ func (x *WorkerReport) GetApplied() uint64 {
 func (x *WorkerReport) GetArchivedSequence() uint64 {
 	if x != nil {
 		return x.ArchivedSequence
+	}
+	return 0
+}
+
+func (x *WorkerReport) GetStoredArchivedSequence() uint64 {
+	if x != nil {
+		return x.StoredArchivedSequence
 	}
 	return 0
 }
@@ -3549,7 +3558,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\xb0\x06\n" +
+	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\xeb\x06\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3557,7 +3566,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12,\n" +
-	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12-\n" +
+	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x129\n" +
+	"\x18stored_archived_sequence\x18\x97\x01 \x01(\x04R\x16storedArchivedSequence\x12-\n" +
 	"\x04spec\x18\a \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\x12\x1a\n" +
 	"\bcomplete\x18\b \x03(\x04R\bcomplete\x12\x16\n" +
 	"\x06absent\x18\t \x03(\x04R\x06absent\x124\n" +
