@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 const (
@@ -23,25 +24,38 @@ const (
 // churn continue until the end of the run. The fleet always has enough healthy
 // workers with space, so the bound on changes and repairs holds without a condition.
 func TestProgressDuringFaults(t *testing.T) {
-	runSeeds(t, (*seedCount+seedsPerSustainedSeed-1)/seedsPerSustainedSeed, func(seed uint64) error {
-		text, maxMessageDelay := drawSustainedScenario(rand.New(rand.NewPCG(seed, 1)), seed)
-		c, err := newRandomCluster(text, maxMessageDelay)
-		if err != nil {
-			return err
+	runSeeds(t, (*seedCount+seedsPerSustainedSeed-1)/seedsPerSustainedSeed, runSustainedFaults)
+}
+
+// Each seed has faulty workers, and a leader fault about every second. A repair or a
+// correction then takes 33 to 40 s.
+func TestProgressDuringAFailoverInEachSecond(t *testing.T) {
+	testenv.ExpectFailure(t, `the slowest correction took .* the limit is 30s`)
+	for _, seed := range []uint64{7378, 8068, 8560} {
+		if err := runSustainedFaults(seed); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if err := c.start(); err != nil {
-			return err
-		}
-		if err := c.runFor(c.scenario.Duration); err != nil {
-			return err
-		}
-		result, limit := c.getReport(), maxChangeHeartbeats*c.settings.HeartbeatInterval
-		if max(result.CorrectionSeconds.Max, result.BurstSeconds.Max, result.RepairSeconds.Max) > limit.Seconds() {
-			return fmt.Errorf("the slowest correction took %.1fs, change of an event %.1fs and repair %.1fs; the limit is %s",
-				result.CorrectionSeconds.Max, result.BurstSeconds.Max, result.RepairSeconds.Max, limit)
-		}
-		return nil
-	})
+	}
+}
+
+func runSustainedFaults(seed uint64) error {
+	text, maxMessageDelay := drawSustainedScenario(rand.New(rand.NewPCG(seed, 1)), seed)
+	c, err := newRandomCluster(text, maxMessageDelay)
+	if err != nil {
+		return err
+	}
+	if err := c.start(); err != nil {
+		return err
+	}
+	if err := c.runFor(c.scenario.Duration); err != nil {
+		return err
+	}
+	result, limit := c.getReport(), maxChangeHeartbeats*c.settings.HeartbeatInterval
+	if max(result.CorrectionSeconds.Max, result.BurstSeconds.Max, result.RepairSeconds.Max) > limit.Seconds() {
+		return fmt.Errorf("the slowest correction took %.1fs, change of an event %.1fs and repair %.1fs; the limit is %s",
+			result.CorrectionSeconds.Max, result.BurstSeconds.Max, result.RepairSeconds.Max, limit)
+	}
+	return nil
 }
 
 func drawSustainedScenario(random *rand.Rand, seed uint64) (text string, maxMessageDelay time.Duration) {
