@@ -5,7 +5,7 @@ Rows are numbered in the order of that release's README. Quoted names are cases 
 | row | subject | outcome | test |
 | --- | --- | --- | --- |
 | 1 | rerun on another machine | a conflict | `TestRerunOfAnUnrecordedCommandOnAnotherMachineKeepsLaterChanges` |
-| 2 | publisher's clock | a conflict; no clock orders commands | the same; `TestHistoryKeepsPromises` has wrong clocks |
+| 2 | publisher's clock | a conflict; no clock orders commands | the same; `TestHistoryKeepsPromises` with `-wrong-clocks` |
 | 3, 4 | changed `--replace` | a conflict | the test of row 1 |
 | 5, 6 | order during an upgrade | the client refuses an earlier leader, and stamps apply afterwards | `TestReleasedLeaderRefusesEveryChangeOfThisClient`, `TestRerunsOfEarlierJobsUndoNothing` |
 | 7 | submission in transit | a conflict | `TestSubmissionInTransitKeepsACorrection`, `TestStalledCommandKeepsALaterCorrection` |
@@ -13,7 +13,7 @@ Rows are numbered in the order of that release's README. Quoted names are cases 
 | 9, 11, 17, 21 | corrections, cancellations, revocations and retention after all disks are lost | the archive keeps them | `TestRecoveryLosesNothingThatWasAcknowledged` |
 | 10 | repetition after a restore | a restore discards nothing, and a repetition needs a new base | `TestRestoreIsAnOrdinaryChangeOfEachDataset` |
 | 12, 20, 22 | numbers after restores | epochs come from seals | `TestRecoveriesThatShareNoNodeRepeatNoNumber` |
-| 13 | reverted machines | no acknowledged change is lost. Numbers of placement-only commits can repeat if no peer, record, gateway or majority of workers shows the revert | `TestRevertedMachinesLoseNoChange` |
+| 13 | reverted machines | no acknowledged change is lost. **Open:** without the archive, and without nodes that remember the change, gateways serve earlier versions | `TestRevertedMachinesLoseNoChange`, `TestRestartedWorkersFenceRevertedMachinesWithoutTheArchive`; the rest is in the README |
 | 14 | colluding holders | workers set no root | `TestOnlyTheOriginSuppliesAMissingRoot` |
 | 15 | change IDs after all disks are lost | the archive keeps them | `TestChangeIDKeepsItsMeaningAfterTheLossOfEveryDisk` |
 | 16, 33 | gateway without schedulers | the lease; with `allow_stale=true`, no worker refuses | `TestGatewayThatMissesACorrectionAnswersOnlyWithAllowStale` |
