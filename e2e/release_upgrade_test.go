@@ -107,8 +107,16 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	requireWhole()
 	w.runCommand("restore release.backup")
 	requireWhole()
+	signalNodes := func(signal syscall.Signal) {
+		for _, target := range slices.Concat(dev.listNodes("worker"), dev.listNodes("gateway")) {
+			require.NoError(t, syscall.Kill(target.PID, signal))
+		}
+	}
+	// Empty schedulers that a node has contacted refuse every backup, which would hide the check of the file.
+	signalNodes(syscall.SIGSTOP)
 	w.loseSchedulerDisksAndArchive(dev)
 	assert.Contains(t, w.runFailingCommand("backup release.backup"), "is a backup of cluster")
+	signalNodes(syscall.SIGCONT)
 	w.runCommand("restore release.backup")
 	w.waitForEpoch(1)
 	requireWhole()
