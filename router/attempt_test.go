@@ -22,7 +22,7 @@ func startWorker(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *wor
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "127.0.0.1"
 	pool := workerclient.NewPool(8, func(target workerclient.Target) (*workerclient.Connection, error) {
-		return workerclient.Dial(context.Background(), target.Address, config)
+		return workerclient.Dial(context.Background(), target, config)
 	})
 	t.Cleanup(pool.Close)
 	return server, pool, &Worker{Name: "worker", Address: server.Listener.Addr().String()}

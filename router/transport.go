@@ -39,7 +39,7 @@ func newProbe(worker *Worker) *attempt {
 func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connection, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialSilenceTimeouts*r.selector.Snapshot().Settings().SilenceTimeout())
 	defer cancel()
-	connection, err := workerclient.Dial(ctx, target.Address, r.credentials.QueryTLS(target.Name))
+	connection, err := workerclient.Dial(ctx, target, r.credentials.QueryTLS(target.Name))
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	"github.com/fathom-archive/chunksched/proto/chunksched/v1/chunkschedv1connect"
 )
@@ -87,8 +87,8 @@ func (s peerService) InspectWorker(_ context.Context, request *pb.InspectWorkerR
 // workerClient sends a request only after the handshake has verified the worker's
 // name, and follows no redirect: the worker chose the address.
 type workerClient struct {
-	transport *http.Transport
-	address   string
+	transport     *http.Transport
+	name, address string
 	// responseTimeout limits the wait for the header of an audit's read.
 	responseTimeout time.Duration
 }
@@ -98,8 +98,8 @@ func (s *server) newWorkerClient(name, address string) workerClient {
 	// A cached session would outlive its worker, and a restarted worker cannot resume it.
 	clientTLS := s.credentials.ClientTLS(pki.RoleWorker, name)
 	clientTLS.ClientSessionCache = nil
-	return workerClient{address: address, responseTimeout: responseTimeoutFactor * timeout, transport: &http.Transport{
-		DialContext:            (&net.Dialer{Timeout: timeout}).DialContext,
+	return workerClient{name: name, address: address, responseTimeout: responseTimeoutFactor * timeout, transport: &http.Transport{
+		DialContext:            workerdial.NewHTTPDialer(timeout),
 		TLSClientConfig:        clientTLS,
 		TLSHandshakeTimeout:    timeout,
 		MaxResponseHeaderBytes: maxProbeHeaderBytes,
@@ -110,7 +110,7 @@ func (s *server) newWorkerClient(name, address string) workerClient {
 // sendRequest takes a path with its query.
 func (c workerClient) sendRequest(ctx context.Context, target string) (*http.Response, error) {
 	path, query, _ := strings.Cut(target, "?")
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: "https", Host: c.address, Path: path, RawQuery: query}).String(), nil)
+	request, err := http.NewRequestWithContext(workerdial.WithName(ctx, c.name), http.MethodGet, (&url.URL{Scheme: "https", Host: c.address, Path: path, RawQuery: query}).String(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -28,6 +29,9 @@ const optionalLookupTimeout = time.Second
 
 // otherSignerCount is the number of schedulers besides the one whose signature was refused.
 const otherSignerCount = 2
+
+// peerDialTimeout limits the connection to a peer, and then its handshake.
+const peerDialTimeout = 30 * time.Second
 
 var errNoPeer = errors.New("no other worker holds the version")
 
@@ -60,8 +64,11 @@ func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, 
 	// Any worker of the cluster will do, because the hashes authenticate the bytes.
 	transport := &http.Transport{
 		Proxy: http.ProxyURL(proxy), TLSClientConfig: credentials.ClientTLS(pki.RoleWorker, ""), DisableCompression: true,
-		TLSHandshakeTimeout: 30 * time.Second, IdleConnTimeout: 30 * time.Second,
+		TLSHandshakeTimeout: peerDialTimeout, IdleConnTimeout: 30 * time.Second,
 		MaxIdleConnsPerHost: origin.MaxIdleConnections, MaxResponseHeaderBytes: 64 << 10,
+	}
+	if proxy == nil {
+		transport.DialContext = workerdial.NewHTTPDialer(peerDialTimeout)
 	}
 	peerClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return &fetcher{
@@ -206,6 +213,7 @@ func (f *fetcher) openPeerRange(ctx context.Context, cache *sourceCache, request
 	if err != nil {
 		return nil, 0, err
 	}
+	ctx = workerdial.WithName(ctx, peer.Name)
 	peerURL := "https://" + peer.Address
 	if request.Proven {
 		body, err = f.openProvenRange(ctx, peerURL, request)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
 const (
@@ -51,8 +52,8 @@ type Connection struct {
 }
 
 // Dial connects and completes the handshake.
-func Dial(ctx context.Context, address string, config *tls.Config) (*Connection, error) {
-	plain, err := connectTCP(ctx, address)
+func Dial(ctx context.Context, target Target, config *tls.Config) (*Connection, error) {
+	plain, err := workerdial.Dial(ctx, target)
 	if err != nil {
 		return nil, err
 	}

@@ -47,7 +47,9 @@ func runSimulatedPool(t *testing.T, run func(*testing.T, *simulatedPool)) {
 	})
 }
 
-func newTarget(index int) Target { return Target{strconv.Itoa(index), strconv.Itoa(index)} }
+func newTarget(index int) Target {
+	return Target{Name: strconv.Itoa(index), Address: strconv.Itoa(index)}
+}
 
 // runExchanges starts count exchanges in random order, and returns the wait of each by rank.
 func (p *simulatedPool) runExchanges(count, workerCount int, duration time.Duration) []time.Duration {

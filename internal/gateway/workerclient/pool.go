@@ -11,13 +11,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
 const maxIdlePerWorker = 128
 
 // Target identifies a worker. The handshake verifies Name, so no connection is
 // reused for another worker that takes over Address.
-type Target struct{ Name, Address string }
+type Target = workerdial.Target
 
 // Pool is safe for concurrent use.
 type Pool struct {

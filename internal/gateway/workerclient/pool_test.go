@@ -22,7 +22,7 @@ func startPool(t *testing.T, maxIdle int, handler http.HandlerFunc) (*workerclie
 	address := pkitest.Serve(t, cluster.Issue(pki.RoleWorker, "worker").ServerTLS(), handler)
 	gateway := cluster.Issue(pki.RoleGateway, "gateway")
 	pool := workerclient.NewPool(maxIdle, func(target workerclient.Target) (*workerclient.Connection, error) {
-		return workerclient.Dial(context.Background(), target.Address, gateway.ClientTLS(pki.RoleWorker, target.Name))
+		return workerclient.Dial(context.Background(), target, gateway.ClientTLS(pki.RoleWorker, target.Name))
 	})
 	t.Cleanup(pool.Close)
 	return pool, workerclient.Target{Name: "worker", Address: address}

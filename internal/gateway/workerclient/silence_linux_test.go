@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
 // setFilter makes the socket drop the packets for which the classic BPF program returns zero.
@@ -39,7 +40,7 @@ func TestConnectDoesNotWaitForARetransmission(t *testing.T) {
 	setFilter(t, listener, dropPacket)
 	// Linux sends no SYN from 7 s until 11 s or later.
 	time.AfterFunc(8*time.Second, func() { setFilter(t, listener, acceptPacket) })
-	connection, err := connectTCP(t.Context(), listener.Addr().String())
+	connection, err := workerdial.Dial(t.Context(), Target{Name: "worker", Address: listener.Addr().String()})
 	require.NoError(t, err)
 	defer connection.Close()
 	raw, err := connection.(*net.TCPConn).SyscallConn()
@@ -99,10 +100,10 @@ func startExchangeServer(t *testing.T, method string, body []byte) (func(path st
 	t.Cleanup(server.Close)
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "127.0.0.1"
-	pool := NewPool(1, func(target Target) (*Connection, error) { return Dial(t.Context(), target.Address, config) })
+	pool := NewPool(1, func(target Target) (*Connection, error) { return Dial(t.Context(), target, config) })
 	t.Cleanup(pool.Close)
 	return func(path string) (mayBeStale bool, err error) {
-		connection, err := pool.Acquire(t.Context(), Target{"worker", server.Listener.Addr().String()}, 0)
+		connection, err := pool.Acquire(t.Context(), Target{Name: "worker", Address: server.Listener.Addr().String()}, 0)
 		require.NoError(t, err)
 		defer connection.Release()
 		require.NoError(t, connection.plain.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}))
