@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,9 @@ const (
 var errArchiveOutage = errors.New("the archive is unavailable")
 
 // checkArchiveBacklog requires the mutex.
-func (s *server) checkArchiveBacklog() error { return s.core.CheckArchiveBacklog() }
+func (s *server) checkArchiveBacklog() error {
+	return cmp.Or(s.core.CheckArchiveIsCurrent(), s.core.CheckArchiveBacklog())
+}
 
 // waitUntilArchived returns nil once the catalog's records up to sequence survive the loss of
 // every scheduler's disk. Its error is transient. It must be called without the mutex.

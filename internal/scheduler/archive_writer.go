@@ -21,7 +21,7 @@ import (
 // archiveMaintenanceRetryDelay spaces the attempts, and the warnings, of a maintenance that fails.
 const archiveMaintenanceRetryDelay = 30 * time.Second
 
-// archiveCheckPeriod is the number of heartbeats between two checks that no object of the archive is missing.
+// archiveCheckPeriod is the number of heartbeats between two checks for damaged objects and for outdated archives.
 const archiveCheckPeriod = 10
 
 // archiveSession executes the archive requests of one term. Only a poll overlaps another request.
@@ -48,6 +48,7 @@ func (s *server) WriteArchive(request *schedulercore.ArchiveRequest) {
 		session.termContext, session.cancel = context.WithCancel(s.ctx)
 		s.archiveSession = session
 		s.tasks.Go(session.runMaintenance)
+		s.tasks.Go(session.redirectOutdatedArchives)
 	}
 	session := s.archiveSession
 	s.tasks.Go(func() {
@@ -131,6 +132,19 @@ func (s *archiveSession) runMaintenance() {
 	}
 }
 
+// redirectOutdatedArchives has its own goroutine, because the other stores may not answer.
+func (s *archiveSession) redirectOutdatedArchives() {
+	for ctxtime.Sleep(s.termContext, archiveCheckPeriod*s.getSettings().HeartbeatInterval) {
+		s.mutex.Lock()
+		writer := s.writer
+		isCommitted := writer != nil && writer.URL() == s.machine.State().Catalog().ArchiveURL()
+		s.mutex.Unlock()
+		if isCommitted && s.archiveLocator.RedirectOutdated(s.termContext, writer) == nil {
+			return
+		}
+	}
+}
+
 func (s *archiveSession) maintainArchive(ctx context.Context) error {
 	s.mutex.Lock()
 	writer, committedSequence, failure := s.writer, s.machine.State().ArchivedSequence(), s.core.GetArchiveFailure()
@@ -141,8 +155,8 @@ func (s *archiveSession) maintainArchive(ctx context.Context) error {
 	err := writer.MarkHead(ctx)
 	isDue := writer.IsCheckpointDue()
 	if s.maintenanceCount++; s.maintenanceCount%archiveCheckPeriod == 0 {
-		if damage := writer.FindMissingObject(ctx); errors.Is(damage, archive.ErrDamaged) {
-			s.logger.Error("an object of the archive was deleted, so a new checkpoint replaces it", "error", damage)
+		if damage := writer.FindDamage(ctx); errors.Is(damage, archive.ErrDamaged) || errors.Is(damage, archive.ErrForeign) {
+			s.logger.Error("an object of the archive is missing or corrupted, so a new checkpoint replaces it", "error", damage)
 			isDue = true
 		}
 	}

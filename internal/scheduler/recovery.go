@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,6 +38,9 @@ func (s *server) recoverFromArchive(ctx context.Context, recovery *consensus.Rec
 		return err
 	}
 	if err := checkAddresses(head, recovery); err != nil {
+		return err
+	}
+	if err := s.archiveLocator.CheckIsOnlyArchive(ctx, found); err != nil {
 		return err
 	}
 	// This also verifies an archive whose content a disk has, because the next recovery may need it.
@@ -100,7 +102,7 @@ func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog
 	if err != nil {
 		return nil, nil, err
 	}
-	loaded, err := checkpoint.DecodeCatalog(bytes.NewReader(contents.Checkpoint))
+	loaded, err := checkpoint.DecodeCatalog(contents.Checkpoint)
 	for index := 0; err == nil && index < len(contents.Records); index++ {
 		record := &pb.CatalogRecord{}
 		if err = proto.Unmarshal(contents.Records[index], record); err == nil {

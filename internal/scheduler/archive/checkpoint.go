@@ -23,7 +23,7 @@ const (
 	maxConcurrentPartReads = 4
 )
 
-func getPartName(checkpoint *pb.ArchiveCheckpoint, index uint32) string {
+func getPartName(checkpoint *pb.ArchiveCheckpoint, index int) string {
 	return fmt.Sprintf("%s-%s-%d", formatNumber(checkpoint.GetFirstSegment()), checkpoint.GetId(), index)
 }
 
@@ -31,15 +31,14 @@ func getPartName(checkpoint *pb.ArchiveCheckpoint, index uint32) string {
 // segments up to head. The checkpoint has no effect until a segment names it.
 func (a *Archive) WriteCheckpoint(ctx context.Context, head *Head, sequence uint64, encode func(io.Writer) error) (*pb.ArchiveCheckpoint, error) {
 	checkpoint := &pb.ArchiveCheckpoint{FirstSegment: head.Number + 1, Id: rand.Text(), Sequence: sequence}
-	hash, buffer := sha256.New(), bufio.NewWriterSize(&partWriter{ctx, a, checkpoint}, maxPartBytes)
-	err := encode(io.MultiWriter(hash, buffer))
+	buffer := bufio.NewWriterSize(&partWriter{ctx, a, checkpoint}, maxPartBytes)
+	err := encode(buffer)
 	if err == nil {
 		err = buffer.Flush()
 	}
 	if err != nil {
 		return nil, a.addURL(fmt.Errorf("write a checkpoint: %w", err))
 	}
-	checkpoint.Sha256 = hash.Sum(nil)
 	return checkpoint, nil
 }
 
@@ -54,12 +53,12 @@ func (w *partWriter) Write(content []byte) (int, error) {
 	for part := range slices.Chunk(content, maxPartBytes) {
 		// The name is random, so an existing part is from a repetition of this request. The
 		// copy is needed because an HTTP transport can read a body after its response.
-		err := w.archive.createObject(w.ctx, checkpointDirectory, getPartName(w.checkpoint, w.checkpoint.PartCount), bytes.Clone(part))
+		err := w.archive.createObject(w.ctx, checkpointDirectory, getPartName(w.checkpoint, len(w.checkpoint.PartHashes)), bytes.Clone(part))
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return 0, err
 		}
-		w.checkpoint.PartCount++
-		w.checkpoint.Size += int64(len(part))
+		hash := sha256.Sum256(part)
+		w.checkpoint.PartHashes = append(w.checkpoint.PartHashes, hash[:])
 	}
 	return len(content), nil
 }
@@ -73,7 +72,7 @@ func (a *Archive) checkPartsExist(ctx context.Context, checkpoint *pb.ArchiveChe
 	if err != nil {
 		return err
 	}
-	for index := range checkpoint.GetPartCount() {
+	for index := range checkpoint.GetPartHashes() {
 		if name := getPartName(checkpoint, index); !slices.Contains(names, name) {
 			return newMissingPartError(name)
 		}
@@ -81,26 +80,34 @@ func (a *Archive) checkPartsExist(ctx context.Context, checkpoint *pb.ArchiveChe
 	return nil
 }
 
-func (a *Archive) readCheckpoint(ctx context.Context, checkpoint *pb.ArchiveCheckpoint) ([]byte, error) {
-	parts := make([][]byte, checkpoint.GetPartCount())
+func (a *Archive) readPart(ctx context.Context, checkpoint *pb.ArchiveCheckpoint, index int) ([]byte, error) {
+	name, expected := getPartName(checkpoint, index), checkpoint.GetPartHashes()[index]
+	content, err := a.readObject(ctx, checkpointDirectory, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newMissingPartError(name)
+	} else if err != nil {
+		return nil, err
+	}
+	if hash := sha256.Sum256(content); !bytes.Equal(hash[:], expected) {
+		return nil, fmt.Errorf("%w: %s/%s has %d bytes with SHA-256 %.8x, expected %.8x", ErrDamaged, checkpointDirectory, name, len(content), hash, expected)
+	}
+	return content, nil
+}
+
+// readCheckpoint returns a reader that releases each part once it is consumed.
+func (a *Archive) readCheckpoint(ctx context.Context, checkpoint *pb.ArchiveCheckpoint) (io.Reader, error) {
+	parts := make([]io.Reader, len(checkpoint.GetPartHashes()))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentPartReads)
-	for index := range checkpoint.GetPartCount() {
-		group.Go(func() (err error) {
-			name := getPartName(checkpoint, index)
-			if parts[index], err = a.readObject(ctx, checkpointDirectory, name); errors.Is(err, fs.ErrNotExist) {
-				return newMissingPartError(name)
-			}
+	for index := range parts {
+		group.Go(func() error {
+			content, err := a.readPart(ctx, checkpoint, index)
+			parts[index] = bytes.NewReader(content)
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	content := bytes.Join(parts, nil)
-	if digest := sha256.Sum256(content); !bytes.Equal(digest[:], checkpoint.GetSha256()) {
-		return nil, fmt.Errorf("%w: checkpoint %s has %d bytes with SHA-256 %.8x, expected %d with %.8x",
-			ErrDamaged, checkpoint.GetId(), len(content), digest, checkpoint.GetSize(), checkpoint.GetSha256())
-	}
-	return content, nil
+	return io.MultiReader(parts...), nil
 }

@@ -121,7 +121,9 @@ func (f fixture) loadRecords() recordList {
 		return recordList{}
 	}
 	require.NoError(f.t, err)
-	records := strings.Fields(string(contents.Checkpoint))
+	checkpoint, err := io.ReadAll(contents.Checkpoint)
+	require.NoError(f.t, err)
+	records := strings.Fields(string(checkpoint))
 	for _, record := range contents.Records {
 		records = append(records, string(record))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,7 @@ const maxConcurrentReads = 32
 type Contents struct {
 	Head *Head
 	// Checkpoint is the catalog at Head.Checkpoint.Sequence.
-	Checkpoint []byte
+	Checkpoint io.Reader
 	// Records have the following sequences, up to Head.LastSequence.
 	Records [][]byte
 }

@@ -35,17 +35,6 @@ func (w *Writer) IsCheckpointDue() bool {
 	return head.Number-head.Checkpoint.GetFirstSegment() >= checkpointSegmentCount || head.LastSequence-head.Checkpoint.GetSequence() >= checkpointRecordCount
 }
 
-// FindMissingObject returns ErrDamaged if an object is gone that a recovery needs, and that no
-// write or poll lists. A checkpoint makes that object unnecessary.
-func (w *Writer) FindMissingObject(ctx context.Context) error {
-	head := w.head.Load()
-	if head == nil || w.getPendingCheckpoint(head) != nil {
-		return nil
-	}
-	_, err := w.ReadHead(ctx)
-	return err
-}
-
 // AddCheckpoint writes the result of takeSnapshot, which a later Append makes the archive's
 // checkpoint. An Append or Adopt must have succeeded.
 func (w *Writer) AddCheckpoint(ctx context.Context, takeSnapshot func() Snapshot) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"sync/atomic"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -25,7 +26,7 @@ type Snapshot interface {
 }
 
 // Writer extends an archive during one term of leadership. One goroutine may call
-// Adopt and Append while another calls the methods of maintenance.go.
+// Adopt and Append while another calls the methods of maintenance.go and scrub.go.
 type Writer struct {
 	*Archive
 	// head is the last segment that is known to agree with the state, or nil.
@@ -34,12 +35,16 @@ type Writer struct {
 	isHeadCurrent bool
 	// pendingCheckpoint is complete, and is not yet named by a segment.
 	pendingCheckpoint atomic.Pointer[pb.ArchiveCheckpoint]
-	// markedNumber and collectedNumber belong to the maintenance.
+	// These belong to the maintenance.
 	markedNumber, collectedNumber uint64
+	scrub                         scrubProgress
 }
 
 // NewWriter does not contact the store.
-func (a *Archive) NewWriter() *Writer { return &Writer{Archive: a} }
+func (a *Archive) NewWriter() *Writer {
+	// With a fixed start, short terms would all read the same objects.
+	return &Writer{Archive: a, scrub: scrubProgress{nextIndex: uint64(rand.Uint32())}}
+}
 
 // Append returns nil once the archive has every record of state, and its head was in state's epoch
 // at some time during the call. It takes one write and one listing, or without new records one listing.

@@ -181,6 +181,8 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		c.applyUpdateRoster(effect.UpdateRoster)
 	case *pb.CatalogEffect_BeginEpoch:
 		return c.applyBeginEpoch(effect.BeginEpoch)
+	case *pb.CatalogEffect_EndRecovery:
+		c.recoveredSequence = 0
 	default:
 		return Errorf(Invalid, "unknown effect type %T", effect)
 	}

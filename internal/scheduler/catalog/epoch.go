@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -11,8 +13,19 @@ import (
 // No retention ends before this number is older than the retention.
 func (c *Catalog) EpochStart() uint64 { return c.epochStart }
 
-// RecoveredSequence is the last sequence before the epoch. It is zero unless that began from the archive.
+// RecoveredSequence is the last sequence before the earliest unfinished recovery, or zero if there is none. A node with
+// a higher one has seen a longer archive. After a backup, whose loss is accepted, it is math.MaxUint64.
 func (c *Catalog) RecoveredSequence() uint64 { return c.recoveredSequence }
+
+// IsEpochFromBackup reports whether the current epoch began with the restore of a backup.
+func (c *Catalog) IsEpochFromBackup() bool {
+	return len(c.lostHistories) > 0 && c.lostHistories[len(c.lostHistories)-1].GetNextNumber() == c.epochStart
+}
+
+// NewEndRecoveryEffect resets RecoveredSequence.
+func NewEndRecoveryEffect() *pb.CatalogEffect {
+	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_EndRecovery{EndRecovery: true}}
+}
 
 // Epoch is that of the snapshot numbers and IDs that are being issued.
 func (c *Catalog) Epoch() uint64 { return nodeprotocol.GetEpoch(c.lastNumber) }
@@ -24,8 +37,8 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 	hasLostHistory := effect.GetLastKnownNumber() != 0
 	first := c.takeNumber()
 	c.epochStart, c.lastVersion, c.lastChange, c.lastDataset = first, first, first, first
-	if c.recoveredSequence = c.sequence; hasLostHistory {
-		c.recoveredSequence = 0
+	if c.recoveredSequence = cmp.Or(c.recoveredSequence, c.sequence); hasLostHistory {
+		c.recoveredSequence = math.MaxUint64
 		c.lostHistories = append(slices.Clip(c.lostHistories), &pb.LostHistory{LastKnownNumber: effect.GetLastKnownNumber(), NextNumber: first})
 	}
 	if c.heldSince != 0 {

@@ -36,7 +36,7 @@ func (s *State) applyProposedEffect(effect *pb.CatalogEffect) {
 	var outcome catalog.Outcome
 	switch effect.GetEffect().(type) {
 	case *pb.CatalogEffect_DecideChange, *pb.CatalogEffect_PublishChange, *pb.CatalogEffect_ExpireVersion,
-		*pb.CatalogEffect_EndRetentionHold, *pb.CatalogEffect_BeginEpoch:
+		*pb.CatalogEffect_EndRetentionHold, *pb.CatalogEffect_BeginEpoch, *pb.CatalogEffect_EndRecovery:
 		outcome.Err = catalog.Errorf(catalog.Invalid, "the effect %T has preconditions on the placement, and cannot be proposed directly", effect.GetEffect())
 	case *pb.CatalogEffect_SetDraining:
 		outcome = s.applySetDraining(effect)

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -58,6 +60,16 @@ func (s *State) listInventory(operation *pb.Operation, worker Worker) bool {
 func (s *State) endRestore() {
 	// Gateways get no earlier number of this epoch.
 	s.restoring, s.historyStart = false, s.transaction.number
+	s.applyEffect(catalog.NewEndRecoveryEffect())
+}
+
+// AnnouncedSequence is the archived sequence that nodes may store. It is zero until the end of a recovery is
+// archived, because another recovery would compare their sequences with the same catalog.RecoveredSequence.
+func (s *State) AnnouncedSequence() uint64 {
+	if s.restoring || slices.ContainsFunc(s.unarchived, func(record *pb.CatalogRecord) bool { return record.GetEffect().GetEndRecovery() }) {
+		return 0
+	}
+	return s.ArchivedSequence()
 }
 
 // IsFormerHistoryRetained reports whether gateways may still route by a snapshot from before

@@ -152,7 +152,7 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 		stream.unacknowledged = append(stream.unacknowledged[:0], stream.unacknowledged[count:]...)
 		if count > 0 || barrier.GetPeriodic() {
 			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
-			heartbeat.ArchivedSequence = c.state.ArchivedSequence()
+			heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
 			heartbeat.DisputedWorkers = barrier.GetDisputedWorkers()
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
 		}

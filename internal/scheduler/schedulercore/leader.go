@@ -226,7 +226,7 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	// A worker without a delta learns a number from the next heartbeat.
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
-		l.observeArchivedSequence(report.GetName(), report.GetArchivedSequence())
+		l.observeArchivedSequence(report.GetName(), max(report.GetArchivedSequence(), report.GetStoredArchivedSequence()))
 		l.observeWorkerContact(report, now)
 		l.receiveWorkerReport(report, source, expectedNumber, now)
 	}

@@ -4,13 +4,18 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 )
 
 // This file covers a recovery from a backup, or from an archive that was rolled back. Only the nodes know of the history that followed it.
 
+const rollbackAdvice = "nodes have seen a longer archive, so this one was rolled back or left by a move: put that one back or give its URL to --archive, " +
+	"and empty the schedulers' data directories; or accept the loss of acknowledged changes with 'chunksched recover'"
+
+// observeArchivedSequence takes zero from a node that knows no sequence.
 func (l *leader) observeArchivedSequence(witness string, sequence uint64) {
-	if recovered := l.state.Catalog().RecoveredSequence(); l.state.IsRestoring() && recovered != 0 && sequence > recovered {
-		l.recovery.rollbackWitnesses[witness] = true
+	if l.state.IsRestoring() && sequence != 0 {
+		l.recovery.witnessSequences[witness] = max(l.recovery.witnessSequences[witness], sequence)
 	}
 }
 
@@ -30,18 +35,39 @@ func (c *Core) GetLostEpoch() uint64 {
 	return c.leader.recovery.nodeEpoch
 }
 
+// isArchiveRolledBack believes a gateway, or over a third of the workers that know a sequence.
+// It does not use the roster, which is as old as the archive.
 func (l *leader) isArchiveRolledBack() bool {
-	isWitness := func(name string) bool { return l.recovery.rollbackWitnesses[name] }
-	return !l.recovery.isRollbackAccepted && (isWitness(gatewayWitness) || 2*countNames(l.getRoster(), isWitness) > len(l.getRoster()))
+	if !l.state.IsRestoring() || l.recovery.isRollbackAccepted {
+		return false
+	}
+	recovered, workerCount, aheadCount := l.state.Catalog().RecoveredSequence(), 0, 0
+	for name, sequence := range l.recovery.witnessSequences {
+		if name != gatewayWitness && !l.state.IsRevoked(name) {
+			if workerCount++; sequence > recovered {
+				aheadCount++
+			}
+		}
+	}
+	return l.recovery.witnessSequences[gatewayWitness] > recovered || 3*aheadCount > workerCount
+}
+
+// CheckArchiveIsCurrent fails while the leader knows of a longer archive, whose return would discard every new effect.
+func (c *Core) CheckArchiveIsCurrent() error {
+	if c.leader != nil && c.leader.isArchiveRolledBack() {
+		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
+	}
+	return nil
 }
 
 // findLostHistory returns what the first snapshot waits for because of that history, or "".
 func (l *leader) findLostHistory(now time.Duration) string {
 	if l.isArchiveRolledBack() {
-		return "an administrator, because nodes have seen a longer archive: put that one back and empty the schedulers' data directories, " +
-			"or accept the loss of acknowledged changes with 'chunksched recover'"
+		// The next leader must hear the workers again.
+		l.recovery.hasMajority = false
+		return "an administrator, because " + rollbackAdvice
 	}
-	isBackup := l.state.Catalog().RecoveredSequence() == 0
+	isBackup := l.state.Catalog().IsEpochFromBackup()
 	// One node can use up epochs here, so each such seal needs an administrator's command.
 	if l.recovery.nodeEpoch != 0 && (isBackup || l.recovery.isWaived) {
 		if now-l.recovery.nodeEpochAt >= l.getFenceTimeout() {
@@ -49,7 +75,7 @@ func (l *leader) findLostHistory(now time.Duration) string {
 		}
 		return "an epoch above those of the nodes"
 	}
-	if isBackup && len(l.workers.byName) == 0 && !l.recovery.hasMajority {
+	if (isBackup || len(l.getRoster()) == 0) && len(l.workers.byName) == 0 && !l.recovery.hasMajority {
 		return "a worker; to continue without any, run 'chunksched recover'"
 	}
 	return ""

@@ -30,8 +30,8 @@ type recoveryProgress struct {
 	// gatewayDeadline is when gateways have had the time to get the first snapshot.
 	gatewayDeadline time.Duration
 	waitingReason   string
-	// rollbackWitnesses have known the archive at a higher sequence than this recovery found.
-	rollbackWitnesses  map[string]bool
+	// witnessSequences has the highest archived sequence that each witness has reported.
+	witnessSequences   map[string]uint64
 	isRollbackAccepted bool
 	// nodeEpoch is the highest epoch that a node has from a lost history, if that is not below this one's.
 	nodeEpoch   uint64
@@ -41,8 +41,8 @@ type recoveryProgress struct {
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
 	return recoveryProgress{
-		rollbackWitnesses: map[string]bool{},
-		hasMajority:       timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now),
+		witnessSequences: map[string]uint64{},
+		hasMajority:      timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now),
 	}
 }
 

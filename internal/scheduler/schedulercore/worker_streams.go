@@ -168,9 +168,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
-	if !c.state.IsRestoring() {
-		heartbeat.ArchivedSequence = c.state.ArchivedSequence()
-	}
+	heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
 	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {

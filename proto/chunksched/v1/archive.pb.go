@@ -250,11 +250,9 @@ type ArchiveCheckpoint struct {
 	// No segment below this number has a record after sequence.
 	FirstSegment uint64 `protobuf:"varint,1,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
 	Id           string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	PartCount    uint32 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	Sequence     uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Both are of the concatenated parts.
-	Size          int64  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	Sha256        []byte `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// The SHA-256 of each part.
+	PartHashes    [][]byte `protobuf:"bytes,7,rep,name=part_hashes,json=partHashes,proto3" json:"part_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,13 +301,6 @@ func (x *ArchiveCheckpoint) GetId() string {
 	return ""
 }
 
-func (x *ArchiveCheckpoint) GetPartCount() uint32 {
-	if x != nil {
-		return x.PartCount
-	}
-	return 0
-}
-
 func (x *ArchiveCheckpoint) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
@@ -317,16 +308,9 @@ func (x *ArchiveCheckpoint) GetSequence() uint64 {
 	return 0
 }
 
-func (x *ArchiveCheckpoint) GetSize() int64 {
+func (x *ArchiveCheckpoint) GetPartHashes() [][]byte {
 	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *ArchiveCheckpoint) GetSha256() []byte {
-	if x != nil {
-		return x.Sha256
+		return x.PartHashes
 	}
 	return nil
 }
@@ -364,15 +348,13 @@ const file_chunksched_v1_archive_proto_rawDesc = "" +
 	"moved_from\x18\x0e \x01(\tR\tmovedFrom\x1a=\n" +
 	"\x0fSchedulersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
 	"\x11ArchiveCheckpoint\x12#\n" +
 	"\rfirst_segment\x18\x01 \x01(\x04R\ffirstSegment\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
-	"\n" +
-	"part_count\x18\x03 \x01(\rR\tpartCount\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x06 \x01(\fR\x06sha256BGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vpart_hashes\x18\a \x03(\fR\n" +
+	"partHashesJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\aBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
 	file_chunksched_v1_archive_proto_rawDescOnce sync.Once

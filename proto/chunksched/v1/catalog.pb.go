@@ -183,6 +183,7 @@ type CatalogEffect struct {
 	//	*CatalogEffect_SetArchive
 	//	*CatalogEffect_UpdateRoster
 	//	*CatalogEffect_BeginEpoch
+	//	*CatalogEffect_EndRecovery
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -443,6 +444,15 @@ func (x *CatalogEffect) GetBeginEpoch() *BeginEpoch {
 	return nil
 }
 
+func (x *CatalogEffect) GetEndRecovery() bool {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_EndRecovery); ok {
+			return x.EndRecovery
+		}
+	}
+	return false
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -560,6 +570,11 @@ type CatalogEffect_BeginEpoch struct {
 	BeginEpoch *BeginEpoch `protobuf:"bytes,22,opt,name=begin_epoch,json=beginEpoch,proto3,oneof"`
 }
 
+type CatalogEffect_EndRecovery struct {
+	// The nodes have revealed no rollback of the archive, or an administrator has accepted it.
+	EndRecovery bool `protobuf:"varint,180,opt,name=end_recovery,json=endRecovery,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -607,6 +622,8 @@ func (*CatalogEffect_SetArchive) isCatalogEffect_Effect() {}
 func (*CatalogEffect_UpdateRoster) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_BeginEpoch) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_EndRecovery) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -1794,7 +1811,7 @@ type CatalogHeader struct {
 	// The workers that an administrator has drained, oldest first.
 	DrainedWorkers []string `protobuf:"bytes,11,rep,name=drained_workers,json=drainedWorkers,proto3" json:"drained_workers,omitempty"`
 	Roster         *Roster  `protobuf:"bytes,150,opt,name=roster,proto3" json:"roster,omitempty"`
-	// The sequence from which the epoch began, unless it began from a backup.
+	// The last sequence before the earliest unfinished recovery, or zero. After a backup it is the maximum.
 	RecoveredSequence uint64           `protobuf:"varint,151,opt,name=recovered_sequence,json=recoveredSequence,proto3" json:"recovered_sequence,omitempty"`
 	Archive           *ArchiveLocation `protobuf:"bytes,12,opt,name=archive,proto3" json:"archive,omitempty"`
 	// The first number of the current epoch, or zero.
@@ -3038,7 +3055,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\x91\f\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xb7\f\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3071,7 +3088,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"setArchive\x12C\n" +
 	"\rupdate_roster\x18\x96\x01 \x01(\v2\x1b.chunksched.v1.UpdateRosterH\x00R\fupdateRoster\x12<\n" +
 	"\vbegin_epoch\x18\x16 \x01(\v2\x19.chunksched.v1.BeginEpochH\x00R\n" +
-	"beginEpoch\x12'\n" +
+	"beginEpoch\x12$\n" +
+	"\fend_recovery\x18\xb4\x01 \x01(\bH\x00R\vendRecovery\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3446,6 +3464,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_SetArchive)(nil),
 		(*CatalogEffect_UpdateRoster)(nil),
 		(*CatalogEffect_BeginEpoch)(nil),
+		(*CatalogEffect_EndRecovery)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[18].OneofWrappers = []any{

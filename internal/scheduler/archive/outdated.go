@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/origin"
+)
+
+// This file covers the archive that a move leaves without a pointer, because its store did not answer.
+
+func (l *Locator) listOtherCandidates(current *Archive) []*Archive {
+	return slices.DeleteFunc(slices.Clone(l.candidates), func(candidate *Archive) bool { return candidate.URL() == current.URL() })
+}
+
+// provesAbsence reports whether an error of ReadHead shows that no leader can have used the store.
+func provesAbsence(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnusable) || errors.Is(err, origin.ErrStoreDenied)
+}
+
+// CheckIsOnlyArchive fails unless each other configured store has no archive, or one that points to found.
+// Epochs and sequences do not order two archives, because a recovery may have continued the outdated one.
+func (l *Locator) CheckIsOnlyArchive(ctx context.Context, found *Archive) error {
+	const advice = "give each scheduler --archive with the URL that 'chunksched status' showed last"
+	for _, candidate := range l.listOtherCandidates(found) {
+		switch end, err := l.followMoves(ctx, candidate); {
+		case provesAbsence(err):
+		case err != nil:
+			return fmt.Errorf("the archive may have moved from %s to another origin (%s): repair that origin, or %s", found.URL(), err.Error(), advice)
+		case end.URL() != found.URL():
+			return fmt.Errorf("there are two archives, %s and %s, and neither points to the other: %s", found.URL(), end.URL(), advice)
+		}
+	}
+	return nil
+}
+
+// RedirectOutdated ends each other configured archive that is behind that of current with a pointer to it.
+// The move to current must be committed.
+func (l *Locator) RedirectOutdated(ctx context.Context, current *Writer) error {
+	newest := current.head.Load()
+	if newest == nil {
+		return current.addURL(errors.New("its head is not yet confirmed"))
+	}
+	var errs []error
+	for _, candidate := range l.listOtherCandidates(current.Archive) {
+		head, err := candidate.ReadHead(ctx)
+		// A successor that has moved the archive to candidate has at least the sequence of newest.
+		if err == nil && head.MovedTo != current.URL() && head.ClusterId == newest.ClusterId && head.Epoch <= newest.Epoch && head.LastSequence < newest.LastSequence {
+			segment := head.newSuccessor()
+			segment.MovedTo = current.URL()
+			_, err = candidate.appendSegment(ctx, segment)
+		}
+		if !provesAbsence(err) {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
+}
