@@ -42,6 +42,7 @@ type Catalog struct {
 	datasetsByName btree.Map[string, Dataset]
 	versions       btree.Map[uint64, Version]
 	pendingChanges btree.Map[uint64, Change]
+	queueLengths   queueLengths
 	// mergedChanges has the pending changes by their mergedIDs.
 	mergedChanges btree.Map[uint64, Change]
 	// frozenHashes is sorted, and never modified once it is loaded.
@@ -88,7 +89,7 @@ var defaultLimits = limits{
 
 // New returns the catalog of a cluster that is not yet initialized.
 func New() *Catalog {
-	return &Catalog{settings: settings.Default(), history: newChangeHistory(), calls: newCallReceipts(), limits: defaultLimits, observer: NopObserver{}}
+	return &Catalog{settings: settings.Default(), queueLengths: queueLengths{}, history: newChangeHistory(), calls: newCallReceipts(), limits: defaultLimits, observer: NopObserver{}}
 }
 
 // ClusterID is empty until the cluster is initialized.

@@ -112,6 +112,7 @@ func (c Change) summarizeVersions() {
 func (c *Catalog) linkChange(change Change) {
 	change.summarizeVersions()
 	c.pendingChanges.Set(change.id, change)
+	c.queueLengths.addChanges(change, +1)
 	dataset := change.dataset
 	dataset.pendingCount++
 	dataset.lastChange = max(dataset.lastChange, change.id)
@@ -133,6 +134,7 @@ func (c *Catalog) endChange(change Change, outcome *pb.Change) {
 	proto.Merge(status, outcome)
 	status.EndedAtUnixMilliseconds = c.commit.UnixMilliseconds
 	c.pendingChanges.Delete(change.id)
+	c.queueLengths.addChanges(change, -1)
 	change.dataset.pendingCount--
 	for _, keys := range change.requestedKeys {
 		change.dataset.pendingRanges.Delete(keys.start)

@@ -12,12 +12,9 @@ import (
 
 // This file resolves a change request against the visible chunks, without modifying anything.
 
-const (
-	maxPendingChanges = 1_000_000
-	// MaxBatchWork is the sum of Resolution.Work after which a caller releases its lock. The size
-	// of a request is no bound, because a range of a few bytes can cover a whole dataset.
-	MaxBatchWork = 1 << 14
-)
+// MaxBatchWork is the sum of Resolution.Work after which a caller releases its lock. The size
+// of a request is no bound, because a range of a few bytes can cover a whole dataset.
+const MaxBatchWork = 1 << 14
 
 // Resolution is an accepted request.
 type Resolution struct {
@@ -69,6 +66,9 @@ func (c *Catalog) ResolveChange(request *pb.ChangeRequest, author string, number
 
 func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author string) (Resolution, error) {
 	change, err := r.resolveContents(requested, defaultBase)
+	if err == nil && change.id == 0 && r.supersededID == 0 && !change.isUnchanged() {
+		err = r.catalog.checkPendingLimits(changeQueue{author, change.priority})
+	}
 	if err != nil {
 		return Resolution{Work: r.work}, err
 	}
@@ -111,9 +111,6 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, 
 	change := difference.change
 	if err := cmp.Or(r.checkExpectedVersions(difference), r.checkStamps(difference)); err != nil {
 		return Change{}, err
-	}
-	if r.catalog.pendingChanges.Len() >= maxPendingChanges {
-		return Change{}, Errorf(Unavailable, "%d changes are pending, which is the limit", maxPendingChanges)
 	}
 	change.priority, change.reverts = request.GetPriority(), request.GetRevertChange()
 	change.newObjects, change.needsRows = request.GetNewObjects() || change.reverts != 0, !request.GetAllowEmpty() && change.reverts == 0
