@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
 )
 
@@ -73,4 +75,30 @@ func TestGatewayThatMissesACorrectionAnswersOnlyWithAllowStale(t *testing.T) {
 	requireRefusal()
 	require.Contains(t, w.runFailingCommand("query events"), "--allow-stale")
 	require.Contains(t, w.runCommand("query events --allow-stale"), strings.TrimSpace(buildRows(0, 10, 1)))
+}
+
+func TestQueryAfterWaitSucceedsAtTheEndOfALongOutage(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "1", "--gateways", "1", "--set", "heartbeat_interval=1s", "--set", "grace_window=3s")
+	w.runCommand("dataset create events --replicas 1")
+	w.putRows(100, 1)
+	publisher, err := client.Open(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	defer publisher.Close()
+	schedulers, gateway := dev.listNodes("scheduler"), dev.getNode("gateway-1")
+	for _, scheduler := range schedulers[1:] {
+		killNode(t, scheduler)
+	}
+	waitUntilNotReady(t, gateway, "")
+	for _, scheduler := range schedulers[1:] {
+		w.startProcess(scheduler.Command...)
+	}
+	// The short timeout keeps the client's backoff from outlasting the renewal.
+	waitUntil(t, "change 1 is served", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, err := publisher.Wait(ctx, 1, nil)
+		return err == nil
+	})
+	requireRevision(t, gateway, 1)
 }

@@ -107,6 +107,8 @@ type Core struct {
 	contactBackoff int
 
 	reportedAt time.Duration
+	// isBarrierRequested is that of the last report.
+	isBarrierRequested bool
 	// reportedUnreachable holds the workers that the last report listed, sorted by ID.
 	reportedUnreachable []uint32
 	// earlyReportAt is when a report is due before its interval has passed, or never.
@@ -300,7 +302,7 @@ func (c *Core) acceptSnapshot(next *snapshot.Snapshot, now time.Duration) {
 	c.selector.SetSnapshot(next)
 	c.freshness.recordApplied(next.Number())
 	// No report is acknowledged during a recovery, so the lease may have ended.
-	if isNewEpoch || next.LastChange() > previous.LastChange() {
+	if isNewEpoch || next.LastChange() > previous.LastChange() || c.hasUnreportedRenewal(now) {
 		c.sendReport(now)
 	}
 }
@@ -319,7 +321,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	if heartbeat.GetRequestsTestReads() && now <= c.freshness.newestAt+c.settings.SilenceTimeout() {
 		c.startTestReads(now)
 	}
-	if heartbeat.GetReportNow() {
+	if heartbeat.GetReportNow() || c.hasUnreportedRenewal(now) {
 		c.sendReport(now)
 	}
 	return nil

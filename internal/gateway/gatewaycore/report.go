@@ -57,6 +57,16 @@ func (c *Core) getReportDeadline() time.Duration {
 	return min(c.reportedAt+c.settings.HeartbeatInterval, c.earlyReportAt)
 }
 
+// needsBarrier reports whether the lease may end before a periodic barrier renews it.
+func (c *Core) needsBarrier(now time.Duration) bool {
+	return c.View().IsStale(now + min(c.settings.SilenceTimeout(), c.settings.GraceWindow/2))
+}
+
+// hasUnreportedRenewal calls for a report at once, because one that requests a barrier confirms no change as served.
+func (c *Core) hasUnreportedRenewal(now time.Duration) bool {
+	return c.isBarrierRequested && !c.needsBarrier(now)
+}
+
 // sendReport also starts the probes that are due, which continue without a stream.
 func (c *Core) sendReport(now time.Duration) {
 	c.reportedAt, c.earlyReportAt = now, timeline.Never
@@ -65,11 +75,12 @@ func (c *Core) sendReport(now time.Duration) {
 	if !c.connected {
 		return
 	}
+	c.isBarrierRequested = c.needsBarrier(now)
 	report := &pb.GatewayReport{
 		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
 		Applied:            c.current.Number(),
 		ArchivedSequence:   c.archivedSequence,
-		BarrierRequested:   c.View().IsStale(now),
+		BarrierRequested:   c.isBarrierRequested,
 		UnreachableWorkers: unreachable,
 		ProbeRequests:      c.selector.listProbeRequests(unreachable, now),
 		WorkerFaults:       faults,

@@ -36,6 +36,10 @@ type gatewayTracker struct {
 	// startNumber was a silence timeout old when the process first reported, without a snapshot.
 	// It starts on a number that is committed after that report, and so serves nothing older.
 	startNumber uint64
+	// leasedNumber is the applied number of the last report that requested no barrier.
+	leasedNumber uint64
+	// renewalDeadline ends the wait for the lease of a process that requests barriers. It is zero for any other.
+	renewalDeadline time.Duration
 	// hasReported is false for a gateway that is known only from an earlier term.
 	hasReported bool
 	// firstHeardAt is the start of the gateway's process or of this term.
@@ -119,9 +123,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	if len(report.GetServingWorkers().GetWorkers()) > 0 {
 		tracker.servedAt = now
 	}
-	if report.GetBarrierRequested() && !l.isGatewayLagging(tracker, now) {
-		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
-	}
+	l.observeGatewayLease(tracker, report.GetBarrierRequested(), now)
 	// A recovery reassigns the IDs of workers.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
 		l.requestProbes(tracker, report.GetProbeRequests(), now)
@@ -129,6 +131,28 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		l.receiveGatewayFaults(tracker, report, now)
 	}
 	l.planner.ObserveReads(report, now)
+}
+
+// observeGatewayLease gives a gateway one silence timeout to renew its lease, from when this leader can renew one.
+func (l *leader) observeGatewayLease(tracker *gatewayTracker, isBarrierRequested bool, now time.Duration) {
+	if !isBarrierRequested {
+		tracker.leasedNumber, tracker.renewalDeadline = tracker.applied, 0
+		return
+	}
+	if tracker.renewalDeadline == 0 || l.state.IsRestoring() || l.isFenced(now) {
+		tracker.renewalDeadline = now + l.settings.SilenceTimeout()
+	}
+	if !l.isGatewayLagging(tracker, now) {
+		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
+	}
+}
+
+// getServedNumber ignores the snapshots that the process applied without a lease, on which it refuses queries.
+func (t *gatewayTracker) getServedNumber(now time.Duration) uint64 {
+	if now < t.renewalDeadline {
+		return max(t.leasedNumber, t.startNumber)
+	}
+	return max(t.applied, t.startNumber)
 }
 
 func (l *leader) expireSilentGateways(now time.Duration) {
@@ -161,7 +185,7 @@ func (l *leader) getServedNumber(now time.Duration) uint64 {
 	served := l.state.Number()
 	for _, processes := range l.gateways.byName.Scan {
 		for _, tracker := range processes {
-			if number := max(tracker.applied, tracker.startNumber); number < served && (now < l.recovery.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
+			if number := tracker.getServedNumber(now); number < served && (now < l.recovery.gatewayDeadline || !l.isGatewayLagging(tracker, now)) {
 				served = number
 			}
 		}

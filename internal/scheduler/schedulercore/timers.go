@@ -104,6 +104,9 @@ func (l *leader) discountPause(pause, now time.Duration) {
 	}
 	for _, tracker := range l.gateways.listProcesses() {
 		tracker.heardAt = min(tracker.heardAt+pause, now)
+		if tracker.renewalDeadline != 0 {
+			tracker.renewalDeadline += pause
+		}
 	}
 	if l.isInGrace(now - pause) {
 		l.grace.startedAt, l.grace.endsAt = min(l.grace.startedAt+pause, now), now+l.grace.length
