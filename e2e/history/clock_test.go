@@ -4,21 +4,29 @@ package history
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-const clockOffsetVariable = "TEST_CLOCK_OFFSET_SECONDS"
+const (
+	clockOffsetVariable = "TEST_CLOCK_OFFSET_SECONDS"
+	// clockStepFile is in a process's home directory. Its one byte is a signed number of minutes.
+	clockStepFile = "clock-step"
+)
 
-// writeClockOverlay returns a file for `go build -overlay`, with which time.Now adds clockOffsetVariable
-// to the wall clock of its own process. The machine's clock and monotonic time stay as they are.
+// writeClockOverlay returns a file for `go build -overlay`, with which time.Now adds clockOffsetVariable and
+// clockStepFile to the wall clock of its own process. The machine's clock and monotonic time stay as they are.
 func writeClockOverlay(t *testing.T) string {
 	root, err := exec.Command("go", "env", "GOROOT").Output()
 	require.NoError(t, err)
@@ -35,13 +43,21 @@ func writeClockOverlay(t *testing.T) string {
 	require.NoError(t, err)
 	for name, content := range map[string]string{
 		"overlay.json": string(overlay),
-		"time.go":      strings.Replace(string(source), statement, statement+"sec += offsetSeconds\n", 1),
+		"time.go":      strings.Replace(string(source), statement, statement+"sec += offsetSeconds + 60*int64(int8(stepMinutes[0]))\n", 1),
 		"offset.go": `package time
 			import "syscall"
 			var offsetSeconds = func() int64 {
 				text, _ := syscall.Getenv("` + clockOffsetVariable + `")
 				seconds, _ := atoi(text)
 				return int64(seconds)
+			}()
+			var stepMinutes = func() []byte {
+				home, _ := syscall.Getenv("HOME")
+				descriptor, _ := syscall.Open(home+"/` + clockStepFile + `", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+				if mapping, err := syscall.Mmap(descriptor, 0, 1, syscall.PROT_READ, syscall.MAP_SHARED); err == nil {
+					return mapping
+				}
+				return []byte{0}
 			}()`,
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
@@ -56,4 +72,47 @@ func buildEnvironment(directory string) []string {
 		"HOME=" + directory, "TMPDIR=" + directory, "GOMAXPROCS=2",
 		fmt.Sprintf("%s=%d", clockOffsetVariable, rand.IntN(2*maxOffsetSeconds)-maxOffsetSeconds),
 	}
+}
+
+// setClockStep takes effect at once in a process that started after the first call for n.
+func (c *cluster) setClockStep(n *node, minutes int8) {
+	// Truncation would raise SIGBUS in the process that has mapped the file.
+	file, err := os.OpenFile(n.getPath(clockStepFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	c.checkError(err)
+	_, err = file.Write([]byte{byte(minutes)})
+	c.checkError(errors.Join(err, file.Close()))
+}
+
+func (c *cluster) readWallClock(n *node) time.Time {
+	response, _, err := c.fetchURL("http://" + n.metricsAddress + "/healthz")
+	require.NoError(c.t, err)
+	date, err := http.ParseTime(response.Header.Get("Date"))
+	require.NoError(c.t, err)
+	return date
+}
+
+// The archive is unreachable, so only an election, and no recovery, can replace the isolated leader.
+func TestClockStepDuringAFailoverBlocksNoElection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, compileProgram(t, "-overlay", writeClockOverlay(t)), storeFile)
+	c.publishCorrection()
+	for _, minutes := range [][2]int8{{1, 0}, {50, 50}, {-50, 25}} {
+		c.waitForSchedulers()
+		leader := c.findLeader()
+		followers := slices.DeleteFunc(slices.Clone(c.schedulers), func(n *node) bool { return n.name == leader })
+		c.setClockStep(followers[0], 0)
+		formerTime := c.readWallClock(followers[0])
+		endOutage, endIsolation := c.startPartition(isolateNodes(originName)), c.startPartition(isolateNodes(leader))
+		for index, follower := range followers {
+			c.setClockStep(follower, minutes[index])
+			sleepFor(c.ctx, time.Second/2)
+		}
+		require.InDelta(t, minutes[0], c.readWallClock(followers[0]).Sub(formerTime).Minutes(), 0.5, "the step in minutes")
+		c.waitForStatus("another scheduler leads", func(status clusterStatus) bool { return status.Leader != "" && status.Leader != leader })
+		endOutage()
+		c.publishCorrection()
+		endIsolation()
+	}
+	require.NoError(t, c.ctx.Err())
+	require.Less(t, c.queryGateway(c.gateways[0], slotRange{0, 1}, true, true).Snapshot, uint64(epochGap), "the snapshot number, which a recovery would raise")
 }

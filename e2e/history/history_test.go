@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	_ "github.com/fathom-archive/chunksched/internal/cli"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 var (
@@ -38,12 +39,18 @@ func buildProgram(t *testing.T) string {
 	if *binaryFlag != "" {
 		return *binaryFlag
 	}
-	program := filepath.Join(t.TempDir(), "chunksched")
-	arguments := []string{"build", "-o", program}
 	if *hasWrongClocks {
-		arguments = append(arguments, "-overlay", writeClockOverlay(t))
+		return compileProgram(t, "-overlay", writeClockOverlay(t))
 	}
-	output, err := exec.Command("go", append(arguments, "../../cmd/chunksched")...).CombinedOutput()
+	return compileProgram(t)
+}
+
+func compileProgram(t *testing.T, flags ...string) string {
+	program := filepath.Join(t.TempDir(), "chunksched")
+	output, err := exec.Command("go", slices.Concat([]string{"build", "-o", program}, flags, []string{"../../cmd/chunksched"})...).CombinedOutput()
+	if strings.Contains(string(output), "beneath GOMODCACHE") {
+		testenv.SkipUnlessRequired(t, "a toolchain in the module cache permits no overlay")
+	}
 	require.NoError(t, err, "%s", output)
 	return program
 }

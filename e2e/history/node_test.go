@@ -39,6 +39,7 @@ func (c *cluster) startNodes(nodes ...*node) {
 		if _, err := os.Stat(n.getPath("disk/credentials")); err != nil && n.role == roleScheduler {
 			c.copyDirectory(filepath.Join(c.directory, "pki", n.name), n.getPath("disk/credentials"))
 		}
+		c.setClockStep(n, 0)
 		log, err := os.OpenFile(filepath.Join(c.logDirectory, n.name+".log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		c.checkError(err)
 		n.process = exec.CommandContext(c.ctx, n.program, strings.Fields(fmt.Sprintf("%s --data-dir %s --listen %s --metrics-listen %s %s",
