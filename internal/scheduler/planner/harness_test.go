@@ -78,7 +78,12 @@ func newHarness(t *testing.T) *harness {
 }
 
 func (h *harness) changeLeader() {
+	timers := &pb.LeaderTimers{}
+	if h.planner != nil {
+		h.planner.SaveTimers(timers, h.now)
+	}
 	h.planner, h.collector = planner.New(h.State, h.now), planner.NewCollector(h.State)
+	h.planner.ResumeTimers(timers)
 }
 
 // addChunks lists count chunks round robin on the workers.

@@ -65,14 +65,18 @@ func (p *Planner) recordFailure(current *node, message string, isAtOrigin bool) 
 	if h.penalty > 0 {
 		return
 	}
-	// The penalty exceeds every price and queue of a healthy worker.
-	const penaltyTransfers = 100
-	h.penalty = p.settings.RepairDelay + convertSeconds(penaltyTransfers*p.fleet.model.transferSeconds)
+	h.penalty = p.getFailurePenalty()
 	h.penaltyUntil = p.now + p.settings.RepairDelay<<min(h.penaltyCount, maxFailureDoublings)
 	if isNew {
 		h.penaltyCount++
 	}
 	p.fleet.markStale(current)
+}
+
+// getFailurePenalty exceeds every price and queue of a healthy worker.
+func (p *Planner) getFailurePenalty() time.Duration {
+	const penaltyTransfers = 100
+	return p.settings.RepairDelay + convertSeconds(penaltyTransfers*p.fleet.model.transferSeconds)
 }
 
 // updateHealth takes a report's disk_error, and ends what has expired.

@@ -83,3 +83,19 @@ func TestQuarantinedWorkerLosesItsReplicasAndGetsNoDownload(t *testing.T) {
 	assert.Equal(t, 3, version.CountEligible(placement.Listed))
 	assert.Zero(t, workers[0].Usage().ActiveBytes())
 }
+
+func TestPenaltySurvivesFailovers(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	h.SetSetting("repair_delay", "100s")
+	h.addChunks(10, h.AddWorkers(6, 40*chunkSize))
+	broken := h.AddWorkers(1, 40*chunkSize)[0]
+	h.hung[broken] = true
+	require.Greater(t, h.runUntilVisible(50, h.Put(h.NewChunk(0, 10, chunkSize))), 11)
+	h.changeLeader()
+	h.changeLeader()
+	assert.Equal(t, 11, h.runUntilVisible(50, h.Put(h.NewChunk(0, 10, chunkSize))))
+	assert.NotEmpty(t, h.planner.ExplainWorker(broken))
+	h.runCycles(100)
+	assert.Empty(t, h.planner.ExplainWorker(broken))
+}

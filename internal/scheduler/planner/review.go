@@ -313,6 +313,10 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 		}
 		return version.Size()
 	}
+	isInherited := func(worker placement.Worker) bool {
+		entry := p.findDownload(version, worker)
+		return entry != nil && entry.isInherited
+	}
 	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b placement.Worker) int {
 		return cmp.Compare(getWritten(a), getWritten(b))
 	})
@@ -322,6 +326,10 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 			continue
 		}
 		others := removeWorker(c.incoming, worker)
+		if slices.ContainsFunc(others, isInherited) && isInherited(worker) && p.getDeficit(task, c, nil) != noReason {
+			// An earlier leader may have started one as the replacement of the other.
+			continue
+		}
 		// A site that lacks the chunk would need the same download again.
 		isNeededAtSite := version.IsLive() && slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
 		if p.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason() == balance) {

@@ -53,6 +53,8 @@ type Planner interface {
 	ObserveOverdue(worker placement.Worker, isOverdue bool)
 	ObserveReads(report *pb.GatewayReport, now time.Duration)
 	Plan(step *planner.Step)
+	SaveTimers(timers *pb.LeaderTimers, now time.Duration)
+	ResumeTimers(timers *pb.LeaderTimers)
 	IsIdle() bool
 	Explainer
 }
@@ -170,6 +172,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 // BecomeLeader starts a term of leadership.
 func (c *Core) BecomeLeader(term uint64, now time.Duration) {
 	c.leader = newLeader(c, term, now)
+	c.leader.planner.ResumeTimers(c.timers)
 	if c.state.ClusterID() == "" {
 		initialize := &pb.Initialize{ClusterId: c.config.ClusterID, Settings: c.config.InitialSettings.ToProto()}
 		c.output.Propose(&pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: initialize}})

@@ -154,6 +154,7 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 			}
 		}
 	}
+	l.planner.SaveTimers(timers, now)
 	barrier.Timers = timers
 }
 

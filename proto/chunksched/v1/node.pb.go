@@ -3060,7 +3060,8 @@ type LeaderTimers struct {
 	// A scheduler has recently refused a worker.
 	Overloaded bool `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// The time since the last recovery got its majority of workers, or zero.
-	RestoreMilliseconds int64 `protobuf:"varint,6,opt,name=restore_milliseconds,json=restoreMilliseconds,proto3" json:"restore_milliseconds,omitempty"`
+	RestoreMilliseconds int64            `protobuf:"varint,6,opt,name=restore_milliseconds,json=restoreMilliseconds,proto3" json:"restore_milliseconds,omitempty"`
+	Penalties           []*WorkerPenalty `protobuf:"bytes,20,rep,name=penalties,proto3" json:"penalties,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -3130,6 +3131,85 @@ func (x *LeaderTimers) GetRestoreMilliseconds() int64 {
 	return 0
 }
 
+func (x *LeaderTimers) GetPenalties() []*WorkerPenalty {
+	if x != nil {
+		return x.Penalties
+	}
+	return nil
+}
+
+// WorkerPenalty describes a worker whose last download failed or stalled.
+type WorkerPenalty struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The time for which the worker stays the last choice. Negative once that has ended.
+	RemainingMilliseconds int64 `protobuf:"zigzag64,2,opt,name=remaining_milliseconds,json=remainingMilliseconds,proto3" json:"remaining_milliseconds,omitempty"`
+	// The next penalty lasts repair_delay, doubled this many times.
+	DoublingCount uint32 `protobuf:"varint,3,opt,name=doubling_count,json=doublingCount,proto3" json:"doubling_count,omitempty"`
+	// Only a download from the origin shows a recovery.
+	FailedAtOrigin bool `protobuf:"varint,4,opt,name=failed_at_origin,json=failedAtOrigin,proto3" json:"failed_at_origin,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WorkerPenalty) Reset() {
+	*x = WorkerPenalty{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerPenalty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerPenalty) ProtoMessage() {}
+
+func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
+func (*WorkerPenalty) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *WorkerPenalty) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *WorkerPenalty) GetRemainingMilliseconds() int64 {
+	if x != nil {
+		return x.RemainingMilliseconds
+	}
+	return 0
+}
+
+func (x *WorkerPenalty) GetDoublingCount() uint32 {
+	if x != nil {
+		return x.DoublingCount
+	}
+	return 0
+}
+
+func (x *WorkerPenalty) GetFailedAtOrigin() bool {
+	if x != nil {
+		return x.FailedAtOrigin
+	}
+	return false
+}
+
 type BatchID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random; new at every start of the scheduler.
@@ -3141,7 +3221,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3233,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3246,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3191,7 +3271,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3283,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3296,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 type ProbeOriginRequest struct {
@@ -3231,7 +3311,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3323,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3336,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3281,7 +3361,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3373,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3386,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 // The fields are those of the leader's own check.
@@ -3322,7 +3402,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3414,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3427,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3390,7 +3470,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3482,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3495,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3447,7 +3527,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3539,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3552,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3734,7 +3814,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12\"\n" +
 	"\finconclusive\x18\x14 \x01(\bR\finconclusive\x12D\n" +
 	"\x0faccepted_schema\x18\x15 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x0eacceptedSchemaJ\x04\b\n" +
-	"\x10\v\"\xba\x04\n" +
+	"\x10\v\"\xf6\x04\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -3742,13 +3822,19 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x121\n" +
-	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x1aL\n" +
+	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x12:\n" +
+	"\tpenalties\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerPenaltyR\tpenalties\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
 	"\x1fGatewaySilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"?\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xaf\x01\n" +
+	"\rWorkerPenalty\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x125\n" +
+	"\x16remaining_milliseconds\x18\x02 \x01(\x12R\x15remainingMilliseconds\x12%\n" +
+	"\x0edoubling_count\x18\x03 \x01(\rR\rdoublingCount\x12(\n" +
+	"\x10failed_at_origin\x18\x04 \x01(\bR\x0efailedAtOrigin\"?\n" +
 	"\aBatchID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x18\n" +
@@ -3804,7 +3890,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3840,31 +3926,32 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*ReportBatch)(nil),             // 31: chunksched.v1.ReportBatch
 	(*ObjectReport)(nil),            // 32: chunksched.v1.ObjectReport
 	(*LeaderTimers)(nil),            // 33: chunksched.v1.LeaderTimers
-	(*BatchID)(nil),                 // 34: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 35: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 36: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 37: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 38: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 39: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 40: chunksched.v1.InspectWorkerResponse
-	nil,                             // 41: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 42: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 43: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 44: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 45: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 46: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 47: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 48: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 49: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 50: google.protobuf.Duration
-	(*Dataset)(nil),                 // 51: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 52: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 53: chunksched.v1.Liveness
-	(ObjectState)(0),                // 54: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 55: chunksched.v1.AcceptSchema
+	(*WorkerPenalty)(nil),           // 34: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 35: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 36: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 37: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 38: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 39: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 40: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 41: chunksched.v1.InspectWorkerResponse
+	nil,                             // 42: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 43: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 44: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 45: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 46: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 47: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 48: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 49: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 50: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 51: google.protobuf.Duration
+	(*Dataset)(nil),                 // 52: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 53: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 54: chunksched.v1.Liveness
+	(ObjectState)(0),                // 55: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 56: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	43, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	44, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
@@ -3873,22 +3960,22 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	44, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	43, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	45, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	45, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	44, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	46, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	46, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	47, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	47, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	48, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	18, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	48, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	49, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	14, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	15, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	16, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
 	13, // 21: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
 	0,  // 22: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 23: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	49, // 24: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	50, // 24: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	29, // 25: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	21, // 26: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	11, // 27: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -3899,53 +3986,54 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	5,  // 32: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 33: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	26, // 34: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	50, // 35: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	51, // 35: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	13, // 36: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	13, // 37: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	13, // 38: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	25, // 39: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
 	13, // 40: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	43, // 41: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	51, // 42: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	44, // 41: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	52, // 42: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	29, // 43: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	30, // 44: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	28, // 45: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	52, // 46: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	53, // 47: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	52, // 48: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	34, // 49: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	53, // 46: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	54, // 47: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	53, // 48: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	35, // 49: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	12, // 50: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	24, // 51: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	32, // 52: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	54, // 53: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	52, // 54: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	55, // 55: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	41, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	42, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	46, // 58: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	46, // 59: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	21, // 60: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 61: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	22, // 62: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	17, // 63: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	19, // 64: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 65: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	36, // 66: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	38, // 67: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	39, // 68: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 69: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	23, // 70: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	18, // 71: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	20, // 72: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	35, // 73: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	37, // 74: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	32, // 75: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	40, // 76: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	69, // [69:77] is the sub-list for method output_type
-	61, // [61:69] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	55, // 53: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	53, // 54: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	56, // 55: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	42, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	43, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	34, // 58: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	47, // 59: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	47, // 60: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	21, // 61: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	6,  // 62: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	22, // 63: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	17, // 64: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	19, // 65: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	31, // 66: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	37, // 67: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	39, // 68: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	40, // 69: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	7,  // 70: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	23, // 71: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	18, // 72: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	20, // 73: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	36, // 74: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	38, // 75: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	32, // 76: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	41, // 77: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	70, // [70:78] is the sub-list for method output_type
+	62, // [62:70] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -3976,14 +4064,14 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Schedulers)(nil),
 	}
 	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[34].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

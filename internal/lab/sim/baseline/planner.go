@@ -107,6 +107,12 @@ func (p *Planner) ObserveCommit(result *placement.Result, _ time.Duration) {
 // ObserveOverdue does nothing, because the ideal depends only on committed liveness.
 func (p *Planner) ObserveOverdue(placement.Worker, bool) {}
 
+// SaveTimers does nothing, because the baseline has no timers.
+func (p *Planner) SaveTimers(*pb.LeaderTimers, time.Duration) {}
+
+// ResumeTimers does nothing; see SaveTimers.
+func (p *Planner) ResumeTimers(*pb.LeaderTimers) {}
+
 // ObserveReads does nothing, because the ideal does not depend on the query load.
 func (p *Planner) ObserveReads(*pb.GatewayReport, time.Duration) {}
 
