@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -21,5 +23,26 @@ func (c *Catalog) applyUpdateRoster(effect *pb.UpdateRoster) {
 	}
 	names := slices.DeleteFunc(slices.Concat(c.roster.GetNames(), effect.GetAdded()), func(name string) bool { return isRemoved[name] })
 	slices.Sort(names)
-	c.roster = &pb.Roster{Names: slices.Compact(names), PreviousNames: c.roster.GetNames(), Sequence: c.sequence + 1}
+	c.roster = &pb.Roster{Names: slices.Compact(names), PreviousNames: c.roster.GetNames(), Sequence: c.sequence + 1, Contacts: c.mergeContacts(effect)}
+}
+
+func (c *Catalog) mergeContacts(effect *pb.UpdateRoster) []*pb.WorkerContact {
+	byName := map[string]*pb.WorkerContact{}
+	for _, contact := range slices.Concat(c.roster.GetContacts(), effect.GetChangedContacts()) {
+		byName[contact.GetName()] = contact
+	}
+	for _, name := range effect.GetRemovedContacts() {
+		delete(byName, name)
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b *pb.WorkerContact) int { return strings.Compare(a.GetName(), b.GetName()) })
+}
+
+// FindContact returns the roster's contact of the named worker, or nil.
+func (c *Catalog) FindContact(name string) *pb.WorkerContact {
+	contacts := c.roster.GetContacts()
+	index, found := slices.BinarySearchFunc(contacts, name, func(contact *pb.WorkerContact, name string) int { return strings.Compare(contact.GetName(), name) })
+	if !found {
+		return nil
+	}
+	return contacts[index]
 }

@@ -2938,6 +2938,8 @@ type Roster struct {
 	// The names before the record with this sequence.
 	PreviousNames []string `protobuf:"bytes,2,rep,name=previous_names,json=previousNames,proto3" json:"previous_names,omitempty"`
 	Sequence      uint64   `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Sorted by name: every registered worker, and those that a recovery has missed within the retention.
+	Contacts      []*WorkerContact `protobuf:"bytes,10,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2993,12 +2995,21 @@ func (x *Roster) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Roster) GetContacts() []*WorkerContact {
+	if x != nil {
+		return x.Contacts
+	}
+	return nil
+}
+
 type UpdateRoster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Added         []string               `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
-	Removed       []string               `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Added           []string               `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	Removed         []string               `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	ChangedContacts []*WorkerContact       `protobuf:"bytes,10,rep,name=changed_contacts,json=changedContacts,proto3" json:"changed_contacts,omitempty"`
+	RemovedContacts []string               `protobuf:"bytes,11,rep,name=removed_contacts,json=removedContacts,proto3" json:"removed_contacts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateRoster) Reset() {
@@ -3041,6 +3052,20 @@ func (x *UpdateRoster) GetAdded() []string {
 func (x *UpdateRoster) GetRemoved() []string {
 	if x != nil {
 		return x.Removed
+	}
+	return nil
+}
+
+func (x *UpdateRoster) GetChangedContacts() []*WorkerContact {
+	if x != nil {
+		return x.ChangedContacts
+	}
+	return nil
+}
+
+func (x *UpdateRoster) GetRemovedContacts() []string {
+	if x != nil {
+		return x.RemovedContacts
 	}
 	return nil
 }
@@ -3297,14 +3322,19 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x13used_at_nanoseconds\x18\x03 \x01(\x03R\x11usedAtNanoseconds\x12+\n" +
 	"\x11awaits_submission\x18\x04 \x01(\bR\x10awaitsSubmission\x12\x1c\n" +
 	"\tcollected\x18\x05 \x01(\bR\tcollected\x12\x1c\n" +
-	"\tinherited\x18\x06 \x01(\bR\tinherited\"a\n" +
+	"\tinherited\x18\x06 \x01(\bR\tinherited\"\x9b\x01\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12%\n" +
 	"\x0eprevious_names\x18\x02 \x03(\tR\rpreviousNames\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\">\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x128\n" +
+	"\bcontacts\x18\n" +
+	" \x03(\v2\x1c.chunksched.v1.WorkerContactR\bcontacts\"\xb2\x01\n" +
 	"\fUpdateRoster\x12\x14\n" +
 	"\x05added\x18\x01 \x03(\tR\x05added\x12\x18\n" +
-	"\aremoved\x18\x02 \x03(\tR\aremoved*\\\n" +
+	"\aremoved\x18\x02 \x03(\tR\aremoved\x12G\n" +
+	"\x10changed_contacts\x18\n" +
+	" \x03(\v2\x1c.chunksched.v1.WorkerContactR\x0fchangedContacts\x12)\n" +
+	"\x10removed_contacts\x18\v \x03(\tR\x0fremovedContacts*\\\n" +
 	"\n" +
 	"RootSource\x12\x1b\n" +
 	"\x17ROOT_SOURCE_UNSPECIFIED\x10\x00\x12\x19\n" +
@@ -3369,6 +3399,7 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(ChangePriority)(0),             // 40: chunksched.v1.ChangePriority
 	(*KeyRange)(nil),                // 41: chunksched.v1.KeyRange
 	(*Change)(nil),                  // 42: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 43: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
@@ -3426,11 +3457,13 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	23, // 52: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
 	3,  // 53: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
 	4,  // 54: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	43, // 55: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	43, // 56: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }

@@ -1875,6 +1875,67 @@ func (x *AcceptSchema) GetHadReferences() bool {
 	return false
 }
 
+// WorkerContact is what a gateway needs to read from a worker that no snapshot lists.
+type WorkerContact struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Operator      string                 `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerContact) Reset() {
+	*x = WorkerContact{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerContact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerContact) ProtoMessage() {}
+
+func (x *WorkerContact) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerContact.ProtoReflect.Descriptor instead.
+func (*WorkerContact) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *WorkerContact) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WorkerContact) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *WorkerContact) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 var File_chunksched_v1_types_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_types_proto_rawDesc = "" +
@@ -2014,7 +2075,11 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vschema_hash\x18\x02 \x01(\x06R\n" +
 	"schemaHash\x12%\n" +
-	"\x0ehad_references\x18\x03 \x01(\bR\rhadReferences*{\n" +
+	"\x0ehad_references\x18\x03 \x01(\bR\rhadReferences\"Y\n" +
+	"\rWorkerContact\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
+	"\boperator\x18\x03 \x01(\tR\boperator*{\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
@@ -2087,7 +2152,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),      // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),      // 1: chunksched.v1.ObjectState
@@ -2110,10 +2175,11 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*Change)(nil),        // 18: chunksched.v1.Change
 	(*Conflict)(nil),      // 19: chunksched.v1.Conflict
 	(*AcceptSchema)(nil),  // 20: chunksched.v1.AcceptSchema
-	nil,                   // 21: chunksched.v1.Settings.ValuesEntry
+	(*WorkerContact)(nil), // 21: chunksched.v1.WorkerContact
+	nil,                   // 22: chunksched.v1.Settings.ValuesEntry
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	21, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	22, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	14, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
@@ -2148,7 +2214,7 @@ func file_chunksched_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
