@@ -38,3 +38,20 @@ Tests on real processes and reviews found these after the first version:
 - A revoked worker counted against the majority, and a nominee that could not use the store was never replaced.
 - The archive shows no revert that lost only placement commits, and the nodes that had applied them would wait forever. A gateway or most workers with a higher number now start a recovery.
 - Each restart waited a second for idle HTTP/2 peers. Its shutdown timeout is now 200 ms.
+
+## Outdated archives after every node has restarted
+
+A rolled-back store, and one that a move left without a pointer, were still served silently once the nodes had restarted: a recovery ignored the sequence on the workers' disks. Counting it was one line. Reading the rule again showed four more ways around it:
+
+| case | now |
+| --- | --- |
+| Each seal adds a record, so a second recovery could pass the witnesses' sequence. | The catalog keeps the sequence of the earliest unfinished recovery. A record ends that, and no heartbeat carries a sequence until that record is archived. |
+| Witnesses were counted against the archive's roster, which is as old as the archive, or empty. | Over a third of the workers that know a sequence suffice. An empty roster waits for a worker. |
+| A new leader inherited the majority, but not the witnesses. | A refusal clears the majority. |
+| The refusing leader acknowledged calls, which the remedy then discarded. | It refuses them. Calls before the first witness reports, and revocations, pauses and cancellations, are still accepted. |
+
+With two origins, a recovery took the first that had an archive. Taking the higher epoch and sequence is wrong too, since a refused recovery has sealed the outdated one. So it refuses, and a running leader adds the pointer. The cost is that an origin which does not answer delays a recovery, unless `--archive` is set.
+
+A rollback by less than a heartbeat, or with every worker's `worker.json` lost too, has no witness.
+
+The leader also reads the archive's objects in rotation. At 1 MiB in 20 s it reads 4.5 GB a day. Reading everything in each check would cost 86 GB a day for a checkpoint of 20 MB.
