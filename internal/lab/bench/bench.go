@@ -112,6 +112,9 @@ func checkSupport(s *scenario.Scenario, options Options) error {
 	if s.ArchiveWriteTime != scenario.DefaultArchiveWriteTime {
 		return fmt.Errorf("archive_write_time %s is supported only by sim", s.ArchiveWriteTime)
 	}
+	if slices.ContainsFunc(s.Workers, func(class scenario.WorkerClass) bool { return class.LinkRate != 0 }) {
+		return errors.New("link_rate is supported only by sim")
+	}
 	if s.NetworkLatency != 0 {
 		return fmt.Errorf("network_latency %s is supported only by sim", s.NetworkLatency)
 	}

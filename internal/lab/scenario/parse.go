@@ -61,7 +61,7 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s := &Scenario{
-		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1, ArchiveWriteTime: DefaultArchiveWriteTime,
+		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1, OriginChecksums: true, ArchiveWriteTime: DefaultArchiveWriteTime,
 		Config: map[string]string{}, Settings: settings.Default(),
 		Queries: Queries{ResponseSize: 4 << 10, Timeout: 10 * time.Second, LongChunks: 50},
 		Churn:   Churn{RestartDowntime: time.Minute}, Corrections: Corrections{ChangedFraction: 1},
@@ -114,6 +114,7 @@ func (s *Scenario) bindKeys() map[string]decoder {
 		"config":             s.decodeConfig,
 		"network_latency":    bindDuration(&s.NetworkLatency, 0),
 		"origin_first_byte":  bindDuration(&s.OriginFirstByte, 0),
+		"origin_checksums":   bindBool(&s.OriginChecksums),
 		"archive_write_time": bindDuration(&s.ArchiveWriteTime, 0),
 		"sites":              s.decodeSites,
 		"schedulers":         bindChoice(new(string), strconv.Itoa(SchedulerCount)),
@@ -183,6 +184,7 @@ func (s *Scenario) decodeWorkerClass(node *yaml.Node) error {
 		"count":           bindInt(&class.Count, 0, maxWorkers),
 		"capacity":        bindSize(&class.Capacity),
 		"download_budget": bindRange(&class.DownloadBudget, units.ParseByteRate, 1, 1e12),
+		"link_rate":       bindRange(&class.LinkRate, units.ParseByteRate, 1, 1e12),
 		"disk_rate":       bindRange(&class.DiskRate, units.ParseByteRate, 1, 1e12),
 		"disk_read_rate":  bindRange(&class.DiskReadRate, units.ParseByteRate, 1, 1e12),
 		"operators":       bindInt(&class.Operators, 1, maxWorkers),

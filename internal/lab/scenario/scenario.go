@@ -5,6 +5,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -30,6 +31,8 @@ type Scenario struct {
 	NetworkLatency time.Duration
 	// OriginFirstByte is added to each of the origin's answers.
 	OriginFirstByte time.Duration
+	// OriginChecksums means that the origin attests the checksum of an upload, which spares schedulers its hashing.
+	OriginChecksums bool
 	// ArchiveWriteTime is the duration of a write to the archive, besides the round trips to the origin's site.
 	ArchiveWriteTime time.Duration
 	// Sites has at least one element.
@@ -51,6 +54,8 @@ type WorkerClass struct {
 	Count          int
 	Capacity       int64
 	DownloadBudget float64
+	// LinkRate is the bandwidth in each direction. Zero means defaultLinkFactor times DownloadBudget.
+	LinkRate float64
 	// DiskRate is the rate at which a version is built from a patch, verified and synced.
 	DiskRate float64
 	// DiskReadRate is the rate at which a stored copy is read and verified. Zero means DiskRate.
@@ -60,6 +65,16 @@ type WorkerClass struct {
 	// QueryCapacity is the chunk reads per second of one worker. Zero is unlimited.
 	QueryCapacity float64
 }
+
+const defaultLinkFactor = 8
+
+// GetLinkRate returns LinkRate or its default.
+func (c *WorkerClass) GetLinkRate() float64 {
+	return cmp.Or(c.LinkRate, defaultLinkFactor*c.DownloadBudget)
+}
+
+// GetTransferRate returns the sustained rate that both the budget and the link allow.
+func (c *WorkerClass) GetTransferRate() float64 { return min(c.DownloadBudget, c.GetLinkRate()) }
 
 // Dataset describes a dataset and its initial chunks.
 type Dataset struct {

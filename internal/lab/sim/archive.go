@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -19,6 +20,11 @@ func (p *schedulerProcess) WriteArchive(request *schedulercore.ArchiveRequest) {
 	if len(request.Records) > 0 {
 		delay *= 2
 	}
+	var sendTime time.Duration
+	for _, record := range request.Records {
+		sendTime = max(sendTime, p.uplink.reserveMessage(record, 1, s.now))
+	}
+	delay += sendTime
 	var result schedulercore.ArchiveResult
 	switch {
 	case s.areSitesPartitioned(p.site, scenario.OriginSite):

@@ -175,8 +175,8 @@ func (p *progressSample) hasSpace() bool {
 func (p *progressSample) measureRates(originBudget float64) {
 	p.lowestRate = math.Inf(1)
 	for _, host := range p.healthy {
-		p.totalRate += host.Class.DownloadBudget
-		p.lowestRate = min(p.lowestRate, host.Class.DownloadBudget)
+		p.totalRate += host.Class.GetTransferRate()
+		p.lowestRate = min(p.lowestRate, host.Class.GetTransferRate())
 	}
 	if originBudget > 0 {
 		p.totalRate = min(p.totalRate, originBudget)

@@ -12,10 +12,11 @@ import (
 // This file has a scheduler's own requests to workers and to the origin.
 
 const (
-	// roundTripsPerRequest counts TCP, TLS and the request itself.
-	roundTripsPerRequest = 3
-	// A scheduler downloads and hashes an object at these bytes per second.
+	roundTripsPerRequest = handshakeRoundTrips + 1
+	// A scheduler hashes one object at these bytes per second, if its link allows.
 	objectHashRate, backgroundHashRate = 300e6, 31e6
+	// objectPieceSize is the unit in which object checks share the link.
+	objectPieceSize = 4 << 20
 )
 
 var (
@@ -68,6 +69,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 	result := &pb.ObjectReport{Version: check.Version, State: catalog.ObjectUnchecked}
 	delay := s.drawRoundTrip(p.site, scenario.OriginSite) + s.scenario.OriginFirstByte
 	object, exists := findObject(check.Spec.Url)
+	var byteCount int64
 	switch {
 	case s.areSitesPartitioned(p.site, scenario.OriginSite):
 		result.Error, delay = "the origin does not answer", s.settings.SilenceTimeout()
@@ -81,12 +83,32 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 		result.State, result.Error, result.ContentsWrong = catalog.ObjectWrong, errWrongHash.Error(), true
 	default:
 		result.State, result.Root, result.Format = catalog.ObjectVerified, encodeRoot(object), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
-		rate := objectHashRate
-		if check.IsBackground {
-			rate = backgroundHashRate
+		if !s.isAttested(check) {
+			byteCount = check.Spec.Size
 		}
-		delay += convertSeconds(float64(check.Spec.Size) / rate)
-		s.recorder.AddOriginCheckBytes(check.Spec.Size)
 	}
-	p.runAfter(delay, func() { p.scheduler.ObjectChecked(result, p.readClock()) })
+	rate := objectHashRate
+	if check.IsBackground {
+		rate = backgroundHashRate
+	}
+	p.runAfter(delay, func() {
+		p.hashObject(byteCount, rate, func() { p.scheduler.ObjectChecked(result, p.readClock()) })
+	})
+}
+
+// isAttested reports whether one request for the origin's checksum replaces the hashing of an object.
+func (s *simulation) isAttested(check schedulercore.ObjectCheck) bool {
+	return s.scenario.OriginChecksums && check.Spec.Root != ""
+}
+
+// hashObject calls onFinished once byteCount bytes have passed the link, at no more than rate bytes per second.
+func (p *schedulerProcess) hashObject(byteCount int64, rate float64, onFinished func()) {
+	if byteCount == 0 {
+		onFinished()
+		return
+	}
+	piece := min(byteCount, objectPieceSize)
+	p.s.recorder.AddOriginCheckBytes(piece)
+	delay := max(p.downlink.reserveBulk(piece, p.s.now), convertSeconds(float64(piece)/rate))
+	p.runAfter(delay, func() { p.hashObject(byteCount-piece, rate, onFinished) })
 }

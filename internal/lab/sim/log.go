@@ -81,7 +81,8 @@ func (l *replicatedLog) propose(proposer *schedulerProcess, entry *logEntry) {
 		entry.command = intercept(entry.command)
 	}
 	entry.term, l.uncommitted = l.term, append(l.uncommitted, entry)
-	l.lastCommitAt = max(l.lastCommitAt, l.s.now+l.getQuorumRoundTrip()+l.s.drawJitter()+fsyncTime+l.s.drawJitter())
+	sentAt := l.s.now + l.leader.uplink.reserveMessage(entry.command, scenario.SchedulerCount-1, l.s.now)
+	l.lastCommitAt = max(l.lastCommitAt, sentAt+l.getQuorumRoundTrip()+l.s.drawJitter()+fsyncTime+l.s.drawJitter())
 	l.s.schedule(l.lastCommitAt, nil, l, entry)
 }
 

@@ -30,7 +30,7 @@ func measureOperatorRates(workers []*workerHost) operatorRates {
 	var fleetTotal float64
 	for _, host := range workers {
 		if !host.hasLeft {
-			budget := host.Class.DownloadBudget
+			budget := host.Class.GetTransferRate()
 			fastest[host.Operator] = max(fastest[host.Operator], budget)
 			total[host.Operator] += budget
 			fleetTotal += budget
@@ -118,7 +118,7 @@ func (s *simulation) computeLeastBuildTime(change *scenario.Change) time.Duratio
 	}
 	var rate float64
 	for _, class := range s.scenario.Workers {
-		rate = max(rate, class.DiskRate, class.DownloadBudget)
+		rate = max(rate, class.DiskRate, class.GetTransferRate())
 		if change.Action == scenario.RevertChange {
 			rate = max(rate, class.DiskReadRate)
 		}

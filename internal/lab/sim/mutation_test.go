@@ -31,9 +31,7 @@ gateways: 3
 `
 
 func parseScenario(t *testing.T, text string) *scenario.Scenario {
-	spec, err := scenario.Parse([]byte(mutationHeader + text))
-	require.NoError(t, err)
-	return spec
+	return parseText(t, mutationHeader+text)
 }
 
 // runMutation returns the reports of the unmutated and the mutated run, and checks

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -174,10 +175,12 @@ func (p *publisher) sendCall(call *apiCall) {
 		return
 	}
 	changes, requests := call.changes, make([]*pb.ChangeRequest, len(call.changes))
+	var sendTime time.Duration
 	for index, change := range changes {
 		requests[index] = p.buildRequest(change)
+		sendTime = max(sendTime, leader.downlink.reserveMessage(requests[index], 1, s.now))
 	}
-	leader.runAfter(s.drawLatency(scenario.OriginSite, leader.site), func() {
+	leader.runAfter(sendTime+s.drawLatency(scenario.OriginSite, leader.site), func() {
 		if leader != s.log.leader {
 			return
 		}

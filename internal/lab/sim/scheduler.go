@@ -38,8 +38,9 @@ type schedulerProcess struct {
 	// term is that of the process's office as it believes it, or zero.
 	term uint64
 	// proposedCycle is the entry of the Cycle that the current call proposed.
-	proposedCycle  *logEntry
-	archiveWaiters []archiveWaiter
+	proposedCycle    *logEntry
+	archiveWaiters   []archiveWaiter
+	downlink, uplink schedulerLink
 }
 
 func (p *schedulerProcess) NextDeadline() time.Duration { return p.scheduler.NextDeadline() }

@@ -42,6 +42,8 @@ type simulation struct {
 	now      time.Duration
 	queue    eventQueue
 	sequence uint64
+	// isLoaded is set once every node is ready.
+	isLoaded bool
 	// measuredFrom is the start of the measured period, or never.
 	measuredFrom time.Duration
 	// err is errFinished after a complete run.
@@ -174,6 +176,7 @@ func (s *simulation) describeTime() string {
 
 // startWarmup runs once every gateway serves the initial chunks.
 func (s *simulation) startWarmup() {
+	s.isLoaded = true
 	s.load.start()
 	s.runAfter(s.scenario.Warmup, s.startMeasurement)
 }

@@ -37,6 +37,10 @@ func buildScenario(t *testing.T, events ...string) *scenario.Scenario {
 	for _, event := range events {
 		text += "  - {at: 5s, action: " + event + "}\n"
 	}
+	return parseText(t, text)
+}
+
+func parseText(t *testing.T, text string) *scenario.Scenario {
 	spec, err := scenario.Parse([]byte(text))
 	require.NoError(t, err)
 	return spec

@@ -19,6 +19,9 @@ const (
 
 func (s *simulation) isLarge() bool { return s.options.Scale == ScaleLarge }
 
+// isPreloading lasts until the nodes of a preloaded cluster have their state, whose transfer is not modelled.
+func (s *simulation) isPreloading() bool { return s.isLarge() && !s.isLoaded }
+
 // canShareState is false if a running scheduler can fall behind the others.
 func (s *simulation) canShareState() bool {
 	delayingActions := []scenario.Action{scenario.PauseSchedulers, scenario.PartitionSchedulers, scenario.HangSchedulerDisks, scenario.PartitionSite}
@@ -87,7 +90,7 @@ func (s *simulation) estimateLoadTimeout() time.Duration {
 	}
 	if !s.isLarge() {
 		for _, class := range s.scenario.Workers {
-			fillSeconds = max(fillSeconds, min(float64(class.Capacity), 4*totalBytes)/class.DownloadBudget)
+			fillSeconds = max(fillSeconds, min(float64(class.Capacity), 4*totalBytes)/class.GetTransferRate())
 		}
 		if s.settings.OriginBudget > 0 {
 			fillSeconds += 4 * totalBytes / s.settings.OriginBudget

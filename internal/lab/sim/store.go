@@ -21,8 +21,9 @@ func (p *workerProcess) Verify(request workercore.VerifyRequest) {
 		}
 		return
 	}
-	// A download is hashed as it arrives.
-	p.runAfter(fsyncTime, func() { p.finishVerify(request) })
+	// A download is hashed and written as it arrives, so only its last cycle's bytes remain to be flushed.
+	dirtyBytes := min(float64(request.Order.Chunk.Size), p.host.Class.DownloadBudget*p.s.settings.Cycle.Seconds())
+	p.runAfter(fsyncTime+convertSeconds(dirtyBytes/p.host.Class.DiskRate), func() { p.finishVerify(request) })
 }
 
 // continueBuild writes one cycle's bytes of the running build, from offset on.

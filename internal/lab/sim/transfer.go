@@ -10,11 +10,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// piecesPerCycle is how often a slow link delivers bytes.
-const piecesPerCycle = 4
-
-// transfer is one range request. A healthy link has latency and no bandwidth
-// limit, so only the budget bounds its throughput, and a range arrives whole.
+// transfer is one range request.
 type transfer struct {
 	process *workerProcess
 	request workercore.FetchRequest
@@ -29,7 +25,22 @@ type transfer struct {
 	proofBytes int64
 	received   int64
 	hasEnded   bool
+	endedAt    time.Duration
+	// sentAt is when the request leaves, after any handshake.
+	sentAt time.Duration
+
+	pool *connectionPool
+	// The range uses connectionCount connections, each with a congestion window of window bytes.
+	connectionCount, window int64
+	// unsentBytes wait at the source for the window, and queuedBytes for the worker's link, which is carrying pieceBytes.
+	unsentBytes, queuedBytes, pieceBytes int64
 }
+
+// These are the receivers of a transfer's events.
+type (
+	flightArrival transfer
+	pieceArrival  transfer
+)
 
 func (p *workerProcess) Fetch(request workercore.FetchRequest) {
 	s := p.s
@@ -41,7 +52,8 @@ func (p *workerProcess) Fetch(request workercore.FetchRequest) {
 	case p.host.canReachOrigin():
 		t.roundTrip = s.drawRoundTrip(p.site, scenario.OriginSite)
 		t.responseDelay = t.roundTrip + s.scenario.OriginFirstByte
-		s.schedule(s.now+t.responseDelay, nil, t, nil)
+		t.sentAt = s.now + t.openConnections()
+		s.schedule(t.sentAt+t.responseDelay, nil, t, nil)
 	}
 }
 
@@ -74,7 +86,8 @@ func (t *transfer) finish(result workercore.FetchResult) {
 		return
 	}
 	p := t.process
-	t.hasEnded, result.Received = true, t.received
+	t.hasEnded, t.endedAt, result.Received = true, p.s.now, t.received
+	t.releaseConnections(t.received < t.request.Length && !result.Rejected && t.sentAt <= t.endedAt)
 	p.transfers = slices.DeleteFunc(p.transfers, func(other *transfer) bool { return other == t })
 	p.worker.RangeFinished(t.request.Version, t.request.Offset, result, p.readClock())
 }
@@ -84,7 +97,7 @@ func (t *transfer) receive(any) {
 	object, exists := findObject(t.request.Order.Chunk.Url)
 	t.object = object
 	switch s := t.process.s; {
-	case t.process.hasCrashed:
+	case t.process.hasCrashed || t.hasEnded && t.endedAt < t.sentAt:
 	case s.now < s.originDownUntil:
 		t.reject(0, workercore.FaultTransient, "the origin answered 503")
 	case s.now < t.process.host.originDeniesUntil:
@@ -96,34 +109,46 @@ func (t *transfer) receive(any) {
 	}
 }
 
-// deliverBytes passes byteCount bytes through the worker's link.
+// deliverBytes passes byteCount more bytes through the congestion window and the worker's link.
 func (t *transfer) deliverBytes(byteCount int64) {
-	host, s := t.process.host, t.process.s
-	if s.now >= host.slowUntil {
-		t.receiveBytes(byteCount)
+	if t.unsentBytes += byteCount; t.unsentBytes == byteCount {
+		(*flightArrival)(t).receive(nil)
+	}
+}
+
+func (f *flightArrival) receive(any) {
+	t := (*transfer)(f)
+	if !t.isDelivering() {
 		return
 	}
-	piece := min(byteCount, host.getSlowPieceSize())
-	pieceTime := convertSeconds(float64(piece) / (host.speedFactor * host.Class.DownloadBudget))
-	host.downloadBusyUntil = min(host.slowUntil, max(host.downloadBusyUntil, s.now)+pieceTime)
-	s.runAfter(host.downloadBusyUntil-s.now, func() {
-		if !t.isOpen() {
-			return
-		}
-		t.receiveBytes(piece)
-		if piece < byteCount {
-			t.deliverBytes(byteCount - piece)
-		}
-	})
+	flight := t.takeFlight(t.unsentBytes)
+	t.unsentBytes, t.queuedBytes = t.unsentBytes-flight, t.queuedBytes+flight
+	if s := t.process.s; t.unsentBytes > 0 {
+		s.schedule(s.now+t.roundTrip, nil, f, nil)
+	}
+	t.startPiece()
 }
 
-// getSlowPieceSize returns the bytes that a slow worker's link carries in 1/piecesPerCycle of a cycle.
-func (h *workerHost) getSlowPieceSize() int64 {
-	return max(1, int64(h.speedFactor*h.Class.DownloadBudget*h.s.settings.Cycle.Seconds()/piecesPerCycle))
+func (t *transfer) startPiece() {
+	if host := t.process.host; t.pieceBytes == 0 && t.queuedBytes > 0 {
+		t.pieceBytes = min(t.queuedBytes, host.getPieceSize())
+		t.queuedBytes -= t.pieceBytes
+		host.s.schedule(host.s.now+host.reserveDownlink(t.pieceBytes), nil, (*pieceArrival)(t), nil)
+	}
 }
 
-func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(min(seconds, 1e9) * float64(time.Second))
+func (a *pieceArrival) receive(any) {
+	if t := (*transfer)(a); t.isDelivering() {
+		t.receiveBytes(t.pieceBytes)
+		t.pieceBytes = 0
+		t.startPiece()
+	}
+}
+
+// isDelivering stays true after a cancellation, until the source has seen it and the network's buffers are empty.
+func (t *transfer) isDelivering() bool {
+	s := t.process.s
+	return !t.process.hasCrashed && (!t.hasEnded || s.now <= t.endedAt+max(t.responseDelay, s.settings.Cycle/slowPiecesPerCycle))
 }
 
 // receiveBytes counts bytes on the wire, also those of a cancelled range, and

@@ -58,7 +58,8 @@ func (t *transfer) requestFromPeer() {
 	u := &upload{transfer: t, remainingBytes: responseSize, latency: s.drawLatency(host.Site, p.site)}
 	t.roundTrip = requestDelay + u.latency
 	t.responseDelay = t.roundTrip
-	s.schedule(s.now+requestDelay, &t.peer.process, u, nil)
+	t.sentAt = s.now + t.openConnections()
+	s.schedule(t.sentAt+requestDelay, &t.peer.process, u, nil)
 }
 
 // upload is the response of a peer, which sends what its own budget allows.
@@ -81,6 +82,10 @@ func (u *upload) receive(any) {
 		peer.waitForDisk(func() { u.receive(nil) })
 		return
 	}
+	if s.now < peer.host.uplink.busyUntil {
+		s.schedule(peer.host.uplink.busyUntil, &peer.process, u, nil)
+		return
+	}
 	content, isIntact := peer.readFile(u.request.Version)
 	if !isIntact {
 		u.finishAfter(u.latency, workercore.FetchResult{Fault: workercore.FaultTransient, Message: "the peer cannot read the version", Rejected: !u.hasStarted})
@@ -89,9 +94,9 @@ func (u *upload) receive(any) {
 	if peer.host.isForging() {
 		content.object = forgedObject
 	}
-	limit, nextAt := u.remainingBytes, s.now
-	if s.now < peer.host.slowUntil {
-		limit, nextAt = min(limit, peer.host.getSlowPieceSize()), s.now+s.settings.Cycle/piecesPerCycle
+	limit, nextAt := min(u.remainingBytes, peer.host.getPieceSize()), s.now
+	if peer.host.isSlow() {
+		nextAt = s.now + s.settings.Cycle/slowPiecesPerCycle
 	}
 	granted, retryAt := peer.worker.ChargeUpload(limit, peer.readClock())
 	// The simulated network has no send buffers.
@@ -103,7 +108,7 @@ func (u *upload) receive(any) {
 		u.sendBytes(content.object, granted)
 	}
 	if u.remainingBytes > 0 {
-		s.schedule(nextAt, &peer.process, u, nil)
+		s.schedule(max(nextAt, peer.host.uplink.busyUntil), &peer.process, u, nil)
 	}
 }
 
@@ -112,6 +117,8 @@ func (u *upload) sendBytes(object uint32, byteCount int64) {
 	u.hasStarted = true
 	u.remainingBytes -= byteCount
 	s.checker.checkWireBytes(u.peer.host, byteCount)
+	// A piece passes both links at the same time, so the peer's delays only the next one.
+	u.peer.host.uplink.reserve(byteCount, u.peer.host.Class.GetLinkRate(), s.now)
 	s.runAfter(u.latency, func() {
 		u.object = object
 		u.deliverBytes(byteCount)

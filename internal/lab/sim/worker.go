@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
@@ -29,8 +30,7 @@ type workerHost struct {
 	speedFactor                                     float64
 	// unreachableUntil is the end of the last fault that hid the worker from gateways.
 	unreachableUntil time.Duration
-	// downloadBusyUntil is when a slow worker's link is free again.
-	downloadBusyUntil time.Duration
+	downlink, uplink linkQueue
 
 	audit workerAudit
 }
@@ -41,6 +41,9 @@ type workerProcess struct {
 	host      *workerHost
 	worker    *workercore.Core
 	transfers []*transfer
+	pools     []*connectionPool
+	// resumeAt ends the cycle after the first connection, which a worker leaves to the late bytes of its former process.
+	resumeAt time.Duration
 	// readCounts holds the number of long reads in flight, by version.
 	readCounts map[uint64]int
 	// builds holds the requests to apply a patch or to link a copy. Only the first is running.
@@ -66,7 +69,7 @@ func (h *workerHost) getSpec() *pb.WorkerSpec {
 
 // getSpeed returns the worker's speed relative to normal.
 func (h *workerHost) getSpeed() float64 {
-	if h.s.now < h.slowUntil {
+	if h.isSlow() {
 		return h.speedFactor
 	}
 	return 1
@@ -119,6 +122,9 @@ func (h *workerHost) start() {
 	p := &workerProcess{
 		streamClient: streamClient{process: s.newProcess(h.Name, h.Site), operator: h.Operator, faults: &h.link},
 		host:         h, readCounts: map[uint64]int{},
+	}
+	if !s.isPreloading() {
+		p.resumeAt = timeline.Never
 	}
 	p.worker = workercore.New(config, p, p.readClock())
 	h.process, h.unreachableUntil = p, max(h.unreachableUntil, s.now)
