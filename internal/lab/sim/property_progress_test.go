@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 const (
@@ -27,10 +26,9 @@ func TestProgressDuringFaults(t *testing.T) {
 	runSeeds(t, (*seedCount+seedsPerSustainedSeed-1)/seedsPerSustainedSeed, runSustainedFaults)
 }
 
-// Each seed has faulty workers, and a leader fault about every second. A repair or a
-// correction then takes 33 to 40 s.
+// Each seed has faulty workers, and a leader fault about every second. If each leader
+// forgets their penalties, a repair or a correction takes 33 to 40 s.
 func TestProgressDuringAFailoverInEachSecond(t *testing.T) {
-	testenv.ExpectFailure(t, `the slowest correction took .* the limit is 30s`)
 	for _, seed := range []uint64{7378, 8068, 8560} {
 		if err := runSustainedFaults(seed); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

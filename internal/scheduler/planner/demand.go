@@ -80,8 +80,7 @@ func (q *demandQueue) countRemoval(removed demand) {
 }
 
 func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
-	// A worker runs the downloads of one commit in the order of their IDs.
-	added := demand{task: task, dataset: task.version.Dataset(), readRate: p.hotspots.rates[task.version.ID()], batch: p.stepCount, rank: task.version.ID()}
+	added := demand{task: task, dataset: task.version.Dataset(), readRate: p.hotspots.rates[task.version.ID()], batch: p.stepCount}
 	switch {
 	case isSpare:
 		added.batch, added.rank = math.MaxUint64, 0
@@ -92,7 +91,10 @@ func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 		added.batch, added.rank = task.change.change.ID(), 0
 	default:
 		// A version keeps its position when it returns from a backoff or from another queue.
+		// The first of a batch gets the newest joiner. In a fixed order, that would always be the
+		// same chunk, until all its replicas were on the workers that are most likely to leave.
 		added.batch = uint64(task.firstQueuedAt)
+		added.rank = uint64(getRank(uint32(task.version.ID()) ^ getRank(uint32(task.firstQueuedAt.Milliseconds()))))
 	}
 	return added
 }

@@ -109,13 +109,21 @@ func TestDownloadAtALackingSiteContinuesAfterASpareHasOvertakenIt(t *testing.T) 
 	h.addChunks(70, workers)
 	h.SetLiveness(workers[0], placement.Dead)
 	h.runCycles(200)
-	for _, worker := range workers[7:] {
-		h.bytesPerCycle[worker] = 85
-	}
 	change := h.Put(h.NewChunk(0, 10, chunkSize))
 	version := change.Adds()[0]
-	assert.Equal(t, 11, h.runUntilVisible(20, change))
-	assert.NotContains(t, listSites(version), "c")
+	h.runCycles(1)
+	workersBySite := map[string][]placement.Worker{}
+	for _, worker := range listWorkers(version, placement.Assigned) {
+		workersBySite[worker.Spec().GetSite()] = append(workersBySite[worker.Spec().GetSite()], worker)
+	}
+	// The slow download is at a site without the spare.
+	slowSite := "c"
+	if len(workersBySite[slowSite]) > 1 {
+		slowSite = "b"
+	}
+	h.bytesPerCycle[workersBySite[slowSite][0]] = 85
+	assert.Equal(t, 10, h.runUntilVisible(20, change))
+	assert.NotContains(t, listSites(version), slowSite)
 	h.runCycles(3)
 	assert.Equal(t, []string{"a", "b", "c"}, listSites(version))
 }
