@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
 )
@@ -294,15 +293,25 @@ func (w workspace) startRevertibleCluster() (dev *devCluster, revertMachines fun
 }
 
 func TestRevertWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
-	testenv.ExpectFailure(t, "the gateway serves the replaced revision")
-	w := newWorkspace(t)
-	dev, revertMachines := w.startRevertibleCluster()
-	// Such a worker is like one that stopped before it stored the last sequence.
-	gateway := w.revertWithoutArchive(dev, revertMachines, func(directory string) error { return os.RemoveAll(filepath.Join(directory, "worker.json")) })
-	waitUntilNodeIsReady(t, gateway)
-	rows, _, err := fetchRows(gateway, 100)
-	require.NoError(t, err)
-	require.True(t, rows == buildRows(0, 100, 1), "the gateway serves the replaced revision")
+	t.Parallel()
+	for name, changeDisk := range map[string]func(directory string) error{
+		"workers lose their state file":          func(directory string) error { return os.RemoveAll(filepath.Join(directory, "worker.json")) },
+		"workers stop directly after the change": keepDisk,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev, revertMachines := w.startRevertibleCluster()
+			gateway := w.revertWithoutArchive(dev, revertMachines, changeDisk)
+			w.getStatus()
+			w.runFailingCommand("chunk list events --timeout 4s")
+			_, _, err := fetchRows(gateway, 100)
+			require.Error(t, err)
+			w.waitUntilStatusNames("no lease is renewed")
+			w.startNode(new(dev.getNode("origin")))
+			waitUntilNodeIsReady(t, gateway)
+			requireRevision(t, gateway, 1)
+		})
+	}
 }
 
 func TestRevertedMachinesLoseNoChange(t *testing.T) {
@@ -384,18 +393,34 @@ func TestBackupThatFillsAClusterRepeatsNoEpochOfStoppedNodes(t *testing.T) {
 	}
 }
 
-func TestRestartedWorkersFenceRevertedMachinesWithoutTheArchive(t *testing.T) {
+func TestNodesRestartWithoutTheArchive(t *testing.T) {
 	w := newWorkspace(t)
-	dev, revertMachines := w.startRevertibleCluster()
-	time.Sleep(3 * time.Second) // Each worker gets a heartbeat, and stores its sequence.
-	gateway := w.revertWithoutArchive(dev, revertMachines, keepDisk)
-	w.getStatus()
-	time.Sleep(3 * time.Second)
+	dev := w.startWithRows(2, 2, "heartbeat_interval=1s")
+	gateway, workers := dev.getNode("gateway-1"), dev.listNodes("worker")
+	restartNodes := func(nodes ...*node) {
+		time.Sleep(3 * time.Second) // Each worker catches up.
+		for _, restarted := range nodes {
+			killNode(t, *restarted)
+		}
+		for _, restarted := range nodes {
+			w.startNode(restarted)
+		}
+	}
+	restartNodes()
+	killNode(t, dev.getNode("origin"))
+	restartNodes(&workers[0])
+	restartNodes(&workers[1], &gateway)
+	waitUntilNodeIsReady(t, gateway)
+	requireRevision(t, gateway, 0)
+
+	// Now no node can tell these schedulers from reverted ones.
+	restartNodes(&workers[0], &workers[1], &gateway)
+	w.waitUntilStatusNames("run 'chunksched recover'")
 	_, _, err := fetchRows(gateway, 100)
 	require.Error(t, err)
-	w.startNode(new(dev.getNode("origin")))
+	w.runCommand("recover")
 	waitUntilNodeIsReady(t, gateway)
-	requireRevision(t, gateway, 1)
+	requireRevision(t, gateway, 0)
 }
 
 // revertWithoutArchive restarts every worker after changeDisk, and the gateway, which it returns.

@@ -8,7 +8,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Let a recovery continue at new addresses, or without a majority of the workers",
 		Long: `Schedulers that have lost their disks recover from the archive by themselves. Run this only if status asks for it:
 if the archive has other addresses for two of them, if the recovery reaches no majority of the workers,
-or to accept the loss of changes from an archive that was rolled back.
+if neither the archive nor the workers can confirm the leader, or to accept the loss of changes from an archive that was rolled back.
 The former schedulers must have stopped. Never run it on a copy that uses the original's archive.`,
 		Example: "  chunksched recover",
 		Args:    requireArguments(),

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -145,6 +146,15 @@ func readLinearizable[Response any](ctx context.Context, s *server, read func(no
 	return readAsLeader(s, read)
 }
 
+// readProven is readLinearizable for what gateways serve, which a reverted leader must not answer either.
+func readProven[Response any](ctx context.Context, s *server, read func(now time.Duration) (Response, error)) (Response, error) {
+	response, err := readLinearizable(ctx, s, read)
+	if errors.Is(err, consensus.ErrNotLeader) {
+		return response, err
+	}
+	return response, cmp.Or(s.waitUntilArchived(ctx, 0), err)
+}
+
 func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDatasetRequest) (*pb.CreateDatasetResponse, error) {
 	resolve := func(time.Duration) (*pb.CatalogEffect, error) {
 		return s.getCatalog().ResolveCreateDataset(request.GetDataset())
@@ -180,7 +190,7 @@ func (s *server) getDataset(name string) (*pb.Dataset, error) {
 
 func (s apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error) {
 	caller := getCaller(ctx)
-	return readLinearizable(ctx, s.server, func(time.Duration) (*pb.ListDatasetsResponse, error) {
+	return readProven(ctx, s.server, func(time.Duration) (*pb.ListDatasetsResponse, error) {
 		response := s.core.ListDatasets()
 		response.Datasets = slices.DeleteFunc(response.Datasets, func(info *pb.DatasetInfo) bool { return !caller.CanPublish(info.GetDataset().GetName()) })
 		return response, nil
@@ -205,7 +215,7 @@ func (s apiService) ListChunks(ctx context.Context, request *pb.ListChunksReques
 	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
 		return nil, err
 	}
-	return readLinearizable(ctx, s.server, func(now time.Duration) (*pb.ListChunksResponse, error) { return s.core.ListChunks(request, now) })
+	return readProven(ctx, s.server, func(now time.Duration) (*pb.ListChunksResponse, error) { return s.core.ListChunks(request, now) })
 }
 
 func (s apiService) ExplainChunk(ctx context.Context, request *pb.ExplainChunkRequest) (*pb.ExplainChunkResponse, error) {

@@ -46,9 +46,11 @@ func (s *server) waitUntilDurable(ctx context.Context, sequence uint64, action s
 	return connect.Errorf(code, "%s has taken effect, but is not yet durable: %v; the leader keeps trying, and `chunksched status` shows the lag", action, err)
 }
 
+// waitForSequence also waits for a proof that the catalog is current, unless a write of this call is one.
 func (s *server) waitForSequence(ctx context.Context, sequence uint64) error {
 	startedAt, ticker := time.Now(), time.NewTicker(archiveFailureTimeout)
 	defer ticker.Stop()
+	hasAwaitedWrite := false
 	for {
 		var progress <-chan struct{}
 		var failure error
@@ -57,17 +59,20 @@ func (s *server) waitForSequence(ctx context.Context, sequence uint64) error {
 			if s.core.GetArchivedSequence() < sequence {
 				s.core.RequestArchiveWrite(sequence, now)
 				progress, failure, isLeader = s.watchProgress(), s.core.GetArchiveFailure(), s.leadership != nil
+				hasAwaitedWrite = true
+			} else if !hasAwaitedWrite && !s.core.RequestProof(startedAt.Sub(s.startTime), now) {
+				progress, isLeader = s.watchProgress(), s.leadership != nil
 			}
 		})
 		switch elapsed := time.Since(startedAt); {
 		case progress == nil:
 			return nil
-		case !isLeader && elapsed >= archiveFailureTimeout:
+		case !isLeader && (!hasAwaitedWrite || elapsed >= archiveFailureTimeout):
 			return errors.New("this scheduler is no longer the leader")
 		case failure != nil && elapsed >= archiveFailureTimeout:
 			return fmt.Errorf("%w: %w", errArchiveOutage, failure)
 		case elapsed >= archiveSilenceTimeout:
-			return fmt.Errorf("%w: it has confirmed no write for %s", errArchiveOutage, archiveSilenceTimeout)
+			return fmt.Errorf("%w: it has not confirmed the catalog for %s", errArchiveOutage, archiveSilenceTimeout)
 		}
 		select {
 		case <-progress:

@@ -59,6 +59,9 @@ func (s Settings) OverdueTimeout() time.Duration { return s.HeartbeatInterval * 
 // that has left a number unapplied is lagging.
 func (s Settings) SilenceTimeout() time.Duration { return 3 * s.HeartbeatInterval }
 
+// WitnessLease is how long a worker votes for a leader after its last acknowledged report. It outlasts a failover.
+func (s Settings) WitnessLease() time.Duration { return 10 * s.HeartbeatInterval }
+
 // AttemptTimeout is how long a gateway waits for a worker's first byte, the dial included.
 func (s Settings) AttemptTimeout() time.Duration { return 15 * s.HeartbeatInterval }
 

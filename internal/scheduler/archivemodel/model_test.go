@@ -16,6 +16,8 @@ func checkSegments(omitted omission) result {
 
 func checkFence(omitted omission) result { return fenceModel{omitted}.checkStates() }
 
+func checkCommittee(omitted omission) result { return committeeModel{omitted}.checkStates() }
+
 func TestProtocolIsSafe(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -27,6 +29,7 @@ func TestProtocolIsSafe(t *testing.T) {
 	}{
 		{"segments", checkSegments, 0, "history 2 publishes the change"},
 		{"fence", checkFence, 0, "the recovery has its majority"},
+		{"committee", checkCommittee, 0, "worker 2 votes"},
 		// The check for a later segment subsumes these two rules.
 		{"no check of the predecessor, and seals are collected", checkSegments, omitPredecessorRules, "history 2 publishes the change"},
 	} {
@@ -68,6 +71,14 @@ func TestEachPartOfTheProtocolIsNecessary(t *testing.T) {
 		{"count the unarchived roster", checkFence, omitUnarchivedRoster, formerLeaderPublishes},
 		{"archive one roster before the next", checkFence, omitSingleRosterUpdate, formerLeaderPublishes},
 		{"date a read by its start", checkFence, omitRequestStartTime, formerLeaderPublishes},
+		{"publish after a majority of the committee", checkCommittee, omitWitnessQuorum, revertedLeaderAcknowledges},
+		{"catch up before a vote", checkCommittee, omitCatchUp, revertedLeaderAcknowledges},
+		{"let a lease expire", checkCommittee, omitLeaseExpiry, revertedLeaderAcknowledges},
+		{"date a lease by its report", checkCommittee, omitReportTime, revertedLeaderAcknowledges},
+		{"count the previous committee", checkCommittee, omitPreviousCommittee, revertedLeaderAcknowledges},
+		{"compare the record's digest", checkCommittee, omitDigest, revertedLeaderAcknowledges},
+		{"keep a position during its lease", checkCommittee, omitPositionGuard, revertedLeaderAcknowledges},
+		{"count only votes that follow the report", checkCommittee, omitChallenge, revertedLeaderAcknowledges},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

@@ -188,13 +188,12 @@ func (c *Core) FinishArchiveRequest(request *ArchiveRequest, result ArchiveResul
 		c.output.Propose(command)
 		return
 	}
+	formerSequence := l.getPublishableSequence()
 	progress.sequence = request.GetLastSequence()
 	progress.unarchivedBytes = sumRecordBytes(l.listUnarchivedRecords())
 	progress.confirmedAt, progress.isConfirmed = progress.requestedAt, true
-	// Otherwise the next barrier commits the sequence.
-	if len(request.Records) > 0 && (c.state.HasDecidedChanges() || c.state.HasUnroutedRecords(progress.sequence)) {
-		l.requestCycle(now)
-	}
+	l.recordProof(progress.requestedAt, now)
+	l.requestPublication(formerSequence, now)
 }
 
 // GetArchiveFailure returns the error of a leader's last request to the archive, or nil.

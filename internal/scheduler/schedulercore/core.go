@@ -108,6 +108,7 @@ type Core struct {
 	workers   streamSet[*workerStream]
 	gateways  streamSet[*gatewayStream]
 	forwarder forwarder
+	committee committeeState
 	// foreignGateway is the last refused gateway. foreignWorkers has one entry for each name, the newest last.
 	foreignGateway foreignNode
 	foreignWorkers []foreignNode
@@ -138,6 +139,8 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 	c.machine, c.state, c.sharedSnapshot = machine, machine.state, nil
 	c.commitTimes, c.barrierTimes, c.timers = timeline.Timeline{}, timeline.Timeline{}, nil
 	c.commitTimes.Record(c.state.Number(), now)
+	c.committee = committeeState{digests: map[uint64]uint64{}, leasesExpireAt: c.committee.leasesExpireAt}
+	c.updateCommittee(now)
 	c.closeStreams(func(string) error { return catalog.Errorf(catalog.Unavailable, "the scheduler's state was replaced") })
 	if c.leader != nil {
 		c.BecomeLeader(c.leader.term, now)
@@ -154,6 +157,9 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		}
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
+	}
+	if c.updateCommittee(now) || len(commit.Records) > 0 && (c.state.HasDecidedChanges() || c.state.HasUnroutedRecords(c.state.Catalog().Sequence())) {
+		c.pushPosition()
 	}
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
 		if barrier.GetPeriodic() {

@@ -49,7 +49,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 }
 
 func (l *leader) planStep(now time.Duration) *planner.Step {
-	step := &planner.Step{Now: now, ArchivedSequence: l.core.GetArchivedSequence(), ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
+	step := &planner.Step{Now: now, ArchivedSequence: l.getPublishableSequence(), ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
 	step.AreProbeRequestsConfirmed, step.PartitionedSites = l.workers.areProbeRequestsConfirmed, l.workers.partitionedSites
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)

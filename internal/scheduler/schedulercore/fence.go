@@ -4,23 +4,48 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file stops a leader that a recovery may have superseded. It needs a recent read of the
-// archive's head, or recent reports of half of the roster. A recovery seals the archive, gets
-// more than half of the roster to leave this epoch, and then waits until such evidence has expired.
+// This file stops a leader that a recovery may have superseded, or whose machine was reverted.
+//
+// A cycle needs a recent read of the archive's head, or recent votes of half of the roster. A recovery seals the
+// archive, gets more than half of the roster to leave this epoch, and then waits until such evidence has expired.
+//
+// A revert restores that evidence together with the clock. So a report is acknowledged only after
+// a proof that began later: a read of the archive's head, or the votes of half of the committee.
 
 type fence struct {
-	// reportsExpireAt is when each worker's last report ceases to count.
-	reportsExpireAt map[string]time.Duration
+	// votes has an entry for each worker that has reported in this term.
+	votes map[string]workerVote
 	// Before reportsCountAt, a report may have waited for the end of a pause of this process.
 	reportsCountAt time.Duration
+	// witnessedSequence is the last record without which the committee proves no leader.
+	witnessedSequence uint64
+	// provenAt is the start of the newest proof, or negative.
+	provenAt time.Duration
+	// A proof that began at firstRequestAt or later causes an extra barrier, until one has begun at lastRequestAt.
+	firstRequestAt, lastRequestAt time.Duration
+	// Until waivedUntil, an administrator's command replaces all evidence.
+	waivedUntil time.Duration
 	// hasConflict means that the log lacks commits. It lasts for the term.
 	hasConflict      bool
 	isRosterProposed bool
+}
+
+type workerVote struct {
+	// witness is that of the last report.
+	witness *pb.WitnessReport
+	// If hasVoted, the last vote arrived at receivedAt, and was cast after challengedAt.
+	hasVoted                 bool
+	receivedAt, challengedAt time.Duration
+}
+
+func newFence(now time.Duration) fence {
+	return fence{votes: map[string]workerVote{}, reportsCountAt: now, provenAt: -1, firstRequestAt: timeline.Never}
 }
 
 func (l *leader) getFenceTimeout() time.Duration { return l.settings.SilenceTimeout() }
@@ -34,11 +59,124 @@ func (c *Core) ObserveConflict() {
 
 // observeWorkerContact relies on the refusal of a Hello with a higher epoch.
 func (l *leader) observeWorkerContact(report *pb.WorkerReport, now time.Duration) {
-	if report.GetApplied() > l.state.Number() {
+	vote := l.fence.votes[report.GetName()]
+	if vote.witness = report.GetWitness(); report.GetApplied() > l.state.Number() {
 		l.witnesses.recordNumber(report.GetName(), report.GetApplied())
-	} else if now >= l.fence.reportsCountAt && max(report.GetArchivedSequence(), report.GetStoredArchivedSequence()) <= l.state.Catalog().Sequence() {
-		l.fence.reportsExpireAt[report.GetName()] = now + l.getFenceTimeout()
+	} else if vote.witness.GetHasLease() && l.core.containsPosition(vote.witness.GetPosition()) {
+		vote.hasVoted, vote.receivedAt, vote.challengedAt = true, now, l.decodeChallenge(vote.witness.GetChallenge(), now)
 	}
+	l.fence.votes[report.GetName()] = vote
+}
+
+// encodeChallenge offsets the clock, so that the challenges of different processes do not overlap.
+func (l *leader) encodeChallenge(now time.Duration) uint64 {
+	return l.core.config.Session*0x9e3779b97f4a7c15 + uint64(now)
+}
+
+// decodeChallenge returns a negative time for a challenge that this process has not issued.
+func (l *leader) decodeChallenge(challenge uint64, now time.Duration) time.Duration {
+	if issuedAt := challenge - l.encodeChallenge(0); issuedAt <= uint64(now) {
+		return time.Duration(issuedAt)
+	}
+	return -1
+}
+
+// prepareNextProof schedules a poll shortly before the next periodic barrier, or asks the committee if the last is overdue.
+func (l *leader) prepareNextProof(barrier *pb.Barrier, now time.Duration) {
+	interval := l.settings.HeartbeatInterval
+	barrier.Challenge, l.archive.pollAt = l.encodeChallenge(now), min(l.archive.pollAt, now+interval*7/8)
+	if barrier.RequestsVotes = l.state.Catalog().ArchiveURL() != "" && (!l.archive.isConfirmed || now-l.archive.confirmedAt > interval); barrier.RequestsVotes {
+		l.fence.awaitProof(now)
+	}
+}
+
+func (f *fence) awaitProof(now time.Duration) {
+	f.firstRequestAt, f.lastRequestAt = min(f.firstRequestAt, now), now
+}
+
+// requestAcknowledgement starts a proof, which an extra barrier follows.
+func (l *leader) requestAcknowledgement(now time.Duration) {
+	if dueAt := now + getBatchDelay(l.settings)/4; l.needsEvidence(now) {
+		l.fence.awaitProof(now)
+		l.archive.pollAt = min(l.archive.pollAt, dueAt)
+	} else {
+		l.extraBarrierAt = min(l.extraBarrierAt, dueAt)
+	}
+}
+
+// RequestProof reports whether a proof of being current has begun at since or later, and otherwise starts one.
+func (c *Core) RequestProof(since, now time.Duration) bool {
+	l := c.leader
+	if l == nil || l.fence.hasConflict {
+		return false
+	}
+	isProven := l.fence.provenAt >= since || !l.needsEvidence(now)
+	if !isProven && l.archive.requestedAt < since {
+		l.archive.pollAt = min(l.archive.pollAt, now)
+	}
+	return isProven
+}
+
+// recordProof takes evidence that the catalog has every record that was published before startedAt.
+func (l *leader) recordProof(startedAt, now time.Duration) {
+	f := &l.fence
+	if startedAt <= f.provenAt {
+		return
+	}
+	if f.provenAt = startedAt; startedAt >= f.firstRequestAt {
+		l.extraBarrierAt = now
+	}
+	if startedAt >= f.lastRequestAt {
+		f.firstRequestAt = timeline.Never
+	}
+}
+
+func (l *leader) recordCommitteeProof(now time.Duration) {
+	getHalfTime := func(members []string) time.Duration {
+		var times []time.Duration
+		for _, name := range members {
+			if vote := l.fence.votes[name]; vote.hasVoted {
+				times = append(times, vote.challengedAt)
+			}
+		}
+		if len(members) == 0 || 2*len(times) < len(members) {
+			return -1
+		}
+		slices.Sort(times)
+		return times[len(times)-(len(members)+1)/2]
+	}
+	provenAt := getHalfTime(l.core.committee.members)
+	if !l.isRosterDurable() {
+		provenAt = min(provenAt, getHalfTime(l.core.committee.previousMembers))
+	}
+	l.recordProof(provenAt, now)
+}
+
+// listProvenBatches returns the batches that a barrier may acknowledge.
+func (l *leader) listProvenBatches(now time.Duration) (batches []*pb.BatchID) {
+	if l.isFenced(now) {
+		return nil
+	}
+	if !l.needsEvidence(now) {
+		l.fence.provenAt, l.fence.firstRequestAt = now, timeline.Never
+	}
+	for _, source := range l.sources {
+		batches = append(batches, &pb.BatchID{Session: source.session, Sequence: source.batchTimes.GetNumberAt(l.fence.provenAt)})
+	}
+	return batches
+}
+
+func (l *leader) needsEvidence(now time.Duration) bool {
+	return l.state.Catalog().ArchiveURL() != "" && now >= l.fence.waivedUntil
+}
+
+// waiveFence lets the workers catch up from a leader that has neither the archive nor their votes.
+func (l *leader) waiveFence(now time.Duration) bool {
+	if l.fence.hasConflict || l.explainFence(now) == "" {
+		return false
+	}
+	l.fence.waivedUntil = now + l.settings.WitnessLease()
+	return true
 }
 
 // isFenced reports whether the leader must neither run a cycle nor renew a gateway's lease.
@@ -46,13 +184,15 @@ func (l *leader) isFenced(now time.Duration) bool {
 	if l.fence.hasConflict {
 		return true
 	}
-	if l.archive.isConfirmed && now < l.archive.confirmedAt+l.getFenceTimeout() || l.state.Catalog().ArchiveURL() == "" {
+	if l.archive.isConfirmed && now < l.archive.confirmedAt+l.getFenceTimeout() || !l.needsEvidence(now) {
 		return false
 	}
-	hasHalf := func(names []string) bool {
-		return len(names) > 0 && 2*countNames(names, func(name string) bool { return now < l.fence.reportsExpireAt[name] }) >= len(names)
+	hasRecentVote := func(name string) bool {
+		vote := l.fence.votes[name]
+		return vote.hasVoted && vote.receivedAt >= l.fence.reportsCountAt && now < vote.receivedAt+l.getFenceTimeout()
 	}
-	return !hasHalf(l.getRoster()) || !l.isRosterArchived() && !hasHalf(l.state.Catalog().Roster().GetPreviousNames())
+	hasHalf := func(names []string) bool { return len(names) > 0 && 2*countNames(names, hasRecentVote) >= len(names) }
+	return !hasHalf(l.getRoster()) || !l.isRosterDurable() && !hasHalf(l.state.Catalog().Roster().GetPreviousNames())
 }
 
 // explainFence returns "" unless the leader is fenced.
@@ -60,21 +200,22 @@ func (l *leader) explainFence(now time.Duration) string {
 	switch {
 	case l.fence.hasConflict:
 		return "the schedulers have lost commits, and must recover from the archive"
-	case l.isFenced(now) && now-l.startedAt > l.getFenceTimeout():
-		return "most workers are silent too, so repairs have stopped and no lease is renewed"
+	case l.isFenced(now) && now-l.startedAt > l.getFenceTimeout(), now-max(l.fence.provenAt, l.startedAt) > l.settings.WitnessLease():
+		return "most workers are silent too, or have restarted, so repairs have stopped and no lease is renewed; " +
+			"if no scheduler's disk or machine was rolled back, run 'chunksched recover'"
 	}
 	return ""
 }
 
 func (l *leader) getRoster() []string { return l.state.Catalog().Roster().GetNames() }
 
-func (l *leader) isRosterArchived() bool {
-	return l.state.Catalog().Roster().GetSequence() <= l.core.GetArchivedSequence()
+func (l *leader) isRosterDurable() bool {
+	return l.state.Catalog().Roster().GetSequence() <= max(l.state.ArchivedSequence(), l.getPublishableSequence())
 }
 
 // updateRoster keeps at most one update unarchived, so that a recovery finds one of the two rosters that isFenced counts.
 func (l *leader) updateRoster(now time.Duration) {
-	if l.fence.isRosterProposed || !l.isRosterArchived() || l.state.IsRestoring() {
+	if l.fence.isRosterProposed || !l.isRosterDurable() || l.state.IsRestoring() {
 		return
 	}
 	var added, removed []string
@@ -87,7 +228,7 @@ func (l *leader) updateRoster(now time.Duration) {
 	for _, name := range l.getRoster() {
 		if worker := l.state.WorkerByName(name); worker.IsZero() && !awaitsInventories || !worker.IsZero() && worker.Liveness() == placement.Dead {
 			removed = append(removed, name)
-			delete(l.fence.reportsExpireAt, name)
+			delete(l.fence.votes, name)
 		}
 	}
 	if l.fence.isRosterProposed = len(added)+len(removed) > 0; l.fence.isRosterProposed {

@@ -35,9 +35,9 @@ func getBatchDelay(current settings.Settings) time.Duration {
 // getFlushInterval is the longest time between two batches.
 func getFlushInterval(current settings.Settings) time.Duration { return current.HeartbeatInterval / 2 }
 
-func (c *Core) queueWorkerReport(report *pb.WorkerReport, now time.Duration) {
+func (c *Core) queueWorkerReport(report *pb.WorkerReport, isUrgent bool, now time.Duration) {
 	c.forwarder.workers = append(c.forwarder.workers, report)
-	c.accountReport(report, len(report.GetComplete())+len(report.GetFailures()) > 0, now)
+	c.accountReport(report, isUrgent || len(report.GetComplete())+len(report.GetFailures()) > 0, now)
 }
 
 func (c *Core) queueGatewayReport(report *pb.GatewayReport, isUrgent bool, now time.Duration) {

@@ -143,7 +143,7 @@ func (l *leader) observeGatewayLease(tracker *gatewayTracker, isBarrierRequested
 		tracker.renewalDeadline = now + l.settings.SilenceTimeout()
 	}
 	if !l.isGatewayLagging(tracker, now) {
-		l.extraBarrierAt = min(l.extraBarrierAt, now+getBatchDelay(l.settings)/4)
+		l.requestAcknowledgement(now)
 	}
 }
 

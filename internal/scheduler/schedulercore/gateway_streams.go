@@ -9,9 +9,6 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// maxUnacknowledged limits the reports that a stream remembers while there is no leader.
-const maxUnacknowledged = 16
-
 // maxSharedSnapshotAge is the number of deltas that may follow Core.sharedSnapshot.
 const maxSharedSnapshotAge = 64
 
@@ -26,14 +23,10 @@ type gatewayStream struct {
 	streamHeader
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
-	// unacknowledged holds the reports that no barrier has followed, oldest first.
-	unacknowledged []forwardedReport
-	acknowledged   uint64
+	reportQueue
 	// reportedNumber is the applied number of the last report.
 	reportedNumber uint64
 }
-
-type forwardedReport struct{ batch, sequence uint64 }
 
 // OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *catalog.Error.
 func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now time.Duration) error {
@@ -74,10 +67,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		return
 	}
 	report.Name = stream.name
-	if len(stream.unacknowledged) == maxUnacknowledged {
-		stream.unacknowledged = stream.unacknowledged[1:]
-	}
-	stream.unacknowledged = append(stream.unacknowledged, forwardedReport{c.forwarder.sequence, report.GetSequence()})
+	stream.addReport(c.forwarder.sequence, report.GetSequence())
 	lastChange := c.machine.routing.LastChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()
 	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
@@ -135,22 +125,12 @@ func (c *Core) pushDelta(commit *Commit) {
 // before it sent the batch that the barrier names. The barrier was proposed after
 // that, so the current number was the newest after those reports were sent.
 func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
-	var batch uint64
-	for _, id := range barrier.GetBatches() {
-		if id.GetSession() == c.config.Session {
-			batch = id.GetSequence()
-		}
-	}
+	batch := c.findAcknowledgedBatch(barrier)
 	for _, stream := range c.gateways.all {
 		if !stream.isSynchronized {
 			continue
 		}
-		count := 0
-		for ; count < len(stream.unacknowledged) && stream.unacknowledged[count].batch <= batch; count++ {
-			stream.acknowledged = stream.unacknowledged[count].sequence
-		}
-		stream.unacknowledged = append(stream.unacknowledged[:0], stream.unacknowledged[count:]...)
-		if count > 0 || barrier.GetPeriodic() {
+		if stream.acknowledgeBatch(batch) || barrier.GetPeriodic() {
 			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
 			heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
 			heartbeat.DisputedWorkers = barrier.GetDisputedWorkers()

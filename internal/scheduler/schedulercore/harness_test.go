@@ -58,12 +58,16 @@ type harness struct {
 
 // scriptedWorker has no files. It reports once a second unless it is silent.
 type scriptedWorker struct {
-	name                                    string
-	session, incarnation, sequence, applied uint64
-	isSilent, isFrozen, isUnreachable       bool
-	isUnregistered                          bool
-	unknown                                 []*pb.UnknownCopy
-	lastAssignment                          *pb.Assignment
+	name                                       string
+	session, incarnation, sequence, applied    uint64
+	isSilent, isFrozen, isUnreachable          bool
+	isUnregistered, isReportDue, isLastRelease bool
+	unknown                                    []*pb.UnknownCopy
+	lastAssignment                             *pb.Assignment
+	// These are the state of workercore.witnessState.
+	position       *pb.CatalogPosition
+	challenge      uint64
+	leaseExpiresAt time.Duration
 	// findings are added to each report.
 	findings pb.WorkerReport
 }
@@ -121,6 +125,13 @@ func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerU
 	worker := h.workers[stream]
 	worker.isUnregistered = worker.isUnregistered || update.GetUnregistered() != nil
 	worker.lastAssignment = cmp.Or(update.GetAssignment(), worker.lastAssignment)
+	if heartbeat := update.GetHeartbeat(); heartbeat != nil && !worker.isFrozen {
+		worker.position, worker.challenge = cmp.Or(heartbeat.Position, worker.position), cmp.Or(heartbeat.Challenge, worker.challenge)
+		worker.isReportDue = worker.isReportDue || heartbeat.ReportNow
+		if heartbeat.AcknowledgedSequence != 0 {
+			worker.leaseExpiresAt = time.Duration(heartbeat.AcknowledgedSequence) + h.machine.State().Settings().WitnessLease()
+		}
+	}
 	if !worker.isFrozen {
 		worker.incarnation = max(worker.incarnation, update.GetAssignment().GetIncarnation())
 		worker.applied = max(worker.applied, update.GetAssignment().GetNumber(), update.GetHeartbeat().GetNumber())
@@ -152,10 +163,16 @@ func (h *harness) AuditWorker(audit schedulercore.Audit) { h.audits = append(h.a
 func (h *harness) readWallClock() time.Time { return time.Unix(1e9, 0).Add(h.now + h.wallClockOffset) }
 
 // restartFromCheckpoint loses everything but the state.
-func (h *harness) restartFromCheckpoint() {
+func (h *harness) restartFromCheckpoint() { h.restartFromContent(h.encodeCheckpoint()) }
+
+func (h *harness) encodeCheckpoint() *bytes.Buffer {
 	var content bytes.Buffer
 	require.NoError(h.t, checkpoint.Encode(&content, h.machine.State().BeginCheckpoint(), new(sync.Mutex)))
-	restored, err := checkpoint.Decode(&content)
+	return &content
+}
+
+func (h *harness) restartFromContent(content *bytes.Buffer) {
+	restored, err := checkpoint.Decode(content)
 	require.NoError(h.t, err)
 	h.machine, h.proposals, h.checks, h.audits = schedulercore.NewMachine(restored), nil, nil, nil
 	h.core = schedulercore.New(schedulercore.Config{
@@ -199,6 +216,7 @@ func (h *harness) runFor(duration time.Duration) {
 		for ; len(h.proposals) > 0 && !h.isPartitioned; h.proposals = h.proposals[1:] {
 			h.apply(h.proposals[0])
 		}
+		h.sendDueReports()
 		for ; len(h.probes) > 0; h.probes = h.probes[1:] {
 			var err error
 			if h.probes[0].isUnreachable {
@@ -210,14 +228,25 @@ func (h *harness) runFor(duration time.Duration) {
 }
 
 func (h *harness) sendReports() {
+	for _, worker := range h.workers {
+		worker.isReportDue = true
+	}
+	h.sendDueReports()
+}
+
+func (h *harness) sendDueReports() {
 	for i, worker := range h.workers {
-		if !worker.isSilent {
+		if !worker.isSilent && worker.isReportDue {
+			worker.isReportDue = false
 			worker.sequence++
 			report := &pb.WorkerReport{
 				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
 				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
 			}
 			report.Spec.FeatureLevel = nodeprotocol.FeatureLevel
+			if !worker.isLastRelease {
+				report.Witness = &pb.WitnessReport{Position: worker.position, Challenge: worker.challenge, HasLease: h.now < worker.leaseExpiresAt, SentAt: uint64(h.now)}
+			}
 			proto.Merge(report, &worker.findings)
 			h.core.ReceiveWorkerReport(schedulercore.StreamID(i), report, h.now)
 		}

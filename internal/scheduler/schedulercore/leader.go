@@ -54,7 +54,9 @@ type leader struct {
 }
 
 type batchSource struct {
-	id         *pb.BatchID
+	session uint64
+	// batchTimes holds when each sequence was received.
+	batchTimes timeline.Timeline
 	receivedAt time.Duration
 	hasNodes   bool
 	// workerReportAt is the time of its latest batch with a worker's report.
@@ -76,7 +78,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	}
 	// The first barrier asks for reports, which the first cycle should see.
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
-	l.recovery, l.fence.reportsExpireAt = resumeRecovery(core.timers, now), map[string]time.Duration{}
+	l.recovery, l.fence = resumeRecovery(core.timers, now), newFence(now)
 	l.archive = newArchiveProgress(current, now)
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
@@ -113,13 +115,13 @@ func (l *leader) tick(now time.Duration) {
 	gap := now - l.lastTickAt
 	if gap > l.getPauseThreshold() {
 		l.discountPause(gap, now)
-		clear(l.fence.reportsExpireAt)
 		l.fence.reportsCountAt = now + l.settings.HeartbeatInterval
 	}
 	l.lastTickAt = now
 	l.expireSources(now)
 	l.renewFormerIntervalNodes(now)
 	l.sendDueArchiveRequest(now)
+	l.updateWitnessedSequence(now)
 	l.runDueCycle(now)
 	isPeriodic := now >= l.nextBarrierAt
 	if isPeriodic || now >= l.extraBarrierAt {
@@ -148,16 +150,13 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		barrier.DisputedWorkers = l.listDisputedWorkers(now)
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)
+		l.prepareNextProof(barrier, now)
 	}
-	if !l.isFenced(now) {
-		for _, source := range l.sources {
-			barrier.Batches = append(barrier.Batches, source.id)
-		}
-	}
+	barrier.Batches = l.listProvenBatches(now)
 	if l.gateways.isChanged {
 		barrier.Gateways, l.gateways.isChanged = &pb.NameList{Names: l.gateways.listProcessNames()}, false
 	}
-	l.core.output.Propose(&pb.Command{ArchivedSequence: l.core.GetArchivedSequence(), Command: &pb.Command_Barrier{Barrier: barrier}})
+	l.core.output.Propose(&pb.Command{ArchivedSequence: l.getPublishableSequence(), Command: &pb.Command_Barrier{Barrier: barrier}})
 }
 
 func (l *leader) observeCommit(commit *Commit, now time.Duration) {
@@ -203,17 +202,16 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 }
 
 func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
-	index := slices.IndexFunc(l.sources, func(source *batchSource) bool { return source.id.GetSession() == batch.GetId().GetSession() })
+	index := slices.IndexFunc(l.sources, func(source *batchSource) bool { return source.session == batch.GetId().GetSession() })
 	if index < 0 {
-		index, l.sources = len(l.sources), append(l.sources, &batchSource{})
+		index, l.sources = len(l.sources), append(l.sources, &batchSource{session: batch.GetId().GetSession()})
 	}
 	source := l.sources[index]
 	if now-source.receivedAt > getFlushInterval(l.settings)+getBatchDelay(l.settings) {
 		source.caughtUpAt = now + l.settings.OverdueTimeout()
 	}
-	if batch.GetId().GetSequence() >= source.id.GetSequence() {
-		source.id = batch.GetId()
-	}
+	source.batchTimes.Record(batch.GetId().GetSequence(), now)
+	source.batchTimes.Trim(now - l.settings.WitnessLease())
 	if len(batch.GetWorkers()) > 0 {
 		source.workerReportAt = now
 	}
@@ -241,6 +239,8 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	for _, report := range batch.GetObjects() {
 		l.receiveObjectReport(report, now)
 	}
+	l.updateWitnessedSequence(now)
+	l.recordCommitteeProof(now)
 	l.startObjectChecks()
 	l.markOverdueWorkers(now)
 }

@@ -60,6 +60,9 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 	if c.leader == nil {
 		return false, ErrNotLeader
 	}
+	if c.leader.waiveFence(now) {
+		return true, nil
+	}
 	recovery := &c.leader.recovery
 	if !c.state.IsRestoring() || recovery.hasMajority && !c.leader.isArchiveRolledBack() {
 		return false, nil

@@ -27,6 +27,10 @@ type workerStream struct {
 	isSynchronized bool
 	// isUnregistered means that the session has been told so.
 	isUnregistered bool
+	reportQueue
+	// witness is that of the latest report, and pushedSequence the last that pushPosition has sent.
+	witness        *pb.WitnessReport
+	pushedSequence uint64
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *catalog.Error.
@@ -76,7 +80,11 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 	if !stream.isSynchronized {
 		c.synchronizeWorker(stream)
 	}
-	c.queueWorkerReport(report, now)
+	formerSequence := stream.witness.GetPosition().GetSequence()
+	confirmsPosition := formerSequence < min(stream.pushedSequence, report.GetWitness().GetPosition().GetSequence())
+	stream.witness = report.GetWitness()
+	stream.addReport(c.forwarder.sequence, stream.witness.GetSentAt())
+	c.queueWorkerReport(report, confirmsPosition, now)
 }
 
 func truncateReportMessages(report *pb.WorkerReport) {
@@ -167,15 +175,23 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 }
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
-	heartbeat := &pb.Heartbeat{Number: c.state.Number(), ReportNow: barrier.GetFirstOfTerm(), Restoring: c.state.IsRestoring()}
-	heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
-	update := &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}}
+	c.renewMemberLeases()
+	batch, position := c.findAcknowledgedBatch(barrier), c.getPosition()
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {
 			c.synchronizeWorker(stream)
 		}
-		if stream.isSynchronized {
-			c.output.SendToWorker(stream.id, update)
+		if !stream.isSynchronized {
+			continue
 		}
+		heartbeat := &pb.Heartbeat{Number: c.state.Number(), Restoring: c.state.IsRestoring(), Challenge: barrier.GetChallenge()}
+		heartbeat.ReportNow = barrier.GetFirstOfTerm() || barrier.GetRequestsVotes() && c.committee.memberLeases[stream.name] != 0
+		heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
+		if c.canReplacePosition(stream.witness) {
+			if heartbeat.Position = position; stream.acknowledgeBatch(batch) && canGetLease(c.state.WorkerByName(stream.name)) {
+				heartbeat.AcknowledgedSequence = stream.acknowledged
+			}
+		}
+		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Heartbeat{Heartbeat: heartbeat}})
 	}
 }

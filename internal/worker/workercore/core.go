@@ -86,6 +86,7 @@ type Core struct {
 	archivedSequence, storedArchivedSequence uint64
 	stream                                   streamState
 	session                                  sessionState
+	witness                                  witnessState
 	// registerAt is when the next session starts, or Never.
 	registerAt time.Duration
 	// evictionCount is the number of Unregistered updates in quick succession.

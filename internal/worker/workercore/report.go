@@ -115,6 +115,7 @@ func (c *Core) sendReport(now time.Duration) {
 		ReceivedBytes:    c.session.receivedBytes,
 		BusyNanoseconds:  int64(c.session.busyTime),
 		ArchivedSequence: c.archivedSequence,
+		Witness:          c.witness.buildReport(now),
 		Leaving:          c.leaving,
 		DiskError:        c.diskError,
 		PeerFaults:       c.listPeerFaults(now),

@@ -108,7 +108,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
 	c.clusterID, c.highestNumber, c.archivedSequence, c.storedArchivedSequence = clusterID, 0, 0, 0
-	c.hasCommittedSettings, c.revokedNodes = false, nil
+	c.hasCommittedSettings, c.revokedNodes, c.witness = false, nil, witnessState{}
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)
 }
@@ -127,6 +127,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
 	c.archivedSequence = cmp.Or(heartbeat.ArchivedSequence, c.archivedSequence)
+	c.witness.receiveHeartbeat(heartbeat, c.settings.WitnessLease())
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {
 		c.setApplied(heartbeat.Number)

@@ -362,7 +362,7 @@ func (*Command_StageEffect) isCommand_Command() {}
 // Barrier proves that a leader is in office.
 type Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest batch of each scheduler that the leader had received.
+	// The newest batch of each scheduler that the leader had received before its last proof of being current.
 	Batches   []*BatchID `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	Watermark uint64     `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// False for an extra barrier that a gateway requested.
@@ -379,8 +379,12 @@ type Barrier struct {
 	// Workers that a gateway reports as unreachable and a scheduler reaches, set in a
 	// periodic barrier. Only the cores read them.
 	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The leader's clock, in a periodic barrier. A vote that repeats it was cast after that time.
+	Challenge uint64 `protobuf:"fixed64,41,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The leader cannot read the archive, so the committee must vote without delay.
+	RequestsVotes bool `protobuf:"varint,42,opt,name=requests_votes,json=requestsVotes,proto3" json:"requests_votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -474,6 +478,20 @@ func (x *Barrier) GetDisputedWorkers() []uint32 {
 		return x.DisputedWorkers
 	}
 	return nil
+}
+
+func (x *Barrier) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+func (x *Barrier) GetRequestsVotes() bool {
+	if x != nil {
+		return x.RequestsVotes
+	}
+	return false
 }
 
 // CatalogEffects applies or refuses each effect separately, in order.
@@ -1091,7 +1109,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
-	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\x8a\x03\n" +
+	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\xcf\x03\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -1101,7 +1119,9 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03R\x12elapsedNanoseconds\x12#\n" +
 	"\relapsed_since\x18\a \x01(\x04R\felapsedSince\x123\n" +
 	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12)\n" +
-	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkersJ\x04\b\x14\x10\x18\"H\n" +
+	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12\x1c\n" +
+	"\tchallenge\x18) \x01(\x06R\tchallenge\x12%\n" +
+	"\x0erequests_votes\x18* \x01(\bR\rrequestsVotesJ\x04\b\x14\x10\x18\"H\n" +
 	"\x0eCatalogEffects\x126\n" +
 	"\aeffects\x18\x01 \x03(\v2\x1c.chunksched.v1.CatalogEffectR\aeffects\"m\n" +
 	"\x0eEffectFragment\x12\x1d\n" +

@@ -345,8 +345,8 @@ type Heartbeat struct {
 	// The newest number at the barrier. Every earlier update precedes this
 	// message on the stream, so a worker advances its applied number to it.
 	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Gateways only: the barrier was proposed after the report with this sequence
-	// was received, so `number` was the newest at some time after it was sent.
+	// The leader has proven itself current after it received the report with this GatewayReport.sequence
+	// or WitnessReport.sent_at, so `number` was the newest at some time after that was sent.
 	AcknowledgedSequence uint64 `protobuf:"varint,2,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// A new leader asks for a report without delay.
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
@@ -358,8 +358,11 @@ type Heartbeat struct {
 	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
 	RequestsTestReads bool `protobuf:"varint,160,opt,name=requests_test_reads,json=requestsTestReads,proto3" json:"requests_test_reads,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Workers only: if set, the values for WitnessReport.
+	Position      *CatalogPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	Challenge     uint64           `protobuf:"fixed64,6,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -441,6 +444,153 @@ func (x *Heartbeat) GetRequestsTestReads() bool {
 	return false
 }
 
+func (x *Heartbeat) GetPosition() *CatalogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+// CatalogPosition identifies a committed catalog record.
+type CatalogPosition struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A hash of the record, or zero if it is archived.
+	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogPosition) Reset() {
+	*x = CatalogPosition{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogPosition) ProtoMessage() {}
+
+func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
+func (*CatalogPosition) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CatalogPosition) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CatalogPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CatalogPosition) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+// WitnessReport is a worker's vote for any leader whose catalog contains `position`.
+type WitnessReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  *CatalogPosition       `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Challenge uint64                 `protobuf:"fixed64,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// The vote counts: a report that this process sent within Settings.WitnessLease was acknowledged.
+	HasLease bool `protobuf:"varint,3,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	// The worker's monotonic clock, in nanoseconds.
+	SentAt        uint64 `protobuf:"varint,4,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessReport) Reset() {
+	*x = WitnessReport{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessReport) ProtoMessage() {}
+
+func (x *WitnessReport) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
+func (*WitnessReport) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WitnessReport) GetPosition() *CatalogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *WitnessReport) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
+}
+
+func (x *WitnessReport) GetHasLease() bool {
+	if x != nil {
+		return x.HasLease
+	}
+	return false
+}
+
+func (x *WitnessReport) GetSentAt() uint64 {
+	if x != nil {
+		return x.SentAt
+	}
+	return 0
+}
+
 type WorkerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Message:
@@ -454,7 +604,7 @@ type WorkerMessage struct {
 
 func (x *WorkerMessage) Reset() {
 	*x = WorkerMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +616,7 @@ func (x *WorkerMessage) String() string {
 func (*WorkerMessage) ProtoMessage() {}
 
 func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +629,7 @@ func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerMessage.ProtoReflect.Descriptor instead.
 func (*WorkerMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerMessage) GetMessage() isWorkerMessage_Message {
@@ -539,7 +689,7 @@ type WorkerUpdate struct {
 
 func (x *WorkerUpdate) Reset() {
 	*x = WorkerUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +701,7 @@ func (x *WorkerUpdate) String() string {
 func (*WorkerUpdate) ProtoMessage() {}
 
 func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +714,7 @@ func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerUpdate.ProtoReflect.Descriptor instead.
 func (*WorkerUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkerUpdate) GetUpdate() isWorkerUpdate_Update {
@@ -665,7 +815,7 @@ type Unregistered struct {
 
 func (x *Unregistered) Reset() {
 	*x = Unregistered{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +827,7 @@ func (x *Unregistered) String() string {
 func (*Unregistered) ProtoMessage() {}
 
 func (x *Unregistered) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +840,7 @@ func (x *Unregistered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unregistered.ProtoReflect.Descriptor instead.
 func (*Unregistered) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unregistered) GetByRecovery() bool {
@@ -731,7 +881,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +893,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +906,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Assignment) GetNumber() uint64 {
@@ -857,7 +1007,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1019,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1032,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -940,7 +1090,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1102,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1115,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -1089,13 +1239,15 @@ type WorkerReport struct {
 	// Versions whose object the worker has just found missing or wrong, although it
 	// may get them from peers.
 	SuspectObjects []uint64 `protobuf:"varint,22,rep,packed,name=suspect_objects,json=suspectObjects,proto3" json:"suspect_objects,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Not set by workers of 43b8777, which never vote.
+	Witness       *WitnessReport `protobuf:"bytes,152,opt,name=witness,proto3" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1259,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1272,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1277,6 +1429,13 @@ func (x *WorkerReport) GetSuspectObjects() []uint64 {
 	return nil
 }
 
+func (x *WorkerReport) GetWitness() *WitnessReport {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
 // WorkerFault is one node's evidence against a worker.
 type WorkerFault struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1290,7 +1449,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1461,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1474,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1351,7 +1510,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1522,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1535,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1411,7 +1570,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1582,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1595,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1477,7 +1636,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1648,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1661,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1558,7 +1717,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1729,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1742,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1616,7 +1775,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1787,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1800,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1684,7 +1843,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1855,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1868,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -1737,7 +1896,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1908,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1921,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -1790,7 +1949,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1961,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1974,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -1845,7 +2004,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2016,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2029,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -1929,7 +2088,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2100,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2113,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2070,7 +2229,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2241,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2254,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2220,7 +2379,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2391,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2404,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2265,7 +2424,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2436,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2449,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2348,7 +2507,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2519,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2532,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2524,7 +2683,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2695,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2708,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2647,7 +2806,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2818,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2831,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2755,7 +2914,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2926,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2939,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -2876,7 +3035,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +3047,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +3060,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -2964,7 +3123,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3135,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3148,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3068,7 +3227,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3239,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3252,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3154,7 +3313,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3325,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3338,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -3221,7 +3380,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3392,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3405,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3271,7 +3430,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3442,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3455,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 type ProbeOriginRequest struct {
@@ -3311,7 +3470,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3482,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3495,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3361,7 +3520,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3532,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3545,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 // The fields are those of the leader's own check.
@@ -3402,7 +3561,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3573,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3586,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3470,7 +3629,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3641,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3654,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3527,7 +3686,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3698,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3711,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3577,7 +3736,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xa5\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xff\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
@@ -3586,7 +3745,18 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12\x1c\n" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12)\n" +
 	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12/\n" +
-	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReadsJ\x04\b\x1f\x10 \"\x7f\n" +
+	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\x12:\n" +
+	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
+	"\tchallenge\x18\x06 \x01(\x06R\tchallengeJ\x04\b\x1f\x10 \"[\n" +
+	"\x0fCatalogPosition\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x9f\x01\n" +
+	"\rWitnessReport\x12:\n" +
+	"\bposition\x18\x01 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
+	"\tchallenge\x18\x02 \x01(\x06R\tchallenge\x12\x1b\n" +
+	"\thas_lease\x18\x03 \x01(\bR\bhasLease\x12\x17\n" +
+	"\asent_at\x18\x04 \x01(\x04R\x06sentAt\"\x7f\n" +
 	"\rWorkerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x125\n" +
 	"\x06report\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerReportH\x00R\x06reportB\t\n" +
@@ -3638,7 +3808,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\xeb\x06\n" +
+	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\xa4\a\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3664,7 +3834,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"disk_error\x18\x13 \x01(\tR\tdiskError\x12;\n" +
 	"\vpeer_faults\x18\x14 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\n" +
 	"peerFaults\x12'\n" +
-	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjectsJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
+	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjects\x127\n" +
+	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitnessJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
@@ -3890,7 +4061,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -3898,142 +4069,147 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*Welcome)(nil),                 // 3: chunksched.v1.Welcome
 	(*SchedulerAddresses)(nil),      // 4: chunksched.v1.SchedulerAddresses
 	(*Heartbeat)(nil),               // 5: chunksched.v1.Heartbeat
-	(*WorkerMessage)(nil),           // 6: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),            // 7: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),            // 8: chunksched.v1.Unregistered
-	(*Assignment)(nil),              // 9: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),         // 10: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 11: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),            // 12: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),             // 13: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 14: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 15: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 16: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 17: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 18: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 19: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 20: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 21: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 22: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 23: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 24: chunksched.v1.GatewayReport
-	(*ServingWorkers)(nil),          // 25: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 26: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 27: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 28: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 29: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 30: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 31: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 32: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 33: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 34: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 35: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 36: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 37: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 38: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 39: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 40: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 41: chunksched.v1.InspectWorkerResponse
-	nil,                             // 42: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 43: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 44: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 45: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 46: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 47: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 48: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 49: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 50: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 51: google.protobuf.Duration
-	(*Dataset)(nil),                 // 52: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 53: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 54: chunksched.v1.Liveness
-	(ObjectState)(0),                // 55: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 56: chunksched.v1.AcceptSchema
+	(*CatalogPosition)(nil),         // 6: chunksched.v1.CatalogPosition
+	(*WitnessReport)(nil),           // 7: chunksched.v1.WitnessReport
+	(*WorkerMessage)(nil),           // 8: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),            // 9: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),            // 10: chunksched.v1.Unregistered
+	(*Assignment)(nil),              // 11: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),         // 12: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 13: chunksched.v1.DownloadOrder
+	(*WorkerReport)(nil),            // 14: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),             // 15: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 16: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 17: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 18: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 19: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 20: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 21: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 22: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 23: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 24: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
+	(*ServingWorkers)(nil),          // 27: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 28: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 29: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 30: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 31: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 32: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 33: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 34: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 35: chunksched.v1.LeaderTimers
+	(*WorkerPenalty)(nil),           // 36: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 37: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 38: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 39: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 40: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 41: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 42: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 43: chunksched.v1.InspectWorkerResponse
+	nil,                             // 44: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 45: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 46: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 47: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 48: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 49: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 50: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 51: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 52: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
+	(*Dataset)(nil),                 // 54: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 55: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 56: chunksched.v1.Liveness
+	(ObjectState)(0),                // 57: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 58: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	44, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	2,  // 1: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	12, // 2: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	3,  // 3: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	9,  // 4: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	5,  // 5: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	8,  // 6: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	4,  // 7: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	10, // 8: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	45, // 9: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	44, // 10: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	46, // 11: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	11, // 12: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	47, // 13: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	48, // 14: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	29, // 15: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	18, // 16: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	49, // 17: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	14, // 18: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	15, // 19: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	16, // 20: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	13, // 21: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	0,  // 22: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 23: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	50, // 24: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	29, // 25: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	21, // 26: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	11, // 27: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 28: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	24, // 29: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 30: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	27, // 31: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 32: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 33: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	26, // 34: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	51, // 35: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	13, // 36: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	13, // 37: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	13, // 38: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	25, // 39: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	13, // 40: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	44, // 41: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	52, // 42: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	29, // 43: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	30, // 44: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	28, // 45: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	53, // 46: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	54, // 47: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	53, // 48: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	35, // 49: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	12, // 50: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	24, // 51: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	32, // 52: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	55, // 53: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	53, // 54: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	56, // 55: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	42, // 56: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	43, // 57: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	34, // 58: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	47, // 59: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	47, // 60: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	21, // 61: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	6,  // 62: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	22, // 63: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	17, // 64: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	19, // 65: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	31, // 66: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	37, // 67: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	39, // 68: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	40, // 69: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	7,  // 70: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	23, // 71: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	18, // 72: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	20, // 73: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	36, // 74: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	38, // 75: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	32, // 76: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	41, // 77: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	70, // [70:78] is the sub-list for method output_type
-	62, // [62:70] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	46, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	6,  // 1: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
+	6,  // 2: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	2,  // 3: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
+	14, // 4: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	3,  // 5: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	11, // 6: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	5,  // 7: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	10, // 8: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	4,  // 9: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	12, // 10: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	47, // 11: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	46, // 12: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	48, // 13: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	13, // 14: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	49, // 15: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	50, // 16: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	31, // 17: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	20, // 18: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	51, // 19: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	16, // 20: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	17, // 21: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	18, // 22: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	15, // 23: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	7,  // 24: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 25: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 26: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	52, // 27: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	31, // 28: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	23, // 29: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	13, // 30: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 31: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	26, // 32: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 33: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	29, // 34: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 35: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 36: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	28, // 37: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	53, // 38: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	15, // 39: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	15, // 40: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	15, // 41: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	27, // 42: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	15, // 43: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	46, // 44: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	54, // 45: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	31, // 46: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	32, // 47: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	30, // 48: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	55, // 49: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	56, // 50: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	55, // 51: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	37, // 52: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	14, // 53: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	26, // 54: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	34, // 55: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	57, // 56: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	55, // 57: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	58, // 58: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	44, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	45, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	36, // 61: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	49, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	49, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	23, // 64: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	8,  // 65: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	24, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	19, // 67: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	21, // 68: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	33, // 69: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	39, // 70: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	41, // 71: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	42, // 72: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	9,  // 73: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	25, // 74: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	20, // 75: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	22, // 76: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	38, // 77: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	40, // 78: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	34, // 79: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	43, // 80: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	73, // [73:81] is the sub-list for method output_type
+	65, // [65:73] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4042,36 +4218,36 @@ func file_chunksched_v1_node_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
-	file_chunksched_v1_node_proto_msgTypes[4].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[6].OneofWrappers = []any{
 		(*WorkerMessage_Hello)(nil),
 		(*WorkerMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[5].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[7].OneofWrappers = []any{
 		(*WorkerUpdate_Welcome)(nil),
 		(*WorkerUpdate_Assignment)(nil),
 		(*WorkerUpdate_Heartbeat)(nil),
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[20].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[21].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[35].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

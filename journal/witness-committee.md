@@ -1,0 +1,36 @@
+# A committee of workers stands in for the archive's head
+
+**Problem.** A scheduler that is reverted to a snapshot of its memory cannot tell. During an outage of the archive, it let gateways start on versions that had been replaced. Half of the workers sufficed as evidence, and each stored the archived sequence asynchronously.
+
+**First guess, wrong:** write `worker.json` before reporting, and let a worker without it abstain. Reading the fence showed five more histories with the same wrong answer:
+
+| history | what was missing |
+| --- | --- |
+| The revert follows the change within a heartbeat, and no worker restarts | Nobody had told the workers |
+| A worker's disk is old rather than empty | A disk cannot show its own age |
+| The reverted log commits other records, and its sequence passes the workers' | A sequence does not identify a record |
+| Workers that were cut off and replaced return, and the reverted roster still names them | A vote never expired |
+| The snapshot restores the last read of the archive and the monotonic clock | Evidence was recent, but not later than the gateway's report. This one needs no outage |
+
+**Options.**
+
+| option | outcome |
+| --- | --- |
+| Only the archive proves a leader | Safe and simplest, but every plain query fails ten minutes into an outage of the store |
+| Only starting gateways need the archive | A running gateway that missed the change is renewed for ever, and none can restart in an outage |
+| A majority of all workers confirms each decision | 2,000 to 20,000 messages each way for each publication |
+| A committee confirms it | Chosen: 63 messages each way, in parallel with the write to the archive |
+
+If a random third of a large fleet fails, a committee of 15 loses its majority with a probability of 9%, one of 31 with 2.7%, and one of 63 with 0.3%.
+
+**Rule.** [The recovery rule](../docs/recovery-rule.md#reverted-machines) states it. Nothing is stored on a worker, so its disk is irrelevant. The lease also bounds the wait for absent members, and covers changes of the roster.
+
+The first version let the leader infer the end of a lease from its last report. That is unsound: a barrier acknowledges every batch up to a number, lost ones included, so a worker can have a lease for a report that the leader never saw. Now only a worker that is alive in the committed state gets one, which every scheduler can compute.
+
+**Costs.**
+
+- If half of the committee fails at once, a decided change waits for up to one lease.
+- If most workers restart together during an outage of the archive, or no leader exists for a lease, the history looks like a revert. The leader refuses until the archive returns or an administrator runs `recover`.
+- A starting gateway, `chunk list`, `dataset list` and a call that changes nothing each wait for one listing of the archive.
+
+**Checks.** `archivemodel` has a counterexample for each of eight omitted parts. `committee_test.go` in `schedulercore` and `TestRevertWithoutAnyWitnessServesNoOldVersion` run the histories.
