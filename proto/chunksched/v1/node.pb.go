@@ -1083,7 +1083,13 @@ type DownloadOrder struct {
 	// No scheduler checks that the object exists, so the worker must not link another copy.
 	NeedsObjectRead bool `protobuf:"varint,9,opt,name=needs_object_read,json=needsObjectRead,proto3" json:"needs_object_read,omitempty"`
 	// The publisher has not allowed an empty chunk, so JSON Lines or Parquet without a row is invalid.
-	NeedsRows     bool `protobuf:"varint,10,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	NeedsRows bool `protobuf:"varint,10,opt,name=needs_rows,json=needsRows,proto3" json:"needs_rows,omitempty"`
+	// Set for a part: its bytes start at part_offset of the object at chunk.url, which has
+	// object_size bytes. Workers below feature level 3 cannot download a part.
+	PartOffset int64 `protobuf:"varint,12,opt,name=part_offset,json=partOffset,proto3" json:"part_offset,omitempty"`
+	ObjectSize int64 `protobuf:"varint,13,opt,name=object_size,json=objectSize,proto3" json:"object_size,omitempty"`
+	// Set for a whole copy that the worker joins from these parts' holders. They tile the chunk.
+	Parts         []*JoinedPart `protobuf:"bytes,14,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1194,87 @@ func (x *DownloadOrder) GetNeedsRows() bool {
 	return false
 }
 
+func (x *DownloadOrder) GetPartOffset() int64 {
+	if x != nil {
+		return x.PartOffset
+	}
+	return 0
+}
+
+func (x *DownloadOrder) GetObjectSize() int64 {
+	if x != nil {
+		return x.ObjectSize
+	}
+	return 0
+}
+
+func (x *DownloadOrder) GetParts() []*JoinedPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type JoinedPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Root          string                 `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinedPart) Reset() {
+	*x = JoinedPart{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinedPart) ProtoMessage() {}
+
+func (x *JoinedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinedPart.ProtoReflect.Descriptor instead.
+func (*JoinedPart) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *JoinedPart) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *JoinedPart) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *JoinedPart) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
 // WorkerReport is sent every heartbeat interval, after a Hello, and when a
 // difference appears. It lists the differences between the disk and the
 // assignment `applied`, and repeats each until a later assignment resolves it,
@@ -1239,6 +1326,8 @@ type WorkerReport struct {
 	// Versions whose object the worker has just found missing or wrong, although it
 	// may get them from peers.
 	SuspectObjects []uint64 `protobuf:"varint,22,rep,packed,name=suspect_objects,json=suspectObjects,proto3" json:"suspect_objects,omitempty"`
+	// The bytes per second at which the worker expects to build a copy from a patch. Zero means unknown.
+	BuildRate int64 `protobuf:"varint,23,opt,name=build_rate,json=buildRate,proto3" json:"build_rate,omitempty"`
 	// Not set by workers of 43b8777, which never vote.
 	Witness       *WitnessReport `protobuf:"bytes,152,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1247,7 +1336,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1348,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1361,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1429,6 +1518,13 @@ func (x *WorkerReport) GetSuspectObjects() []uint64 {
 	return nil
 }
 
+func (x *WorkerReport) GetBuildRate() int64 {
+	if x != nil {
+		return x.BuildRate
+	}
+	return 0
+}
+
 func (x *WorkerReport) GetWitness() *WitnessReport {
 	if x != nil {
 		return x.Witness
@@ -1449,7 +1545,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1557,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1570,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1510,7 +1606,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1618,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1631,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1570,7 +1666,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1678,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1691,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1636,7 +1732,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1744,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1757,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1717,7 +1813,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1825,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1838,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1775,7 +1871,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1883,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1896,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1843,7 +1939,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1951,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1964,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -1896,7 +1992,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2004,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2017,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -1949,7 +2045,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2057,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2070,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -2004,7 +2100,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2112,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2125,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2088,7 +2184,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2196,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2209,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2229,7 +2325,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2337,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2350,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2379,7 +2475,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2487,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2500,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2424,7 +2520,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2532,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2545,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2507,7 +2603,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2615,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2628,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2683,7 +2779,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2791,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2804,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2806,7 +2902,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2914,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2927,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -2914,7 +3010,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3022,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3035,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3035,7 +3131,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3143,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3156,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3123,7 +3219,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3231,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3244,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3227,7 +3323,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3335,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3348,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3313,7 +3409,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3421,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3434,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -3380,7 +3476,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3488,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3501,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3430,7 +3526,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3538,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3551,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 type ProbeOriginRequest struct {
@@ -3470,7 +3566,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3578,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3591,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3520,7 +3616,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3628,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3641,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 // The fields are those of the leader's own check.
@@ -3561,7 +3657,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3669,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3682,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3629,7 +3725,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3737,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3750,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3686,7 +3782,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3794,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3807,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -3795,7 +3891,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
-	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownloadJ\x04\b\x05\x10\x06\"\xa4\x03\n" +
+	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownloadJ\x04\b\x05\x10\x06\"\x97\x04\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -3808,7 +3904,17 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11needs_object_read\x18\t \x01(\bR\x0fneedsObjectRead\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\n" +
-	" \x01(\bR\tneedsRowsJ\x04\b\v\x10\f\"\xa4\a\n" +
+	" \x01(\bR\tneedsRows\x12\x1f\n" +
+	"\vpart_offset\x18\f \x01(\x03R\n" +
+	"partOffset\x12\x1f\n" +
+	"\vobject_size\x18\r \x01(\x03R\n" +
+	"objectSize\x12/\n" +
+	"\x05parts\x18\x0e \x03(\v2\x19.chunksched.v1.JoinedPartR\x05partsJ\x04\b\v\x10\f\"N\n" +
+	"\n" +
+	"JoinedPart\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\"\xc3\a\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -3834,7 +3940,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"disk_error\x18\x13 \x01(\tR\tdiskError\x12;\n" +
 	"\vpeer_faults\x18\x14 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\n" +
 	"peerFaults\x12'\n" +
-	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjects\x127\n" +
+	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjects\x12\x1d\n" +
+	"\n" +
+	"build_rate\x18\x17 \x01(\x03R\tbuildRate\x127\n" +
 	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitnessJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
@@ -4061,7 +4169,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -4077,139 +4185,141 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*Assignment)(nil),              // 11: chunksched.v1.Assignment
 	(*AssignmentEntry)(nil),         // 12: chunksched.v1.AssignmentEntry
 	(*DownloadOrder)(nil),           // 13: chunksched.v1.DownloadOrder
-	(*WorkerReport)(nil),            // 14: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),             // 15: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 16: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 17: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 18: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 19: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 20: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 21: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 22: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 23: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 24: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 25: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 26: chunksched.v1.GatewayReport
-	(*ServingWorkers)(nil),          // 27: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 28: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 29: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 30: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 31: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 32: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 33: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 34: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 35: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 36: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 37: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 38: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 39: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 40: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 41: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 42: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 43: chunksched.v1.InspectWorkerResponse
-	nil,                             // 44: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 45: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 46: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 47: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 48: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 49: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 50: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 51: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 52: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 53: google.protobuf.Duration
-	(*Dataset)(nil),                 // 54: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 55: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 56: chunksched.v1.Liveness
-	(ObjectState)(0),                // 57: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 58: chunksched.v1.AcceptSchema
+	(*JoinedPart)(nil),              // 14: chunksched.v1.JoinedPart
+	(*WorkerReport)(nil),            // 15: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),             // 16: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 17: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 18: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 19: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 20: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 21: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 22: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 23: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 24: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 25: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 26: chunksched.v1.GatewayUpdate
+	(*GatewayReport)(nil),           // 27: chunksched.v1.GatewayReport
+	(*ServingWorkers)(nil),          // 28: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 29: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 30: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 31: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 32: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 33: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 34: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 35: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 36: chunksched.v1.LeaderTimers
+	(*WorkerPenalty)(nil),           // 37: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 38: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 39: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 40: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 41: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 42: chunksched.v1.HashObjectRequest
+	(*InspectWorkerRequest)(nil),    // 43: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 44: chunksched.v1.InspectWorkerResponse
+	nil,                             // 45: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 46: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 47: chunksched.v1.Settings
+	(*WorkerStatus)(nil),            // 48: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 49: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 50: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 51: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 52: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 53: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 54: google.protobuf.Duration
+	(*Dataset)(nil),                 // 55: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 56: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 57: chunksched.v1.Liveness
+	(ObjectState)(0),                // 58: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 59: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	46, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	47, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	6,  // 1: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
 	6,  // 2: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 3: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	14, // 4: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	15, // 4: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
 	3,  // 5: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
 	11, // 6: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
 	5,  // 7: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	10, // 8: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 9: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	12, // 10: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	47, // 11: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	46, // 12: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	48, // 13: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	48, // 11: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	47, // 12: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	49, // 13: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	13, // 14: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	49, // 15: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	50, // 16: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	31, // 17: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	20, // 18: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	51, // 19: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	16, // 20: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	17, // 21: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	18, // 22: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	15, // 23: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	7,  // 24: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 25: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 26: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	52, // 27: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	31, // 28: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	23, // 29: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	13, // 30: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 31: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	26, // 32: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 33: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	29, // 34: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 35: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 36: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	28, // 37: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	53, // 38: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	15, // 39: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	15, // 40: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	15, // 41: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	27, // 42: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	15, // 43: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	46, // 44: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	54, // 45: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	31, // 46: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	32, // 47: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	30, // 48: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	55, // 49: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	56, // 50: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	55, // 51: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	37, // 52: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	14, // 53: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	26, // 54: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	34, // 55: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	57, // 56: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	55, // 57: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	58, // 58: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	44, // 59: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	45, // 60: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	36, // 61: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	49, // 62: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	49, // 63: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	23, // 64: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	8,  // 65: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	24, // 66: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	19, // 67: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	21, // 68: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	33, // 69: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	39, // 70: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	41, // 71: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	42, // 72: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	9,  // 73: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	25, // 74: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	20, // 75: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	22, // 76: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	38, // 77: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	40, // 78: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	34, // 79: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	43, // 80: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	73, // [73:81] is the sub-list for method output_type
-	65, // [65:73] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	50, // 15: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	51, // 16: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	32, // 17: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	21, // 18: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	14, // 19: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	52, // 20: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	17, // 21: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	18, // 22: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	19, // 23: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	16, // 24: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	7,  // 25: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 27: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	53, // 28: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	32, // 29: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	24, // 30: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	13, // 31: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 32: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	27, // 33: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 34: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	30, // 35: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 36: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 37: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	29, // 38: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	54, // 39: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	16, // 40: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	16, // 41: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	16, // 42: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	28, // 43: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	16, // 44: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	47, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	55, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	32, // 47: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	33, // 48: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	31, // 49: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	56, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	57, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	56, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	38, // 53: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	15, // 54: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	27, // 55: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	35, // 56: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	58, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	56, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	59, // 59: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	45, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	46, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	37, // 62: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	50, // 63: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	50, // 64: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	24, // 65: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	8,  // 66: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	25, // 67: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	20, // 68: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	22, // 69: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	34, // 70: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	40, // 71: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	42, // 72: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	43, // 73: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	9,  // 74: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	26, // 75: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	21, // 76: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	23, // 77: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	39, // 78: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	41, // 79: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	35, // 80: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	44, // 81: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	74, // [74:82] is the sub-list for method output_type
+	66, // [66:74] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4229,25 +4339,25 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[22].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[37].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[28].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
