@@ -207,7 +207,11 @@ func TestChangeIDKeepsItsMeaningAfterTheLossOfEveryDisk(t *testing.T) {
 		m.config.CredentialsDirectory = f.pki.IssueDirectory(pki.RoleScheduler, m.name)
 	}
 	f.startEmptyMembers()
-	f.waitUntil("the recovery ends", func() bool { return !f.getStatus().Restoring })
+	f.waitUntil("the recovery ends", func() bool {
+		// No worker can confirm that the archive is complete.
+		_, err := f.follower.admin.WaiveWorkerMajority(t.Context(), &pb.RecoveryRequest{})
+		return err == nil && !f.getStatus().Restoring
+	})
 	assert.Greater(t, f.submitChange(f.follower, f.buildChange("blocks", 5, 1)).Id, earlier.Id)
 	assert.Regexp(t, `"addedCount": *2`, f.callJSON("GetChange", fmt.Sprintf(`{"id": %d}`, earlier.Id)))
 }
