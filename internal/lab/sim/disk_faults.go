@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // The delays of the worker's disk monitor, which is part of its shell, in heartbeat intervals.
@@ -17,7 +18,7 @@ var (
 	errDiskFull     = errors.New("no space left on device")
 	errDiskIO       = errors.New("input/output error")
 	errDiskReadOnly = errors.New("read-only file system")
-	errDiskHangs    = errors.New("a file operation does not return")
+	errDiskHangs    = errors.New(nodeprotocol.DiskHangPrefix)
 )
 
 // diskFaults holds the end of each fault of a worker's disk.

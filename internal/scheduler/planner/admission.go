@@ -80,28 +80,34 @@ func (p *Planner) retryPostponedChanges() {
 	}
 }
 
-// startWaitingChanges starts no more of a dataset than the fleet can soon download. Each
-// dataset has its own limit, because the demands of another may wait for one stalled worker.
-func (p *Planner) startWaitingChanges(waiting waitingChanges, reason pb.Reason) {
-	minVisitsLeft, startedCounts := p.visitsLeft-admissionVisits, map[placement.Dataset]int{}
-	isQueueFull := func(dataset placement.Dataset) bool {
-		return startedCounts[dataset]+p.queues[reason].counts[dataset] >= maxReviewsPerStep/2
+// startWaitingChanges starts no more of a stream than the fleet can soon download. Each dataset
+// has its own limit, because the demands of another may wait for one stalled worker.
+func (p *Planner) startWaitingChanges(waiting waitingChanges, defaultReason pb.Reason) {
+	minVisitsLeft, startedCounts := p.visitsLeft-admissionVisits, map[changeStream]int{}
+	getReason := func(stream changeStream) pb.Reason {
+		if defaultReason == smallChange && p.isLarge(float64(p.admission.correctionCounts[stream]), stream.dataset) {
+			return largeChange
+		}
+		return defaultReason
+	}
+	isQueueFull := func(stream changeStream) bool {
+		return startedCounts[stream]+p.queues[getReason(stream)].counts[stream.dataset] >= maxReviewsPerStep/2
 	}
 	// The queue does not drain while downloads are paused, but adoptions and links must go on.
-	isSkipped := func(dataset placement.Dataset) bool {
-		return isQueueFull(dataset) && (!p.settings.PauseDownloads || startedCounts[dataset] >= maxReviewsPerStep/2)
+	isSkipped := func(stream changeStream) bool {
+		return isQueueFull(stream) && (!p.settings.PauseDownloads || startedCounts[stream] >= maxReviewsPerStep/2)
 	}
 	for current := range waiting.popOldest(isSkipped) {
-		change := current.change
-		if isQueueFull(change.Dataset()) && len(change.Adds()) > 0 && p.countHeldBytes(change) == 0 && !p.isContentHeld(change.Adds()[0]) {
+		change, stream := current.change, getChangeStream(current.change)
+		if isQueueFull(stream) && len(change.Adds()) > 0 && p.countHeldBytes(change) == 0 && !p.isContentHeld(change.Adds()[0]) {
 			p.postponeChange(current, "queued behind changes that wait for downloads", p.settings.SilenceTimeout())
 		} else if blocker := p.findStartBlocker(current); blocker != "" {
 			p.postponeChange(current, blocker, p.settings.HeartbeatInterval)
 		} else {
 			p.startChange(current)
-			startedCounts[change.Dataset()]++
-			if current.reason == reason {
-				startedCounts[change.Dataset()] += len(change.Adds())
+			startedCounts[stream]++
+			if current.reason == getReason(stream) {
+				startedCounts[stream] += len(change.Adds())
 			}
 		}
 		if p.visitsLeft <= minVisitsLeft || p.step.IsFull() {

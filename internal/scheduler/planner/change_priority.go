@@ -6,8 +6,8 @@ import (
 )
 
 // A change's priority follows from its remaining work. One that would occupy much of the
-// fleet, like a burst of appends, yields to repairs and corrections. Its last
-// downloads, for which all the others wait, are as urgent as a correction.
+// fleet, like a burst of appends or of one stream's corrections, yields to repairs and to other
+// corrections. Its last downloads, for which all the others wait, are as urgent as a correction.
 
 // minLargeReplicas is the number of downloads that is a small change in any fleet.
 const minLargeReplicas = 32
@@ -29,8 +29,22 @@ func (p *Planner) isNearlyPlaced(current *changeTask) bool {
 	versionCount := current.transferShare * float64(int64(len(change.Adds()))-current.readyCount)
 	if current.isAppend {
 		versionCount += float64(p.admission.appendCount - 1)
+	} else if current.correctionCount > 0 {
+		versionCount += current.transferShare * float64(p.admission.correctionCounts[getChangeStream(change)]-current.correctionCount)
 	}
-	return versionCount*float64(change.Dataset().Replicas()) <= float64(max(len(p.fleet.nodes)/2, minLargeReplicas))
+	return !p.isLarge(versionCount, change.Dataset())
+}
+
+func (p *Planner) isLarge(versionCount float64, dataset placement.Dataset) bool {
+	return versionCount*float64(dataset.Replicas()) > float64(max(len(p.fleet.nodes)/2, minLargeReplicas))
+}
+
+func (a *admission) setCorrectionCount(current *changeTask, count int) {
+	stream := getChangeStream(current.change)
+	if a.correctionCounts[stream] += count - current.correctionCount; a.correctionCounts[stream] == 0 {
+		delete(a.correctionCounts, stream)
+	}
+	current.correctionCount = count
 }
 
 // getTransferShare returns the share of the change's bytes that local builds do not save.

@@ -36,6 +36,8 @@ type changeTask struct {
 	lostAt    time.Duration
 	// isAppend means that it has normal priority and removes nothing.
 	isAppend bool
+	// correctionCount is its part of admission.correctionCounts.
+	correctionCount int
 	// isStarted includes a start that the last step proposed.
 	isStarted     bool
 	waitingReason string
@@ -70,7 +72,9 @@ type changeSet = btree.Map[uint64, *changeTask]
 type admission struct {
 	changes     map[placement.Change]*changeTask
 	appendCount int64
-	started     changeSet
+	// correctionCounts holds the additions of the corrections that are small by themselves. It has no zero.
+	correctionCounts map[changeStream]int
+	started          changeSet
 	// waiting holds the unstarted changes to consider: corrections, appends and bulk
 	// changes apart. The others are in timers.
 	waiting [len(changeReasons)]waitingChanges
@@ -92,7 +96,10 @@ type admission struct {
 }
 
 func newAdmission() admission {
-	return admission{changes: map[placement.Change]*changeTask{}, waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals()}
+	return admission{
+		changes: map[placement.Change]*changeTask{}, correctionCounts: map[changeStream]int{},
+		waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals(),
+	}
 }
 
 // getUnplacedBytes returns the size of the replicas that pending changes have yet to be assigned.
@@ -165,6 +172,7 @@ func (p *Planner) observeChange(change placement.Change) {
 			a.getWaiting(current).removeChange(change)
 			p.updateSums(current)
 			setCountedFlag(&current.isAppend, &a.appendCount, false)
+			a.setCorrectionCount(current, 0)
 			delete(a.changes, change)
 			a.clearStarved(current)
 		}
@@ -174,6 +182,9 @@ func (p *Planner) observeChange(change placement.Change) {
 		current = &changeTask{change: change}
 		a.changes[change] = current
 		setCountedFlag(&current.isAppend, &a.appendCount, !change.IsBulk() && len(change.Removes()) == 0)
+		if !change.IsBulk() && !current.isAppend && !p.isLarge(float64(len(change.Adds())), change.Dataset()) {
+			a.setCorrectionCount(current, len(change.Adds()))
+		}
 	}
 	p.setStarted(current, change.IsStarted())
 	p.updateSums(current)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -203,4 +204,19 @@ func TestTinyChunksArePlacedByTheirBlocks(t *testing.T) {
 		assert.InDelta(t, 20, worker.VersionCount(), 4)
 	}
 	assert.NoError(t, h.planner.CheckSettled())
+}
+
+func TestBurstOfCorrectionsDelaysNoOtherAuthor(t *testing.T) {
+	const burstCount = 300
+	h := newHarness(t)
+	h.addChunks(burstCount+1, h.AddWorkers(12, 300*chunkSize))
+	for _, chunk := range h.newChunks(0, burstCount) {
+		h.Put(chunk)
+	}
+	h.runCycles(3)
+	request := &pb.ChangeRequest{Dataset: placementtest.DatasetName, Add: h.newChunks(burstCount, 1), BasedOn: new(h.Number())}
+	resolution, err := h.Catalog().ResolveChange(request, "other-publisher", h.Number())
+	require.NoError(t, err)
+	change := h.PendingChange(h.RunEffect(resolution.Effect).Change.GetId())
+	assert.Equal(t, 11, h.runUntilVisible(20, change))
 }

@@ -25,7 +25,7 @@ type connectionHistory struct {
 
 func (p *Planner) observeConnection(current *node) {
 	h, repairDelay := &current.connection, p.settings.RepairDelay
-	if h.isConnected == current.worker.IsConnected() {
+	if h.isConnected == (current.worker.IsConnected() && !hasHungDisk(current.worker)) {
 		return
 	}
 	if h.isConnected = !h.isConnected; !h.isConnected {

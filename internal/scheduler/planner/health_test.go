@@ -2,10 +2,12 @@ package planner_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -98,4 +100,20 @@ func TestPenaltySurvivesFailovers(t *testing.T) {
 	assert.NotEmpty(t, h.planner.ExplainWorker(broken))
 	h.runCycles(100)
 	assert.Empty(t, h.planner.ExplainWorker(broken))
+}
+
+func TestHungDiskIsRepairedAfterRepairDelayExceptForLastCopies(t *testing.T) {
+	h := newHarness(t)
+	workers := h.addCurrentWorkers(9, "", 10*chunkSize, 100)
+	versions := h.addChunks(2, workers)
+	for _, worker := range workers[2:5] {
+		h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: worker.ID(), Message: nodeprotocol.DiskErrorPrefix + nodeprotocol.DiskHangPrefix})
+	}
+	h.runCycles(8)
+	assert.Empty(t, listWorkers(versions[0], placement.Assigned))
+	assert.Len(t, listWorkers(versions[1], placement.Assigned), 1)
+	h.commitElapsedTime(8 * time.Second)
+	h.changeLeader()
+	h.runCycles(3)
+	assert.Len(t, listWorkers(versions[0], placement.Assigned), 1)
 }

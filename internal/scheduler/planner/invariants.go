@@ -14,7 +14,7 @@ func (p *Planner) CheckSettled() error {
 	switch {
 	case len(p.tasks) > 0 || !p.IsIdle():
 		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks), len(p.dirty)+p.sweep.getLength())
-	case len(a.changes)+a.started.Len()+len(a.waiting[0])+len(a.waiting[1])+len(a.waiting[2]) > 0 || a.starved != nil:
+	case len(a.changes)+len(a.correctionCounts)+a.started.Len()+len(a.waiting[0])+len(a.waiting[1])+len(a.waiting[2]) > 0 || a.starved != nil:
 		return fmt.Errorf("the planner tracks %d changes, of which %d are started", len(a.changes), a.started.Len())
 	case a.getUnplacedBytes() != 0 || a.pendingBytes != 0 || p.copyBytes != [reasonCount]int64{}:
 		return fmt.Errorf("the planner counts %d unplaced, %d pending and %v assigned bytes", a.getUnplacedBytes(), a.pendingBytes, p.copyBytes)

@@ -46,7 +46,9 @@ type node struct {
 	// startDeadline is zero unless it has been alive since it was last connected; see start_timeout.go.
 	startDeadline    time.Duration
 	hasStartTimedOut bool
-	connection       connectionHistory
+	// hangDeadline is zero unless its disk hangs; see disk_hangs.go.
+	hangDeadline time.Duration
+	connection   connectionHistory
 	// hasDeferredAdoption means that a review passed over one of its copies because it lags.
 	hasDeferredAdoption bool
 	// delay is the highest recent Lag.Delay beyond a cycle, which holds until delayUntil.
@@ -215,6 +217,7 @@ func (p *Planner) observeAssignment(delta placement.WorkerAssignment) {
 		}
 	}
 	p.observeStart(current, 0)
+	p.observeDiskHang(current)
 	p.observeConnection(current)
 	if updated := getCondition(worker); updated != current.condition {
 		current.condition, current.health.completedAt = updated, p.now

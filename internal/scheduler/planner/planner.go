@@ -55,8 +55,8 @@ type Planner struct {
 	queues [reasonCount]demandQueue
 	// awaitingSpace holds the emergencies for which no worker had space, by size.
 	awaitingSpace priorityQueue[uint64, *task]
-	// startTimers holds the nodes by startDeadline.
-	startTimers timerQueue[*node]
+	// startTimers holds the nodes by startDeadline, and hangTimers by hangDeadline.
+	startTimers, hangTimers timerQueue[*node]
 	// flappingTimers holds the flapping nodes by the time at which they would be stable.
 	flappingTimers timerQueue[*node]
 	extraReduction extraReduction
@@ -172,6 +172,7 @@ func New(current *placement.State, now time.Duration) *Planner {
 	}
 	for worker := range current.Workers() {
 		p.fleet.markStale(p.fleet.getNode(worker))
+		p.observeDiskHang(p.fleet.getNode(worker))
 		p.observeConnection(p.fleet.getNode(worker))
 		p.observeStart(p.fleet.getNode(worker), current.GetCommitAge(worker.Incarnation()))
 	}
@@ -251,6 +252,7 @@ func (p *Planner) Plan(step *Step) {
 	p.collectConfirmations()
 	p.collectLosses()
 	p.expireStarts()
+	p.expireDiskHangs()
 	p.expireFlapping()
 	if p.state.IsRestoring() {
 		// Further inventories would mark the reviewed versions again.

@@ -81,6 +81,10 @@ func (p *Planner) isStraggling(entry *download) bool {
 
 func (p *Planner) addCopy(c *replicaSummary, task *task, worker placement.Worker) {
 	if !worker.IsEligible() && p.fleet.getNode(worker).isLost() {
+		mayResume := p.now < p.fleet.getNode(worker).hangDeadline && !worker.IsDraining() && !p.isUnreliable(task, worker)
+		if mayResume && task.version.Phase() == catalog.Visible {
+			c.holders = append(c.holders, worker)
+		}
 		return
 	}
 	isReporting := p.fleet.isReporting(worker)

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
@@ -11,7 +12,7 @@ import (
 // that passes audits and lies in between. It yields to progress, since every read is
 // verified anyway, and it does not apply to a disk error, which the worker itself reports.
 
-const diskErrorPrefix = "disk error: "
+const diskErrorPrefix = nodeprotocol.DiskErrorPrefix
 
 const (
 	// The first quarantine lasts at least repair_delay / firstQuarantineDivisor. Each

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // This file judges the disk by one rule (journal/disk-monitor.md). It has failed while a
@@ -90,7 +91,7 @@ func (s *Store) MonitorDisk(ctx context.Context, report func(err error)) {
 		}
 		s.hasDiskFailed.Store(isHung || probeError != nil)
 		if isHung {
-			report(fmt.Errorf("a file operation in %s has not returned for %s", s.directory, hangTimeout))
+			report(fmt.Errorf("%s for %s in %s", nodeprotocol.DiskHangPrefix, hangTimeout, s.directory))
 		} else {
 			report(probeError)
 		}
