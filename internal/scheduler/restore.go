@@ -35,7 +35,7 @@ func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, 
 	backup := c.rollback.Backup
 	var visible []catalog.Version
 	for version := range backup.Versions() {
-		if version.Phase() == catalog.Visible || version.Phase() == catalog.Pending && version.Change().IsDecided() {
+		if !version.IsPart() && (version.Phase() == catalog.Visible || version.Phase() == catalog.Pending && version.Change().IsDecisionInForce()) {
 			visible = append(visible, version)
 		}
 	}

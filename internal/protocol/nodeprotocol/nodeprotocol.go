@@ -19,6 +19,8 @@ const (
 	FeatureLevel = 3
 	// MinFeatureLevel is the oldest level that a scheduler accepts from a worker or gateway.
 	MinFeatureLevel = 2
+	// PartsFeatureLevel is the first whose workers download parts, and whose gateways read them.
+	PartsFeatureLevel = 3
 	// MaxReportEntries limits each list of a worker report.
 	MaxReportEntries = 2048
 	// ServingReportHeartbeats is the interval of GatewayReport.serving_workers, in heartbeat intervals.

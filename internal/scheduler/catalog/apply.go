@@ -38,7 +38,7 @@ type Outcome struct {
 
 // Observer is called during Apply. Its methods must not apply effects.
 type Observer interface {
-	// OnVersionAdded precedes the first OnChangeUpdated of the version's change.
+	// OnVersionAdded precedes the first OnChangeUpdated of the version's change, unless it is a part.
 	OnVersionAdded(version Version)
 	OnVersionUpdating(version Version)
 	// OnVersionUpdated gets a copy of the former contents, which is valid during the call.
@@ -143,6 +143,18 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		return c.applyDecideChange(effect.DecideChange)
 	case *pb.CatalogEffect_PublishChange:
 		return c.applyPublishChange(effect.PublishChange)
+	case *pb.CatalogEffect_WithdrawDecision:
+		return c.applyWithdrawDecision(effect.WithdrawDecision)
+	case *pb.CatalogEffect_ReopenChange:
+		return c.applyReopenChange(effect.ReopenChange)
+	case *pb.CatalogEffect_EnableParts:
+		c.arePartsEnabled = true
+	case *pb.CatalogEffect_SplitVersion:
+		return c.applySplitVersion(effect.SplitVersion)
+	case *pb.CatalogEffect_DiscardParts:
+		return c.applyDiscardParts(effect.DiscardParts)
+	case *pb.CatalogEffect_JoinParts:
+		return c.applyJoinParts(effect.JoinParts)
 	case *pb.CatalogEffect_CancelChange:
 		return c.applyCancelChange(effect.CancelChange)
 	case *pb.CatalogEffect_FailChange:

@@ -36,6 +36,9 @@ type Catalog struct {
 	drained           boundedSet[string]
 	recoveredSequence uint64
 	roster            *pb.Roster
+	arePartsEnabled   bool
+	// partSpecCount sums the lengths of Version.PartSpecs.
+	partSpecCount int
 
 	datasets btree.Map[uint64, Dataset]
 	// datasetsByName has the newest dataset of each name, which may be deleted.

@@ -26,8 +26,10 @@ type changeRow struct {
 	// adds and removes are in key order. The slices are never modified, and are nil once the change has ended.
 	adds, removes []Version
 	addedBytes    int64
-	// decidedSequence is the record of its decision, or zero.
+	// decidedSequence is the record of its decision or of the withdrawal of that, or zero.
 	decidedSequence uint64
+	// isWithdrawn is described in withdrawal.go.
+	isWithdrawn bool
 
 	// These are described in pb.CatalogChange.
 	requestedKeys, unstampedKeys keySet
@@ -44,7 +46,7 @@ type changeRow struct {
 // IsPending reports whether the change has not ended. A decided change is pending.
 func (c Change) IsPending() bool { return c.state == pb.ChangeState_CHANGE_STATE_PENDING }
 
-// IsDecided reports whether the change can no longer fail or be cancelled.
+// IsDecided reports whether the change can neither fail nor be cancelled, because a recovery might publish it.
 func (c Change) IsDecided() bool { return c.decidedSequence != 0 }
 
 // IsBulk reports whether the change is a backfill.
@@ -54,7 +56,7 @@ func (c Change) IsBulk() bool { return c.priority == pb.ChangePriority_CHANGE_PR
 func newChange(record *pb.CatalogChange, dataset Dataset) Change {
 	return Change{&changeRow{
 		id: record.GetId(), dataset: dataset, priority: record.GetPriority(), state: pb.ChangeState_CHANGE_STATE_PENDING,
-		newObjects: record.GetNewObjects(), decidedSequence: record.GetDecidedSequence(),
+		newObjects: record.GetNewObjects(), decidedSequence: record.GetDecidedSequence(), isWithdrawn: record.GetWithdrawn(),
 		deletesDataset: record.GetId() != 0 && record.GetId() == dataset.deletedBy,
 		requestedKeys:  newKeySet(record.GetRequestedRanges()), unstampedKeys: newKeySet(record.GetUnstampedRanges()),
 		needsRows: record.GetNeedsRows(), reverts: record.GetReverts(), skippedCount: record.GetSkippedCount(), skipReason: record.GetSkipReason(),
@@ -67,7 +69,7 @@ func (c Change) toRecord() *pb.CatalogChange {
 	return &pb.CatalogChange{
 		Id: c.id, Dataset: c.dataset.id, Priority: c.priority, Adds: listIDs(c.adds), Removes: listIDs(c.removes),
 		RequestedRanges: encodeRanges(c.requestedKeys), UnstampedRanges: encodeRanges(c.unstampedKeys),
-		DecidedSequence: c.decidedSequence, NewObjects: c.newObjects, NeedsRows: c.needsRows, Reverts: c.reverts,
+		DecidedSequence: c.decidedSequence, Withdrawn: c.isWithdrawn, NewObjects: c.newObjects, NeedsRows: c.needsRows, Reverts: c.reverts,
 		SkippedCount: c.skippedCount, SkipReason: c.skipReason, Author: c.author, SubmittedAtUnixMilliseconds: c.submittedAt,
 		MergedIds: c.mergedIDs, SharedCount: c.sharedCount, SharedChanges: c.sharedChanges,
 	}
@@ -121,6 +123,9 @@ func (c *Catalog) linkChange(change Change) {
 	}
 	for _, version := range change.adds {
 		version.change = change
+		for _, part := range c.listParts(version) {
+			part.change = change
+		}
 	}
 	for _, id := range change.mergedIDs {
 		c.mergedChanges.Set(id, change)
@@ -156,15 +161,23 @@ func (c *Catalog) requireUndecidedChange(id uint64) (Change, error) {
 	return change, nil
 }
 
+// CheckDecidable returns an error if an addition lacks anything for the decision, apart from replicas.
+func (c Change) CheckDecidable() error {
+	for _, version := range c.adds {
+		if version.NeedsRoot() || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || version.Object() == ObjectWrong {
+			return Errorf(Conflict, "version %d of change %d lacks its root, its format or the check of its object", version.ID(), c.id)
+		}
+	}
+	return nil
+}
+
 func (c *Catalog) applyDecideChange(id uint64) error {
 	change, err := c.requireUndecidedChange(id)
 	if err != nil {
 		return err
 	}
-	for _, version := range change.adds {
-		if version.NeedsRoot() || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || version.object == ObjectWrong {
-			return Errorf(Conflict, "version %d of change %d lacks its root, its format or the check of its object", version.id, id)
-		}
+	if err := change.CheckDecidable(); err != nil {
+		return err
 	}
 	c.preserveChange(change)
 	change.decidedSequence = c.sequence + 1
@@ -175,7 +188,7 @@ func (c *Catalog) applyDecideChange(id uint64) error {
 // CanPublish reports whether no recovery from an archive with the records up to archivedSequence would undo
 // the publication of a pending change. The deletion of a dataset also waits for its other decided changes.
 func (c *Catalog) CanPublish(change Change, archivedSequence uint64) bool {
-	return change.IsDecided() && change.decidedSequence <= archivedSequence && (!change.deletesDataset || change.dataset.pendingCount == 1)
+	return change.IsDecisionInForce() && change.decidedSequence <= archivedSequence && (!change.deletesDataset || change.dataset.pendingCount == 1)
 }
 
 func (c *Catalog) applyPublishChange(id uint64) error {
@@ -200,6 +213,7 @@ func (c *Catalog) publishChange(change Change) {
 		dataset.visible.Delete(version.start)
 		dataset.accountVisible(version, -1)
 		c.updateVersion(version, func() { version.phase, version.replacedAt = Replaced, number })
+		c.replaceParts(version)
 	}
 	for _, version := range change.adds {
 		if !keepsFormat && dataset.visibleBytes == 0 && version.size > 0 {
@@ -213,6 +227,7 @@ func (c *Catalog) publishChange(change Change) {
 				version.stamp = replaced[0].stamp
 			}
 		})
+		c.publishParts(version)
 	}
 	c.stampKeys(change)
 	if change.deletesDataset {

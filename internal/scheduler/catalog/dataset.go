@@ -30,6 +30,8 @@ type datasetRow struct {
 	chunksWithoutRoot int64
 	// format is unspecified until an administrator or a visible chunk sets it.
 	format pb.ChunkFormat
+	// allowsParts is nil unless an administrator has set it.
+	allowsParts *bool
 	// createdAt and createdSequence are the snapshot and the record of its creation, or zero if unknown.
 	createdAt, createdSequence uint64
 
@@ -62,7 +64,7 @@ type pendingRange struct {
 
 // ToProto returns the dataset's definition.
 func (d Dataset) ToProto() *pb.Dataset {
-	return &pb.Dataset{Name: d.name, Replicas: uint32(d.replicas), KeyField: d.keyField, Format: d.format, Deleted: d.isDeleted}
+	return &pb.Dataset{Name: d.name, Replicas: uint32(d.replicas), KeyField: d.keyField, Format: d.format, Deleted: d.isDeleted, Parts: d.allowsParts}
 }
 
 // IsDeleted reports whether the dataset's deletion is visible.
@@ -177,7 +179,7 @@ func (c *Catalog) addDataset(record *pb.CatalogDataset) Dataset {
 		id: record.GetId(), name: definition.GetName(), keyField: definition.GetKeyField(), replicas: int(definition.GetReplicas()), format: definition.GetFormat(),
 		createdAt: record.GetCreatedAt(), createdSequence: record.GetCreatedSequence(), hasExplicitFormat: record.GetExplicitFormat(),
 		isDeleted: definition.GetDeleted(), deletedBy: record.GetDeletedBy(), previousDeletion: record.GetPreviousDeletion(), lastChange: record.GetLastChange(),
-		frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
+		allowsParts: definition.Parts, frozenHashGeneration: record.FrozenHashGeneration, writtenEnd: *cmp.Or(record.WrittenEnd, &allKeys.start),
 	}}
 	c.datasets.Set(dataset.id, dataset)
 	dataset.predecessor, _ = c.datasetsByName.Set(dataset.name, dataset)

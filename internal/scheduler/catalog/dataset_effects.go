@@ -11,6 +11,9 @@ import (
 
 // This file creates, updates and deletes datasets.
 
+// deletedDatasetMessage is the error of the changes that a deletion cancels.
+const deletedDatasetMessage = "the dataset was deleted"
+
 func validateReplicas(replicas uint32) error {
 	if replicas > maxReplicas {
 		return Errorf(Invalid, "replicas is %d, expected 1 to %d", replicas, maxReplicas)
@@ -32,10 +35,11 @@ func (c *Catalog) ResolveCreateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if err := validateReplicas(definition.GetReplicas()); err != nil {
 		return nil, err
 	}
+	definition.Parts = request.Parts
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_CreateDataset{CreateDataset: definition}}, nil
 }
 
-// ResolveUpdateDataset validates a new replica floor or format.
+// ResolveUpdateDataset validates a new replica floor, format or choice of parts.
 func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, error) {
 	dataset, err := c.RequireDataset(request.GetName())
 	if err != nil {
@@ -47,7 +51,7 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	if err := validateReplicas(request.GetReplicas()); err != nil {
 		return nil, err
 	}
-	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: request.GetFormat()}
+	update := &pb.Dataset{Name: dataset.name, Replicas: request.GetReplicas(), Format: request.GetFormat(), Parts: request.Parts}
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
 }
 
@@ -76,6 +80,9 @@ func (d Dataset) repeatDefinition(definition *pb.Dataset) error {
 	if d.replicas != int(definition.GetReplicas()) || d.keyField != definition.GetKeyField() {
 		return Errorf(AlreadyExists, "dataset %q already exists, with %d replicas and key field %q", d.name, d.replicas, d.keyField)
 	}
+	if definition.Parts != nil && (d.allowsParts == nil || *d.allowsParts != definition.GetParts()) {
+		return Errorf(AlreadyExists, "dataset %q already exists, and does not have parts=%t: use `dataset set --parts`", d.name, definition.GetParts())
+	}
 	if format := definition.GetFormat(); format != formatUnknown {
 		if format != d.format {
 			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", d.name, chunkformat.GetName(format))
@@ -92,6 +99,7 @@ func (c *Catalog) applyUpdateDataset(update *pb.Dataset) error {
 	}
 	dataset.hasExplicitFormat = dataset.hasExplicitFormat || update.GetFormat() != formatUnknown
 	c.setDatasetFormat(dataset, update.GetFormat())
+	dataset.allowsParts = cmp.Or(update.Parts, dataset.allowsParts)
 	if replicas := int(update.GetReplicas()); replicas != 0 && replicas != dataset.replicas {
 		dataset.replicas = replicas
 		c.reportDataset(dataset)
@@ -113,7 +121,7 @@ func (c *Catalog) applyDeleteDataset(effect *pb.DeleteDataset) error {
 	}
 	for _, pending := range slices.Collect(dataset.IteratePendingChanges(allKeys.start, allKeys.end)) {
 		if !pending.IsDecided() {
-			c.cancelChange(pending, &pb.Change{Error: "the dataset was deleted", CancelledBy: effect.GetAuthor()})
+			c.cancelChange(pending, &pb.Change{Error: deletedDatasetMessage, CancelledBy: effect.GetAuthor()})
 		}
 	}
 	c.lastChange++

@@ -45,11 +45,14 @@ func (c *Catalog) applyBeginEpoch(effect *pb.BeginEpoch) error {
 		c.heldSince = first
 	}
 	for _, change := range c.pendingChanges.Values() {
-		if change.IsDecided() {
+		switch {
+		case change.IsDecisionInForce():
 			c.publishChange(change)
-		} else if hasLostHistory {
+		case hasLostHistory:
 			// It may have been cancelled after the backup, so neither it nor its job's retry may publish it.
 			c.cancelChange(change, &pb.Change{Error: "it was pending in the restored backup, and its outcome is unknown"})
+		case change.isWithdrawn:
+			c.reopenChange(change)
 		}
 	}
 	for _, entry := range c.uploads.Values() {

@@ -93,7 +93,7 @@ func (c Change) Removes() []Version { return c.removes }
 // AddedBytes sums the sizes of Adds.
 func (c Change) AddedBytes() int64 { return c.addedBytes }
 
-// DecidedSequence is the record of its decision, or zero.
+// DecidedSequence is the record of its decision or of the withdrawal of that, or zero.
 func (c Change) DecidedSequence() uint64 { return c.decidedSequence }
 
 // IsZero reports whether the handle names no dataset.

@@ -18,7 +18,10 @@ func (c *Catalog) CheckInvariants() error {
 		if version.id == 0 || version.id > c.lastVersion || version.phase == Expired || (version.phase == Pending) != (!version.change.IsZero()) {
 			return fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.phase, version.id, c.lastVersion)
 		}
-		if version.phase == Visible {
+		if err := c.checkParts(version); err != nil {
+			return err
+		}
+		if version.phase == Visible && !version.IsPart() {
 			visibleCount--
 		}
 	}

@@ -85,6 +85,7 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.heldRetention, c.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	c.revoked, c.archive, c.lostHistories = slices.Sorted(slices.Values(header.GetRevokedNodes())), header.GetArchive(), header.GetLostHistories()
 	c.roster, c.recoveredSequence = header.GetRoster(), header.GetRecoveredSequence()
+	c.arePartsEnabled = header.GetPartsEnabled()
 	for _, name := range header.GetDrainedWorkers() {
 		c.drained.addElement(name, c.limits.drainedNames)
 	}
@@ -119,7 +120,7 @@ func (c *Catalog) loadVersion(record *pb.CatalogVersion) error {
 		return err
 	}
 	c.addVersion(version)
-	if version.phase == Visible {
+	if version.phase == Visible && !version.IsPart() {
 		dataset.addVisible(version)
 	}
 	return nil

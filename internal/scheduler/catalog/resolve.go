@@ -43,6 +43,8 @@ type resolver struct {
 	number, base uint64
 	// supersededID is the pending change that the request cancels, or zero.
 	supersededID uint64
+	// revertedIDs holds, by start key, the versions that a revert restores and that were replaced before their join.
+	revertedIDs  map[int64]uint64
 	keptURLCount uint32
 	work         int
 }
@@ -120,7 +122,11 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, 
 	if err := skipped.describeIn(change); err != nil {
 		return Change{}, err
 	}
-	return change, r.validateAdditions(change)
+	if err := r.validateAdditions(change); err != nil {
+		return Change{}, err
+	}
+	r.resolveDetails(change)
+	return change, nil
 }
 
 // parseContents also returns the base that a revert has by default.

@@ -22,7 +22,9 @@ type Rollback struct {
 // PublishDecidedChanges completes the catalog of a backup, which no state machine holds.
 func (c *Catalog) PublishDecidedChanges() {
 	for _, change := range c.pendingChanges.Values() {
-		if change.IsDecided() {
+		if change.isWithdrawn {
+			c.Apply(NewReopenEffect(change.id), Commit{Number: c.lastNumber})
+		} else if change.IsDecided() {
 			c.Apply(NewPublishEffect(change.id), Commit{Number: c.lastNumber})
 		}
 	}

@@ -16,10 +16,14 @@ func (r *resolver) parseRevert() (former contents, snapshot uint64, err error) {
 		return former, 0, err
 	}
 	ranges := stored.GetAdded()
+	r.revertedIDs = map[int64]uint64{}
 	for _, record := range stored.GetRemoved() {
 		removed, err := DecodeVersion(record, r.dataset)
 		if err != nil {
 			return former, 0, err
+		}
+		if record.GetId() != 0 {
+			r.revertedIDs[record.GetStart()] = record.GetId()
 		}
 		former.adds, ranges = append(former.adds, removed.buildRestoredVersion(r.dataset)), append(ranges, removed.getKeys().toProto())
 	}
@@ -80,10 +84,14 @@ func (c Change) encodeRevertContents() []byte {
 		stored.Added = append(stored.Added, version.getKeys().toProto())
 	}
 	for _, version := range c.removes {
-		stored.Removed = append(stored.Removed, EncodeVersion(Version{&versionRow{
+		record := EncodeVersion(Version{&versionRow{
 			start: version.start, end: version.end, size: version.size, url: version.url, sha256: version.sha256,
 			root: version.root, rootSource: version.rootSource, format: version.format, object: version.object,
-		}}))
+		}})
+		if version.HasParts() {
+			record.Id = version.ID()
+		}
+		stored.Removed = append(stored.Removed, record)
 	}
 	return marshalMessage(stored)
 }

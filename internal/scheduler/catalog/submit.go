@@ -89,8 +89,8 @@ func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 
 func (c *Catalog) addVersion(version Version) {
 	c.versions.Load(version.id, version)
-	c.indexPendingFormat(version)
-	version.indexPendingSchema()
+	c.indexPendingVersion(version)
+	c.partSpecCount += len(version.PartSpecs())
 }
 
 // checkResolution refuses an effect whose keys have been stamped or requested since its resolution.

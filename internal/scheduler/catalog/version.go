@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -72,6 +74,8 @@ type versionRow struct {
 	visibleFrom, replacedAt uint64
 
 	stamp stamp
+	// details is nil for most versions. It is replaced rather than modified.
+	details *pb.VersionDetails
 }
 
 // Patch is the decoded pb.Patch. It is never modified.
@@ -158,6 +162,7 @@ func EncodeVersion(version Version) *pb.CatalogVersion {
 	record := &pb.CatalogVersion{}
 	version.fillRecord(record)
 	record.Sha256, record.Root = slices.Clone(record.GetSha256()), slices.Clone(record.GetRoot())
+	record.Details = proto.CloneOf(record.GetDetails())
 	return record
 }
 
@@ -167,6 +172,7 @@ func (v Version) fillRecord(record *pb.CatalogVersion) {
 		Id: v.id, Start: v.start, End: v.end, Size: v.size, Url: v.url, Sha256: v.sha256[:], Format: v.format,
 		RootSource: v.rootSource, Patch: v.patch.ToProto(), ObjectState: v.object, SchemaHash: v.schemaHash, NeedsSchemaCheck: v.needsSchemaCheck,
 		Phase: uint32(v.phase), VisibleFrom: v.visibleFrom, ReplacedAt: v.replacedAt, Stamp: v.stamp.number, StampChange: v.stamp.change,
+		Details: v.details,
 	}
 	if v.HasRoot() {
 		record.Root = v.root[:]
@@ -183,6 +189,7 @@ func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version,
 		format: record.GetFormat(), rootSource: record.GetRootSource(), object: record.GetObjectState(), phase: Phase(record.GetPhase()),
 		schemaHash: record.GetSchemaHash(), needsSchemaCheck: record.GetNeedsSchemaCheck(),
 		visibleFrom: record.GetVisibleFrom(), replacedAt: record.GetReplacedAt(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
+		details: proto.CloneOf(record.GetDetails()),
 	}}
 	digest, root := record.GetSha256(), record.GetRoot()
 	if len(digest) != len(version.sha256) || len(root) != 0 && len(root) != len(version.root) || record.GetPhase() > uint32(Expired) {
@@ -200,12 +207,21 @@ func (c *Catalog) updateVersion(version Version, update func()) {
 	c.observer.OnVersionUpdating(version)
 	c.previousVersion = *version.versionRow
 	update()
-	c.indexPendingFormat(version)
-	version.indexPendingSchema()
+	c.indexPendingVersion(version)
 	c.observer.OnVersionUpdated(version, Version{&c.previousVersion})
 }
 
+func (c *Catalog) indexPendingVersion(version Version) {
+	if !version.IsPart() {
+		c.indexPendingFormat(version)
+		version.indexPendingSchema()
+	}
+}
+
 func (c *Catalog) expireVersion(version Version) {
+	if !version.IsPart() {
+		c.removeDetails(version)
+	}
 	c.versions.Delete(version.id)
 	c.addUploadReferences(version, -1)
 	c.updateVersion(version, func() { version.phase, version.change = Expired, Change{} })
@@ -216,13 +232,18 @@ func (c *Catalog) applyExpireVersion(id uint64) error {
 	if version.IsZero() || version.phase != Replaced {
 		return Errorf(Conflict, "version %d is not a replaced version", id)
 	}
-	c.expireVersion(version)
+	// The parts of a version expire together, and with that version unless they are joined.
+	if parent := c.Version(version.ParentID()); !parent.IsZero() && !parent.HasParts() {
+		c.removeDetails(parent)
+	} else {
+		c.expireVersion(cmp.Or(parent, version))
+	}
 	return nil
 }
 
 func (c *Catalog) applySetRoot(effect *pb.SetRoot) error {
 	version, root := c.Version(effect.GetVersion()), effect.GetRoot()
-	if version.IsZero() || len(root) != len(version.root) || cmp.Or(version.format, effect.GetFormat()) == formatUnknown {
+	if version.IsZero() || version.IsPart() || len(root) != len(version.root) || cmp.Or(version.format, effect.GetFormat()) == formatUnknown {
 		return Errorf(Conflict, "version %d does not exist, or its root or format is missing", effect.GetVersion())
 	}
 	expectedFormat := version.dataset.GetExpectedFormat()
@@ -248,15 +269,18 @@ func (c *Catalog) applySetRoot(effect *pb.SetRoot) error {
 
 func (c *Catalog) applySetObjectState(effect *pb.SetObjectState) error {
 	version, state := c.Version(effect.GetVersion()), effect.GetState()
-	if version.IsZero() || !version.IsLive() || version.object == state || awaitsCheck(state) && !version.isUndecided() {
+	if version.IsZero() || version.IsPart() || !version.IsLive() || version.object == state || awaitsCheck(state) && !version.isUndecided() {
 		return Errorf(Conflict, "version %d cannot enter the state %s", effect.GetVersion(), state)
 	}
 	c.updateVersion(version, func() { version.object = state })
 	if state == ObjectWrong && version.isUndecided() {
-		return c.applyFailChange(version.change.id,
-			fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", version.start, version.end, version.url))
+		return c.applyFailChange(version.change.id, version.describeWrongObject())
 	}
 	return nil
+}
+
+func (v Version) describeWrongObject() string {
+	return fmt.Sprintf("chunk %d:%d: the object %s is missing, or has another size or SHA-256", v.Start(), v.End(), v.URL())
 }
 
 // NewUnknownVersion returns an expired version of which only a worker's report is known.

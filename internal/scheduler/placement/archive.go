@@ -37,6 +37,9 @@ func (s *State) raiseArchivedSequence(sequence uint64) {
 		s.unarchived = nil // The array still refers to the archived records.
 	}
 	for _, record := range archived {
+		if id := record.GetEffect().GetWithdrawDecision(); id != 0 {
+			s.reopenChange(id, record.GetSequence())
+		}
 		if definition := record.GetEffect().GetCreateDataset(); definition != nil {
 			if dataset := s.catalog.RoutedDataset(definition.GetName(), s.ArchivedSequence()); !dataset.IsZero() && dataset.CreatedSequence() == record.GetSequence() {
 				s.touchDataset(dataset)

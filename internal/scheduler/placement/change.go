@@ -19,7 +19,7 @@ type changeRow struct {
 
 // IsDecisionArchived reports whether the change is decided by a record up to archivedSequence.
 func (c Change) IsDecisionArchived(archivedSequence uint64) bool {
-	return c.IsDecided() && c.DecidedSequence() <= archivedSequence
+	return c.IsDecisionInForce() && c.DecidedSequence() <= archivedSequence
 }
 
 // linkChange enters a pending change into every index.
@@ -28,6 +28,9 @@ func (s *State) linkChange(stored catalog.Change) Change {
 	s.pendingChanges.Set(change.ID(), change)
 	for _, version := range change.adds {
 		version.change = change
+		for _, part := range version.Parts() {
+			part.change = change
+		}
 	}
 	for _, version := range change.removes {
 		s.former.addVersion(version)

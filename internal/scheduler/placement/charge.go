@@ -22,6 +22,8 @@ type Usage struct {
 	Bytes, Charges [Dropping + 1]int64
 	// UsedBytes is the charge against capacity.
 	UsedBytes int64
+	// PartBytes sums the charges of the replicas of parts by state. Charges includes them.
+	PartBytes [Dropping + 1]int64
 }
 
 // ActiveBytes sums the charges of the replicas that are not on their way out.
@@ -33,6 +35,9 @@ func (u *Usage) addRecord(version Version, replica Replica, sign int64) {
 	u.Count[replica.state] += sign
 	u.Bytes[replica.state] += sign * version.GetCopySize(replica)
 	u.Charges[replica.state] += sign * version.getCopyCharge(replica)
+	if version.IsPart() {
+		u.PartBytes[replica.State()] += sign * version.getCopyCharge(replica)
+	}
 }
 
 // GetCopySize returns the size of the replica's file.

@@ -32,6 +32,11 @@ const (
 	OpSuspendChange    = pb.OperationKind_OPERATION_KIND_SUSPEND_CHANGE
 	OpDecideChange     = pb.OperationKind_OPERATION_KIND_DECIDE_CHANGE
 	OpPublishChange    = pb.OperationKind_OPERATION_KIND_PUBLISH_CHANGE
+	OpWithdrawDecision = pb.OperationKind_OPERATION_KIND_WITHDRAW_DECISION
+	OpSplitVersion     = pb.OperationKind_OPERATION_KIND_SPLIT_VERSION
+	OpDiscardParts     = pb.OperationKind_OPERATION_KIND_DISCARD_PARTS
+	OpJoinParts        = pb.OperationKind_OPERATION_KIND_JOIN_PARTS
+	OpEnableParts      = pb.OperationKind_OPERATION_KIND_ENABLE_PARTS
 	OpFailChange       = pb.OperationKind_OPERATION_KIND_FAIL_CHANGE
 	OpEndRetentionHold = pb.OperationKind_OPERATION_KIND_END_RETENTION_HOLD
 	OpEndRestore       = pb.OperationKind_OPERATION_KIND_END_RESTORE
@@ -98,6 +103,8 @@ func (s *State) applyClusterOperation(operation *pb.Operation, expiredNumber uin
 		return s.registerWorker(operation.GetRegistration())
 	case kind == OpEndRetentionHold && s.catalog.RetentionHold() != 0 && s.catalog.RetentionHold() <= expiredNumber:
 		return s.tryEffect(catalog.NewEndRetentionHoldEffect())
+	case kind == OpEnableParts && !s.catalog.ArePartsEnabled():
+		return s.tryEffect(catalog.NewEnablePartsEffect())
 	case kind == OpEndRestore && s.restoring:
 		s.endRestore()
 	default:
@@ -110,6 +117,14 @@ func (s *State) applyVersionOperation(operation *pb.Operation, version Version, 
 	switch kind, amount := operation.GetKind(), operation.GetAmount(); {
 	case kind == OpExpireVersion && version.Phase() == catalog.Replaced && version.ReplacedAt() <= expiredNumber && !s.IsFormerHistoryRetained(expiredNumber):
 		return s.tryEffect(catalog.NewExpireEffect(version.ID()))
+	case kind == OpExpireVersion && version.Phase() == catalog.Expired && version.IsPart():
+		// An earlier operation has expired all the parts of its version.
+	case kind == OpSplitVersion && s.CanSplit(version) && version.Change().IsStarted():
+		return s.tryEffect(catalog.NewSplitEffect(version.ID()))
+	case kind == OpDiscardParts:
+		return s.tryEffect(catalog.NewDiscardPartsEffect(version.ID()))
+	case kind == OpJoinParts && version.hasConfirmedFloor():
+		return s.joinParts(version)
 	case kind == OpSetExtraReplicas && version.IsLive() && amount >= 0 && amount <= math.MaxUint16:
 		s.touchVersion(version)
 		version.extraReplicas = uint16(amount)
@@ -156,13 +171,17 @@ func (s *State) applyChangeOperation(operation *pb.Operation, change Change) boo
 	case kind == OpStartChange && !change.started:
 		s.touchChange(change)
 		change.started = true
-	case kind == OpSuspendChange && change.started:
+	case kind == OpSuspendChange && change.started && !change.IsDecided():
 		s.touchChange(change)
 		change.started = false
 		for _, version := range change.adds {
 			s.releaseReplicas(version)
 		}
-	case kind == OpDecideChange && s.hasFloors(change):
+		s.discardParts(change, func(Version) bool { return true })
+	case kind == OpWithdrawDecision && s.hasLostFloor(change):
+		return s.tryEffect(catalog.NewWithdrawEffect(change.ID()))
+	case kind == OpDecideChange && change.CheckDecidable() == nil && s.hasFloors(change):
+		s.discardParts(change, Version.hasConfirmedFloor)
 		return s.tryEffect(catalog.NewDecideEffect(change.ID()))
 	case kind == OpPublishChange && s.catalog.CanPublish(change.catalogChange, s.ArchivedSequence()) && s.hasFloors(change):
 		return s.tryEffect(catalog.NewPublishEffect(change.ID()))

@@ -36,6 +36,8 @@ func (s *State) applyProposedEffect(effect *pb.CatalogEffect) {
 	var outcome catalog.Outcome
 	switch effect.GetEffect().(type) {
 	case *pb.CatalogEffect_DecideChange, *pb.CatalogEffect_PublishChange, *pb.CatalogEffect_ExpireVersion,
+		*pb.CatalogEffect_WithdrawDecision, *pb.CatalogEffect_ReopenChange,
+		*pb.CatalogEffect_EnableParts, *pb.CatalogEffect_SplitVersion, *pb.CatalogEffect_DiscardParts, *pb.CatalogEffect_JoinParts,
 		*pb.CatalogEffect_EndRetentionHold, *pb.CatalogEffect_BeginEpoch, *pb.CatalogEffect_EndRecovery:
 		outcome.Err = catalog.Errorf(catalog.Invalid, "the effect %T has preconditions on the placement, and cannot be proposed directly", effect.GetEffect())
 	case *pb.CatalogEffect_SetDraining:
@@ -58,7 +60,11 @@ type catalogObserver struct {
 }
 
 func (s catalogObserver) OnVersionAdded(stored catalog.Version) {
-	s.transaction.addedVersions = append(s.transaction.addedVersions, s.addVersion(stored))
+	if version := s.addVersion(stored); version.IsPart() {
+		s.touchVersion(version)
+	} else {
+		s.transaction.addedVersions = append(s.transaction.addedVersions, version)
+	}
 }
 
 func (s catalogObserver) OnVersionUpdating(stored catalog.Version) {
@@ -77,6 +83,7 @@ func (s catalogObserver) OnVersionUpdated(stored, previous catalog.Version) {
 			s.touchEntry(version, replica.worker)
 		}
 	}
+	s.indexSplitVersion(version)
 	if version.Phase() != previous.Phase() {
 		s.enterPhase(version, previous.Phase())
 	}

@@ -60,6 +60,8 @@ func (s *State) checkVersions() error {
 			return fmt.Errorf("%s version %d has a wrong change", version.Phase(), version.ID())
 		case (version.Phase() != catalog.Expired) != (s.catalog.Version(version.ID()) == version.catalogVersion):
 			return fmt.Errorf("%s version %d differs from the catalog's", version.Phase(), version.ID())
+		case !s.hasConsistentParts(version):
+			return fmt.Errorf("the parts of %s version %d differ from the catalog's, or it is listed beside them", version.Phase(), version.ID())
 		case version.Phase() == catalog.Expired && len(version.replicas) == 0, (version.Phase() == catalog.Replaced) != isRetained:
 			return fmt.Errorf("%s version %d is in a wrong index", version.Phase(), version.ID())
 		}

@@ -149,5 +149,6 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 	}
 	s.workers.Set(worker.id, worker)
 	s.workersByName[worker.name] = worker
+	s.countEngineWorker(worker, +1)
 	return ValidateWorkerSpec(worker.spec)
 }

@@ -50,14 +50,18 @@ func (s *State) listInventory(operation *pb.Operation, worker Worker) bool {
 	}
 	for _, id := range operation.GetVersions() {
 		if version := s.Version(id); !version.IsZero() && version.Phase() == catalog.Visible && version.FindReplica(worker).IsZero() {
-			s.touchEntry(version, worker)
-			s.addRecord(version, replicaRow{worker: worker, state: Listed, since: s.transaction.number})
+			replicaState := Listed
+			if version.HasParts() {
+				replicaState = Confirmed
+			}
+			s.setReplica(version, worker, replicaState)
 		}
 	}
 	return true
 }
 
 func (s *State) endRestore() {
+	s.repeatLostJoins()
 	// Gateways get no earlier number of this epoch.
 	s.restoring, s.historyStart = false, s.transaction.number
 	s.applyEffect(catalog.NewEndRecoveryEffect())

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -29,7 +31,7 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version Version, 
 		next = Gone
 	case kind == OpCancel && current == Assigned:
 		next = Cancelling
-	case kind == OpList && version.Phase() == catalog.Visible && worker.IsEligible() && (current == Confirmed || current == Retired):
+	case kind == OpList && version.Phase() == catalog.Visible && !version.HasParts() && worker.IsEligible() && (current == Confirmed || current == Retired):
 		next = Listed
 	case kind == OpRetire && (current == Confirmed || (current == Listed && CanUnlist(version, worker))):
 		next = Retired
@@ -51,7 +53,7 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version Version, 
 
 func (s *State) assignReplica(version Version, worker Worker, replica Replica, reason pb.Reason, source uint32) bool {
 	isPlaceable := version.Phase() == catalog.Visible || (version.Phase() == catalog.Pending && version.change.started) || version.Phase() == catalog.Replaced
-	if !isPlaceable || !worker.IsEligible() {
+	if !isPlaceable || !worker.IsEligible() || version.IsPart() && !worker.SupportsParts() {
 		return false
 	}
 	switch {
@@ -129,16 +131,21 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker Worker) bool {
 }
 
 // hasFloors checks the visibility rule, at the decision and again at the publication: each
-// addition has its floor of confirmed replicas on eligible workers of distinct operators.
+// addition, or each of its parts, has its floor of confirmed replicas on eligible workers of distinct operators.
 func (s *State) hasFloors(change Change) bool {
 	if s.restoring {
 		return false
 	}
-	isConfirmed := func(replica Replica) bool { return replica.state == Confirmed && replica.worker.IsEligible() }
-	for _, version := range change.adds {
-		if version.CountOperators(isConfirmed) < version.Floor() {
-			return false
+	lacksFloor := func(version Version) bool { return !version.hasConfirmedFloor() }
+	return !slices.ContainsFunc(change.adds, func(version Version) bool {
+		if !version.HasParts() {
+			return lacksFloor(version)
 		}
-	}
-	return true
+		// The decision discards the parts of a version whose whole copies have their floor.
+		return slices.ContainsFunc(version.Parts(), lacksFloor) && (change.IsDecided() || lacksFloor(version))
+	})
+}
+
+func (v Version) hasConfirmedFloor() bool {
+	return v.IsLive() && v.CountOperators(func(replica Replica) bool { return replica.State() == Confirmed && replica.Worker().IsEligible() }) >= v.Floor()
 }

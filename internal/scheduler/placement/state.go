@@ -40,12 +40,13 @@ type State struct {
 	commitTimes []*pb.CommitTime
 	suspects    map[Worker]bool
 
-	versions     idMap[uint64, Version]
-	replaced     btree.Map[uint64, Version]
-	irregular    btree.Map[uint64, Version] // see unsettled.go
-	former       formerIndex                // see local_sources.go
-	contents     contentIndex               // see charge.go
-	historyStart uint64
+	versions      idMap[uint64, Version]
+	replaced      btree.Map[uint64, Version]
+	irregular     btree.Map[uint64, Version] // see unsettled.go
+	splitVersions btree.Map[uint64, Version] // see parts.go
+	former        formerIndex                // see local_sources.go
+	contents      contentIndex               // see charge.go
+	historyStart  uint64
 
 	pendingChanges btree.Map[uint64, Change]
 	decidedChanges btree.Map[uint64, Change]
@@ -55,6 +56,8 @@ type State struct {
 	workersByName map[string]Worker
 	lastWorker    uint32
 	totals        Usage
+	// engineWorkerCount decides the default of a dataset's parts; see countEngineWorker.
+	engineWorkerCount int
 
 	// These are sorted, and replaced rather than modified.
 	gateways, silentGateways []string

@@ -52,6 +52,9 @@ func (s *State) touchVersion(version Version) {
 	}
 	s.transaction.result.Versions = append(s.transaction.result.Versions, version)
 	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase(), version.listRoutingReplicas(), version.Root(), version.Format()})
+	if parent := version.Parent(); !parent.IsZero() {
+		s.touchVersion(parent)
+	}
 }
 
 func (s *State) touchWorker(worker Worker) *workerDelta {

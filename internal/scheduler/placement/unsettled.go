@@ -15,7 +15,7 @@ func (v Version) isIrregular() bool {
 	if v.Phase() != catalog.Visible {
 		return v.Phase() == catalog.Replaced || v.Phase() == catalog.Expired && len(v.replicas) > 0
 	}
-	return v.extraReplicas > 0 || v.Object() != catalog.ObjectVerified || v.NeedsRoot() || len(v.replicas) != v.Floor() ||
+	return v.IsPart() || v.extraReplicas > 0 || v.Object() != catalog.ObjectVerified || v.NeedsRoot() || len(v.replicas) != v.Floor() ||
 		v.CountOperators(func(replica Replica) bool { return replica.state == Listed }) != v.Floor()
 }
 
@@ -31,7 +31,7 @@ func (s *State) indexIrregular(versions iter.Seq[Version]) {
 }
 
 // UnsettledVersions iterates in ID order over at least the versions that are not
-// settled. A settled version is visible, has a root, a verified object and no extra replicas, and has exactly its
+// settled. A settled version is visible, is no part, has a root, a verified object and no extra replicas, and has exactly its
 // floor of records, all listed on eligible, non-draining workers of distinct
 // operators. The cost is proportional to the result, not to the catalog.
 func (s *State) UnsettledVersions() iter.Seq[Version] {
@@ -39,6 +39,11 @@ func (s *State) UnsettledVersions() iter.Seq[Version] {
 	count := s.irregular.Len()
 	for change := range s.PendingChanges() {
 		lists, count = append(lists, change.adds), count+len(change.adds)
+		for _, version := range change.adds {
+			if parts := version.Parts(); parts != nil {
+				lists, count = append(lists, parts), count+len(parts)
+			}
+		}
 	}
 	for worker := range s.Workers() {
 		if !worker.IsEligible() || worker.draining {

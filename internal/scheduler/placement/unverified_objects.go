@@ -40,13 +40,14 @@ func (s *State) requireObjectCheck(version Version) {
 // wasObjectVerified reports whether a former version has shown that the URL has these bytes.
 func (s *State) wasObjectVerified(version Version) bool {
 	return !s.wasObjectFoundWrong(version) && slices.ContainsFunc(s.listFormerVersions(version.SHA256()), func(former Version) bool {
-		return former.URL() == version.URL() && former.Size() == version.Size() && former.VisibleFrom() != 0 && former.Object() == catalog.ObjectVerified
+		return !former.IsPart() && former.URL() == version.URL() && former.Size() == version.Size() && former.VisibleFrom() != 0 && former.Object() == catalog.ObjectVerified
 	})
 }
 
 // needsObjectRead reports whether only a worker's download can show that the object exists.
 // A copy with the same bytes does not show it, and may have become a former version after requireObjectCheck.
 func (s *State) needsObjectRead(version Version) bool {
+	version = version.getWhole()
 	// A revert inherits its root.
 	wasHashed := version.RootSource() == pb.RootSource_ROOT_SOURCE_ORIGIN && !version.HasPublishedBytes()
 	return version.Phase() == catalog.Pending && !version.change.IsDecided() && version.Object() == catalog.ObjectVerified &&
@@ -81,7 +82,7 @@ func (s *State) wasObjectFoundWrong(version Version) bool {
 func (s *State) recordAdoption(version Version) {
 	isConfirmed := func(replica Replica) bool { return replica.state == Confirmed }
 	if s.needsObjectRead(version) && version.count(isConfirmed) == 0 {
-		s.applyEffect(catalog.NewObjectStateEffect(version.ID(), catalog.ObjectAdopted))
+		s.applyEffect(catalog.NewObjectStateEffect(version.getWhole().ID(), catalog.ObjectAdopted))
 	}
 }
 

@@ -31,6 +31,8 @@ type versionRow struct {
 	replicas []replicaRow
 	// shared is described in charge.go.
 	shared *sharedContents
+	// family is set for a version with unexpired parts, and for those parts.
+	family *partFamily
 	// extraReplicas is the target number above the floor, for query load.
 	extraReplicas uint16
 	// hasSchedulerCheck means that the schedulers check or have checked its object, so that no worker has to read it.
@@ -100,7 +102,9 @@ func (v Version) CountOperators(matches func(Replica) bool) int {
 
 // ToDownloadOrder describes a live version to a worker.
 func (v Version) ToDownloadOrder(reason pb.Reason, number uint64) *pb.DownloadOrder {
-	return &pb.DownloadOrder{Dataset: v.Dataset().Name(), KeyField: v.GetKeyField(), Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.HasPublishedBytes()}
+	order := &pb.DownloadOrder{Dataset: v.Dataset().Name(), KeyField: v.GetKeyField(), Chunk: v.ToSpec(), Reason: reason, Number: number, Published: v.HasPublishedBytes()}
+	v.describeParts(order)
+	return order
 }
 
 func (v Version) hashEntry(replicaState pb.ReplicaState) uint64 {
@@ -177,11 +181,22 @@ func (s *State) releaseReplicas(version Version) {
 	}
 }
 
+// listConfirmed needs no eligible workers during a recovery, like listInventory.
+func (s *State) listConfirmed(version Version) {
+	for replica := range version.Replicas() {
+		if replica.State() == Confirmed && (replica.Worker().IsEligible() || s.restoring) {
+			s.setReplica(version, replica.Worker(), Listed)
+		}
+	}
+}
+
 // addVersion enters a version without records into the indexes.
 func (s *State) addVersion(stored catalog.Version) Version {
 	version := Version{&versionRow{catalogVersion: stored}}
 	s.versions.Set(version.ID(), version)
 	s.contents.addVersion(version)
+	s.linkPart(version)
+	s.indexSplitVersion(version)
 	s.indexPhase(version)
 	return version
 }
@@ -204,13 +219,12 @@ func (s *State) indexPhase(version Version) {
 // enterPhase follows the catalog's change of the version's phase, and tells its holders.
 func (s *State) enterPhase(version Version, previous catalog.Phase) {
 	version.change = Change{}
+	version.unlinkExpiredPart()
 	s.indexPhase(version)
 	switch {
 	case version.Phase() == catalog.Visible:
-		for _, replica := range version.replicas {
-			if replica.state == Confirmed && replica.worker.IsEligible() {
-				s.setReplica(version, replica.worker, Listed)
-			}
+		if !version.HasParts() {
+			s.listConfirmed(version)
 		}
 	case previous == catalog.Replaced:
 		s.releaseReplicas(version)

@@ -134,7 +134,9 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	if registration.GetSpec().GetAdopts() && !worker.spec.GetAdopts() {
 		s.beginFirstMigration()
 	}
+	s.countEngineWorker(worker, -1)
 	s.setSpec(worker, registration.GetSpec())
+	s.countEngineWorker(worker, +1)
 	worker.session, worker.incarnation = registration.GetSession(), s.transaction.number
 	worker.reconciled, worker.reachable, worker.probeError = false, false, ""
 	// A delete order names an incarnation, and the disk may have been swapped.
@@ -179,6 +181,7 @@ func (s *State) removeWorker(worker Worker) bool {
 	}
 	s.touchStatus(worker)
 	s.workers.Delete(worker.id)
+	s.countEngineWorker(worker, -1)
 	delete(s.workersByName, worker.name)
 	return true
 }

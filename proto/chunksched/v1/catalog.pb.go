@@ -166,6 +166,12 @@ type CatalogEffect struct {
 	//	*CatalogEffect_SubmitChange
 	//	*CatalogEffect_DecideChange
 	//	*CatalogEffect_PublishChange
+	//	*CatalogEffect_WithdrawDecision
+	//	*CatalogEffect_ReopenChange
+	//	*CatalogEffect_SplitVersion
+	//	*CatalogEffect_DiscardParts
+	//	*CatalogEffect_JoinParts
+	//	*CatalogEffect_EnableParts
 	//	*CatalogEffect_CancelChange
 	//	*CatalogEffect_FailChange
 	//	*CatalogEffect_ExpireVersion
@@ -289,6 +295,60 @@ func (x *CatalogEffect) GetPublishChange() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *CatalogEffect) GetWithdrawDecision() uint64 {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_WithdrawDecision); ok {
+			return x.WithdrawDecision
+		}
+	}
+	return 0
+}
+
+func (x *CatalogEffect) GetReopenChange() uint64 {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_ReopenChange); ok {
+			return x.ReopenChange
+		}
+	}
+	return 0
+}
+
+func (x *CatalogEffect) GetSplitVersion() uint64 {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_SplitVersion); ok {
+			return x.SplitVersion
+		}
+	}
+	return 0
+}
+
+func (x *CatalogEffect) GetDiscardParts() uint64 {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_DiscardParts); ok {
+			return x.DiscardParts
+		}
+	}
+	return 0
+}
+
+func (x *CatalogEffect) GetJoinParts() uint64 {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_JoinParts); ok {
+			return x.JoinParts
+		}
+	}
+	return 0
+}
+
+func (x *CatalogEffect) GetEnableParts() bool {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_EnableParts); ok {
+			return x.EnableParts
+		}
+	}
+	return false
 }
 
 func (x *CatalogEffect) GetCancelChange() *CancelChange {
@@ -487,13 +547,43 @@ type CatalogEffect_SubmitChange struct {
 }
 
 type CatalogEffect_DecideChange struct {
-	// The ID of a change that can from now on neither fail nor be cancelled.
+	// The ID of a change that can neither fail nor be cancelled, unless it is reopened.
 	DecideChange uint64 `protobuf:"varint,6,opt,name=decide_change,json=decideChange,proto3,oneof"`
 }
 
 type CatalogEffect_PublishChange struct {
 	// The ID of a decided change that becomes visible.
 	PublishChange uint64 `protobuf:"varint,7,opt,name=publish_change,json=publishChange,proto3,oneof"`
+}
+
+type CatalogEffect_WithdrawDecision struct {
+	// The ID of a decided change that neither a leader nor a recovery may publish any more.
+	WithdrawDecision uint64 `protobuf:"varint,23,opt,name=withdraw_decision,json=withdrawDecision,proto3,oneof"`
+}
+
+type CatalogEffect_ReopenChange struct {
+	// The ID of a change whose withdrawal is archived. It becomes undecided.
+	ReopenChange uint64 `protobuf:"varint,24,opt,name=reopen_change,json=reopenChange,proto3,oneof"`
+}
+
+type CatalogEffect_SplitVersion struct {
+	// The ID of an undecided version. Each description of a part becomes a version.
+	SplitVersion uint64 `protobuf:"varint,25,opt,name=split_version,json=splitVersion,proto3,oneof"`
+}
+
+type CatalogEffect_DiscardParts struct {
+	// The ID of an undecided version, whose parts expire.
+	DiscardParts uint64 `protobuf:"varint,26,opt,name=discard_parts,json=discardParts,proto3,oneof"`
+}
+
+type CatalogEffect_JoinParts struct {
+	// The ID of a visible version, whose parts become replaced.
+	JoinParts uint64 `protobuf:"varint,27,opt,name=join_parts,json=joinParts,proto3,oneof"`
+}
+
+type CatalogEffect_EnableParts struct {
+	// The one-way switch after which versions may be split.
+	EnableParts bool `protobuf:"varint,28,opt,name=enable_parts,json=enableParts,proto3,oneof"`
 }
 
 type CatalogEffect_CancelChange struct {
@@ -588,6 +678,18 @@ func (*CatalogEffect_SubmitChange) isCatalogEffect_Effect() {}
 func (*CatalogEffect_DecideChange) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_PublishChange) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_WithdrawDecision) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_ReopenChange) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_SplitVersion) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_DiscardParts) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_JoinParts) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_EnableParts) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CancelChange) isCatalogEffect_Effect() {}
 
@@ -1817,6 +1919,7 @@ type CatalogHeader struct {
 	// The first number of the current epoch, or zero.
 	EpochStart    uint64         `protobuf:"varint,13,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
 	LostHistories []*LostHistory `protobuf:"bytes,14,rep,name=lost_histories,json=lostHistories,proto3" json:"lost_histories,omitempty"`
+	PartsEnabled  bool           `protobuf:"varint,40,opt,name=parts_enabled,json=partsEnabled,proto3" json:"parts_enabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1961,6 +2064,13 @@ func (x *CatalogHeader) GetLostHistories() []*LostHistory {
 		return x.LostHistories
 	}
 	return nil
+}
+
+func (x *CatalogHeader) GetPartsEnabled() bool {
+	if x != nil {
+		return x.PartsEnabled
+	}
+	return false
 }
 
 // LostHistory states that the numbers between its two are no valid bases.
@@ -2159,11 +2269,9 @@ type CatalogVersion struct {
 	VisibleFrom uint64 `protobuf:"varint,14,opt,name=visible_from,json=visibleFrom,proto3" json:"visible_from,omitempty"`
 	ReplacedAt  uint64 `protobuf:"varint,15,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
 	// Of a visible version: the snapshot that last decided its keys, and the change, if known.
-	Stamp       uint64 `protobuf:"varint,16,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	StampChange uint64 `protobuf:"varint,17,opt,name=stamp_change,json=stampChange,proto3" json:"stamp_change,omitempty"`
-	// Of a part: the version of its chunk, and its offset in that object. This release creates no parts.
-	Parent uint64 `protobuf:"varint,18,opt,name=parent,proto3" json:"parent,omitempty"`
-	Offset int64  `protobuf:"varint,19,opt,name=offset,proto3" json:"offset,omitempty"`
+	Stamp       uint64          `protobuf:"varint,16,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	StampChange uint64          `protobuf:"varint,17,opt,name=stamp_change,json=stampChange,proto3" json:"stamp_change,omitempty"`
+	Details     *VersionDetails `protobuf:"bytes,20,opt,name=details,proto3" json:"details,omitempty"`
 	// Zero if unknown; see ChunkSpec.
 	SchemaHash uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
 	// If it is Parquet, it awaits an AcceptSchema.
@@ -2321,18 +2429,11 @@ func (x *CatalogVersion) GetStampChange() uint64 {
 	return 0
 }
 
-func (x *CatalogVersion) GetParent() uint64 {
+func (x *CatalogVersion) GetDetails() *VersionDetails {
 	if x != nil {
-		return x.Parent
+		return x.Details
 	}
-	return 0
-}
-
-func (x *CatalogVersion) GetOffset() int64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
+	return nil
 }
 
 func (x *CatalogVersion) GetSchemaHash() uint64 {
@@ -2347,6 +2448,104 @@ func (x *CatalogVersion) GetNeedsSchemaCheck() bool {
 		return x.NeedsSchemaCheck
 	}
 	return false
+}
+
+// VersionDetails has the fields that no settled version needs.
+type VersionDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of a part: the version of its chunk, and its offset in that object.
+	Parent uint64 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Offset int64  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Of a pending version that is not split: the range, size, hashes and format of each part.
+	PartSpecs []*CatalogVersion `protobuf:"bytes,3,rep,name=part_specs,json=partSpecs,proto3" json:"part_specs,omitempty"`
+	// Of a split version, until its parts expire: their IDs, which are consecutive.
+	FirstPart uint64 `protobuf:"varint,4,opt,name=first_part,json=firstPart,proto3" json:"first_part,omitempty"`
+	PartCount uint32 `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Its whole copies have replaced those parts.
+	Joined bool `protobuf:"varint,6,opt,name=joined,proto3" json:"joined,omitempty"`
+	// Of a pending version: see ChunkSpec.
+	Crc32C        *uint32 `protobuf:"fixed32,7,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionDetails) Reset() {
+	*x = VersionDetails{}
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionDetails) ProtoMessage() {}
+
+func (x *VersionDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionDetails.ProtoReflect.Descriptor instead.
+func (*VersionDetails) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *VersionDetails) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *VersionDetails) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *VersionDetails) GetPartSpecs() []*CatalogVersion {
+	if x != nil {
+		return x.PartSpecs
+	}
+	return nil
+}
+
+func (x *VersionDetails) GetFirstPart() uint64 {
+	if x != nil {
+		return x.FirstPart
+	}
+	return 0
+}
+
+func (x *VersionDetails) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *VersionDetails) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
+}
+
+func (x *VersionDetails) GetCrc32C() uint32 {
+	if x != nil && x.Crc32C != nil {
+		return *x.Crc32C
+	}
+	return 0
 }
 
 // DeletedRange holds the stamp of those of its keys that no visible chunk covers.
@@ -2364,7 +2563,7 @@ type DeletedRange struct {
 
 func (x *DeletedRange) Reset() {
 	*x = DeletedRange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2575,7 @@ func (x *DeletedRange) String() string {
 func (*DeletedRange) ProtoMessage() {}
 
 func (x *DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[23]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2588,7 @@ func (x *DeletedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletedRange.ProtoReflect.Descriptor instead.
 func (*DeletedRange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeletedRange) GetDataset() uint64 {
@@ -2440,7 +2639,7 @@ type CatalogChange struct {
 	RequestedRanges []*KeyRange `protobuf:"bytes,6,rep,name=requested_ranges,json=requestedRanges,proto3" json:"requested_ranges,omitempty"`
 	// The requested keys that keep their stamps: their contents are identical, and newer than the base.
 	UnstampedRanges []*KeyRange `protobuf:"bytes,7,rep,name=unstamped_ranges,json=unstampedRanges,proto3" json:"unstamped_ranges,omitempty"`
-	// The record of its decision, or zero.
+	// The record of its decision or of the withdrawal of that, or zero.
 	DecidedSequence uint64 `protobuf:"varint,8,opt,name=decided_sequence,json=decidedSequence,proto3" json:"decided_sequence,omitempty"`
 	NewObjects      bool   `protobuf:"varint,9,opt,name=new_objects,json=newObjects,proto3" json:"new_objects,omitempty"`
 	// Workers refuse an addition that has bytes but no row.
@@ -2454,13 +2653,15 @@ type CatalogChange struct {
 	MergedIds     []uint64 `protobuf:"varint,16,rep,packed,name=merged_ids,json=mergedIds,proto3" json:"merged_ids,omitempty"`
 	SharedCount   uint32   `protobuf:"varint,17,opt,name=shared_count,json=sharedCount,proto3" json:"shared_count,omitempty"`
 	SharedChanges []uint64 `protobuf:"varint,18,rep,packed,name=shared_changes,json=sharedChanges,proto3" json:"shared_changes,omitempty"`
+	// Its decision is withdrawn, and it is not yet reopened.
+	Withdrawn     bool `protobuf:"varint,19,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogChange) Reset() {
 	*x = CatalogChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2673,7 @@ func (x *CatalogChange) String() string {
 func (*CatalogChange) ProtoMessage() {}
 
 func (x *CatalogChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[24]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2686,7 @@ func (x *CatalogChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChange.ProtoReflect.Descriptor instead.
 func (*CatalogChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatalogChange) GetId() uint64 {
@@ -2614,6 +2815,13 @@ func (x *CatalogChange) GetSharedChanges() []uint64 {
 	return nil
 }
 
+func (x *CatalogChange) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 type EndedChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *Change                `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -2625,7 +2833,7 @@ type EndedChange struct {
 
 func (x *EndedChange) Reset() {
 	*x = EndedChange{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2845,7 @@ func (x *EndedChange) String() string {
 func (*EndedChange) ProtoMessage() {}
 
 func (x *EndedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[25]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2858,7 @@ func (x *EndedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedChange.ProtoReflect.Descriptor instead.
 func (*EndedChange) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EndedChange) GetStatus() *Change {
@@ -2678,7 +2886,7 @@ type RevertContents struct {
 
 func (x *RevertContents) Reset() {
 	*x = RevertContents{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2898,7 @@ func (x *RevertContents) String() string {
 func (*RevertContents) ProtoMessage() {}
 
 func (x *RevertContents) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[26]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2911,7 @@ func (x *RevertContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertContents.ProtoReflect.Descriptor instead.
 func (*RevertContents) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevertContents) GetAdded() []*KeyRange {
@@ -2733,7 +2941,7 @@ type IdempotencyReceipt struct {
 
 func (x *IdempotencyReceipt) Reset() {
 	*x = IdempotencyReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2953,7 @@ func (x *IdempotencyReceipt) String() string {
 func (*IdempotencyReceipt) ProtoMessage() {}
 
 func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[27]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2966,7 @@ func (x *IdempotencyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyReceipt.ProtoReflect.Descriptor instead.
 func (*IdempotencyReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IdempotencyReceipt) GetKeyHigh() uint64 {
@@ -2801,7 +3009,7 @@ type CallReceipt struct {
 
 func (x *CallReceipt) Reset() {
 	*x = CallReceipt{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +3021,7 @@ func (x *CallReceipt) String() string {
 func (*CallReceipt) ProtoMessage() {}
 
 func (x *CallReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[28]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +3034,7 @@ func (x *CallReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReceipt.ProtoReflect.Descriptor instead.
 func (*CallReceipt) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallReceipt) GetCall() *Call {
@@ -2861,7 +3069,7 @@ type CatalogUpload struct {
 
 func (x *CatalogUpload) Reset() {
 	*x = CatalogUpload{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3081,7 @@ func (x *CatalogUpload) String() string {
 func (*CatalogUpload) ProtoMessage() {}
 
 func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[29]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3094,7 @@ func (x *CatalogUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogUpload.ProtoReflect.Descriptor instead.
 func (*CatalogUpload) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CatalogUpload) GetUrl() string {
@@ -2946,7 +3154,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3166,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[30]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3179,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Roster) GetNames() []string {
@@ -3014,7 +3222,7 @@ type UpdateRoster struct {
 
 func (x *UpdateRoster) Reset() {
 	*x = UpdateRoster{}
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3234,7 @@ func (x *UpdateRoster) String() string {
 func (*UpdateRoster) ProtoMessage() {}
 
 func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_catalog_proto_msgTypes[31]
+	mi := &file_chunksched_v1_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3247,7 @@ func (x *UpdateRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRoster.ProtoReflect.Descriptor instead.
 func (*UpdateRoster) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateRoster) GetAdded() []string {
@@ -3080,7 +3288,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xb7\f\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xa1\x0e\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3090,7 +3298,14 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x0edelete_dataset\x18\x04 \x01(\v2\x1c.chunksched.v1.DeleteDatasetH\x00R\rdeleteDataset\x12B\n" +
 	"\rsubmit_change\x18\x05 \x01(\v2\x1b.chunksched.v1.SubmitChangeH\x00R\fsubmitChange\x12%\n" +
 	"\rdecide_change\x18\x06 \x01(\x04H\x00R\fdecideChange\x12'\n" +
-	"\x0epublish_change\x18\a \x01(\x04H\x00R\rpublishChange\x12B\n" +
+	"\x0epublish_change\x18\a \x01(\x04H\x00R\rpublishChange\x12-\n" +
+	"\x11withdraw_decision\x18\x17 \x01(\x04H\x00R\x10withdrawDecision\x12%\n" +
+	"\rreopen_change\x18\x18 \x01(\x04H\x00R\freopenChange\x12%\n" +
+	"\rsplit_version\x18\x19 \x01(\x04H\x00R\fsplitVersion\x12%\n" +
+	"\rdiscard_parts\x18\x1a \x01(\x04H\x00R\fdiscardParts\x12\x1f\n" +
+	"\n" +
+	"join_parts\x18\x1b \x01(\x04H\x00R\tjoinParts\x12#\n" +
+	"\fenable_parts\x18\x1c \x01(\bH\x00R\venableParts\x12B\n" +
 	"\rcancel_change\x18\b \x01(\v2\x1b.chunksched.v1.CancelChangeH\x00R\fcancelChange\x12<\n" +
 	"\vfail_change\x18\t \x01(\v2\x19.chunksched.v1.FailChangeH\x00R\n" +
 	"failChange\x12'\n" +
@@ -3198,7 +3413,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11collected_uploads\x18\n" +
 	" \x01(\fH\x00R\x10collectedUploads\x12%\n" +
 	"\rfrozen_hashes\x18\v \x01(\fH\x00R\ffrozenHashesB\b\n" +
-	"\x06record\"\xb0\x05\n" +
+	"\x06record\"\xd5\x05\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3221,7 +3436,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\aarchive\x18\f \x01(\v2\x1e.chunksched.v1.ArchiveLocationR\aarchive\x12\x1f\n" +
 	"\vepoch_start\x18\r \x01(\x04R\n" +
 	"epochStart\x12A\n" +
-	"\x0elost_histories\x18\x0e \x03(\v2\x1a.chunksched.v1.LostHistoryR\rlostHistories\"Z\n" +
+	"\x0elost_histories\x18\x0e \x03(\v2\x1a.chunksched.v1.LostHistoryR\rlostHistories\x12#\n" +
+	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +
@@ -3245,7 +3461,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x03H\x01R\n" +
 	"writtenEnd\x88\x01\x01B\x19\n" +
 	"\x17_frozen_hash_generationB\x0e\n" +
-	"\f_written_end\"\xa3\x05\n" +
+	"\f_written_end\"\xb8\x05\n" +
 	"\x0eCatalogVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x12\x14\n" +
@@ -3266,18 +3482,29 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vreplaced_at\x18\x0f \x01(\x04R\n" +
 	"replacedAt\x12\x14\n" +
 	"\x05stamp\x18\x10 \x01(\x04R\x05stamp\x12!\n" +
-	"\fstamp_change\x18\x11 \x01(\x04R\vstampChange\x12\x16\n" +
-	"\x06parent\x18\x12 \x01(\x04R\x06parent\x12\x16\n" +
-	"\x06offset\x18\x13 \x01(\x03R\x06offset\x12 \n" +
+	"\fstamp_change\x18\x11 \x01(\x04R\vstampChange\x127\n" +
+	"\adetails\x18\x14 \x01(\v2\x1d.chunksched.v1.VersionDetailsR\adetails\x12 \n" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
 	"schemaHash\x12-\n" +
-	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheck\"\x89\x01\n" +
+	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheckJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfc\x01\n" +
+	"\x0eVersionDetails\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12<\n" +
+	"\n" +
+	"part_specs\x18\x03 \x03(\v2\x1d.chunksched.v1.CatalogVersionR\tpartSpecs\x12\x1d\n" +
+	"\n" +
+	"first_part\x18\x04 \x01(\x04R\tfirstPart\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x05 \x01(\rR\tpartCount\x12\x16\n" +
+	"\x06joined\x18\x06 \x01(\bR\x06joined\x12\x1b\n" +
+	"\x06crc32c\x18\a \x01(\aH\x00R\x06crc32c\x88\x01\x01B\t\n" +
+	"\a_crc32c\"\x89\x01\n" +
 	"\fDeletedRange\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\x04R\adataset\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x04R\x05stamp\x12!\n" +
-	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xbb\x05\n" +
+	"\fstamp_change\x18\x05 \x01(\x04R\vstampChange\"\xd9\x05\n" +
 	"\rCatalogChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x129\n" +
@@ -3301,7 +3528,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\n" +
 	"merged_ids\x18\x10 \x03(\x04R\tmergedIds\x12!\n" +
 	"\fshared_count\x18\x11 \x01(\rR\vsharedCount\x12%\n" +
-	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\"X\n" +
+	"\x0eshared_changes\x18\x12 \x03(\x04R\rsharedChanges\x12\x1c\n" +
+	"\twithdrawn\x18\x13 \x01(\bR\twithdrawn\"X\n" +
 	"\vEndedChange\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06status\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\"x\n" +
@@ -3354,7 +3582,7 @@ func file_chunksched_v1_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_chunksched_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(RootSource)(0),                 // 0: chunksched.v1.RootSource
 	(*CatalogRecord)(nil),           // 1: chunksched.v1.CatalogRecord
@@ -3380,40 +3608,41 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*LostHistory)(nil),             // 21: chunksched.v1.LostHistory
 	(*CatalogDataset)(nil),          // 22: chunksched.v1.CatalogDataset
 	(*CatalogVersion)(nil),          // 23: chunksched.v1.CatalogVersion
-	(*DeletedRange)(nil),            // 24: chunksched.v1.DeletedRange
-	(*CatalogChange)(nil),           // 25: chunksched.v1.CatalogChange
-	(*EndedChange)(nil),             // 26: chunksched.v1.EndedChange
-	(*RevertContents)(nil),          // 27: chunksched.v1.RevertContents
-	(*IdempotencyReceipt)(nil),      // 28: chunksched.v1.IdempotencyReceipt
-	(*CallReceipt)(nil),             // 29: chunksched.v1.CallReceipt
-	(*CatalogUpload)(nil),           // 30: chunksched.v1.CatalogUpload
-	(*Roster)(nil),                  // 31: chunksched.v1.Roster
-	(*UpdateRoster)(nil),            // 32: chunksched.v1.UpdateRoster
-	(*Dataset)(nil),                 // 33: chunksched.v1.Dataset
-	(*AcceptSchema)(nil),            // 34: chunksched.v1.AcceptSchema
-	(*Settings)(nil),                // 35: chunksched.v1.Settings
-	(*Conflict)(nil),                // 36: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 37: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 38: chunksched.v1.ObjectState
-	(*Patch)(nil),                   // 39: chunksched.v1.Patch
-	(ChangePriority)(0),             // 40: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 41: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 42: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 43: chunksched.v1.WorkerContact
+	(*VersionDetails)(nil),          // 24: chunksched.v1.VersionDetails
+	(*DeletedRange)(nil),            // 25: chunksched.v1.DeletedRange
+	(*CatalogChange)(nil),           // 26: chunksched.v1.CatalogChange
+	(*EndedChange)(nil),             // 27: chunksched.v1.EndedChange
+	(*RevertContents)(nil),          // 28: chunksched.v1.RevertContents
+	(*IdempotencyReceipt)(nil),      // 29: chunksched.v1.IdempotencyReceipt
+	(*CallReceipt)(nil),             // 30: chunksched.v1.CallReceipt
+	(*CatalogUpload)(nil),           // 31: chunksched.v1.CatalogUpload
+	(*Roster)(nil),                  // 32: chunksched.v1.Roster
+	(*UpdateRoster)(nil),            // 33: chunksched.v1.UpdateRoster
+	(*Dataset)(nil),                 // 34: chunksched.v1.Dataset
+	(*AcceptSchema)(nil),            // 35: chunksched.v1.AcceptSchema
+	(*Settings)(nil),                // 36: chunksched.v1.Settings
+	(*Conflict)(nil),                // 37: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 38: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 39: chunksched.v1.ObjectState
+	(*Patch)(nil),                   // 40: chunksched.v1.Patch
+	(ChangePriority)(0),             // 41: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 42: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 43: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 44: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
 	5,  // 1: chunksched.v1.CatalogEffect.initialize:type_name -> chunksched.v1.Initialize
-	33, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
-	33, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
+	34, // 2: chunksched.v1.CatalogEffect.create_dataset:type_name -> chunksched.v1.Dataset
+	34, // 3: chunksched.v1.CatalogEffect.update_dataset:type_name -> chunksched.v1.Dataset
 	7,  // 4: chunksched.v1.CatalogEffect.delete_dataset:type_name -> chunksched.v1.DeleteDataset
 	12, // 5: chunksched.v1.CatalogEffect.submit_change:type_name -> chunksched.v1.SubmitChange
 	9,  // 6: chunksched.v1.CatalogEffect.cancel_change:type_name -> chunksched.v1.CancelChange
 	13, // 7: chunksched.v1.CatalogEffect.fail_change:type_name -> chunksched.v1.FailChange
 	14, // 8: chunksched.v1.CatalogEffect.set_root:type_name -> chunksched.v1.SetRoot
-	34, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
+	35, // 9: chunksched.v1.CatalogEffect.accept_schema:type_name -> chunksched.v1.AcceptSchema
 	15, // 10: chunksched.v1.CatalogEffect.set_object_state:type_name -> chunksched.v1.SetObjectState
-	35, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
+	36, // 11: chunksched.v1.CatalogEffect.update_settings:type_name -> chunksched.v1.Settings
 	11, // 12: chunksched.v1.CatalogEffect.revoke_node:type_name -> chunksched.v1.RevokeNode
 	10, // 13: chunksched.v1.CatalogEffect.set_draining:type_name -> chunksched.v1.SetDraining
 	16, // 14: chunksched.v1.CatalogEffect.add_upload:type_name -> chunksched.v1.AddUpload
@@ -3421,49 +3650,51 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	6,  // 16: chunksched.v1.CatalogEffect.forget_uploads:type_name -> chunksched.v1.NameList
 	4,  // 17: chunksched.v1.CatalogEffect.record_outcome:type_name -> chunksched.v1.CallOutcome
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
-	32, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
+	33, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
 	3,  // 21: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	36, // 22: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	35, // 23: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	25, // 24: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	37, // 22: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	36, // 23: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	26, // 24: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
 	23, // 25: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	37, // 26: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	28, // 27: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	37, // 28: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	38, // 29: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	38, // 26: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	29, // 27: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	38, // 28: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	39, // 29: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
 	20, // 30: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
 	22, // 31: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
 	23, // 32: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	24, // 33: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	25, // 34: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	28, // 35: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	29, // 36: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	30, // 37: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	35, // 38: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	31, // 39: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	25, // 33: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	26, // 34: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	29, // 35: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	30, // 36: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	31, // 37: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	36, // 38: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	32, // 39: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
 	17, // 40: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
 	21, // 41: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	33, // 42: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	37, // 43: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	34, // 42: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	38, // 43: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 44: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	39, // 45: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	38, // 46: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	40, // 47: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	41, // 48: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	41, // 49: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	42, // 50: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	41, // 51: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	23, // 52: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 53: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 54: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	43, // 55: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	43, // 56: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	40, // 45: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	39, // 46: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	24, // 47: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	23, // 48: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	41, // 49: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	42, // 50: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	42, // 51: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	43, // 52: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	42, // 53: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	23, // 54: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 55: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 56: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	44, // 57: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	44, // 58: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -3480,6 +3711,12 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_SubmitChange)(nil),
 		(*CatalogEffect_DecideChange)(nil),
 		(*CatalogEffect_PublishChange)(nil),
+		(*CatalogEffect_WithdrawDecision)(nil),
+		(*CatalogEffect_ReopenChange)(nil),
+		(*CatalogEffect_SplitVersion)(nil),
+		(*CatalogEffect_DiscardParts)(nil),
+		(*CatalogEffect_JoinParts)(nil),
+		(*CatalogEffect_EnableParts)(nil),
 		(*CatalogEffect_CancelChange)(nil),
 		(*CatalogEffect_FailChange)(nil),
 		(*CatalogEffect_ExpireVersion)(nil),
@@ -3514,13 +3751,14 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_FrozenHashes)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
+	file_chunksched_v1_catalog_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_catalog_proto_rawDesc), len(file_chunksched_v1_catalog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

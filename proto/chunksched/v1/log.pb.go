@@ -59,12 +59,23 @@ const (
 	OperationKind_OPERATION_KIND_SET_EXTRA_REPLICAS OperationKind = 17
 	// change.
 	OperationKind_OPERATION_KIND_START_CHANGE OperationKind = 18
-	// change: releases its replicas to an older change.
+	// change: undecided. Releases its replicas to an older change, and discards its parts.
 	OperationKind_OPERATION_KIND_SUSPEND_CHANGE OperationKind = 19
-	// change: it has its floors and its checks, and can from now on neither fail nor be cancelled.
+	// change: it has its floors and its checks, and can neither fail nor be cancelled.
+	// An addition whose whole copies have their floor loses its parts.
 	OperationKind_OPERATION_KIND_DECIDE_CHANGE OperationKind = 32
 	// change: its decision is archived, and it has its floors.
 	OperationKind_OPERATION_KIND_PUBLISH_CHANGE OperationKind = 20
+	// change: it is decided, and has lost a floor. It is undecided once that is archived.
+	OperationKind_OPERATION_KIND_WITHDRAW_DECISION OperationKind = 33
+	// version: creates the parts of an undecided version.
+	OperationKind_OPERATION_KIND_SPLIT_VERSION OperationKind = 34
+	// version: an undecided version loses its parts, and cannot be split again.
+	OperationKind_OPERATION_KIND_DISCARD_PARTS OperationKind = 35
+	// version: lists the floor of whole copies of a visible version, and retires its parts.
+	OperationKind_OPERATION_KIND_JOIN_PARTS OperationKind = 36
+	// No gateway that cannot read parts has been in contact within the retention.
+	OperationKind_OPERATION_KIND_ENABLE_PARTS OperationKind = 37
 	// change, message.
 	OperationKind_OPERATION_KIND_FAIL_CHANGE OperationKind = 21
 	// Ends the period in which a lowered retention keeps its old value.
@@ -110,6 +121,11 @@ var (
 		19:  "OPERATION_KIND_SUSPEND_CHANGE",
 		32:  "OPERATION_KIND_DECIDE_CHANGE",
 		20:  "OPERATION_KIND_PUBLISH_CHANGE",
+		33:  "OPERATION_KIND_WITHDRAW_DECISION",
+		34:  "OPERATION_KIND_SPLIT_VERSION",
+		35:  "OPERATION_KIND_DISCARD_PARTS",
+		36:  "OPERATION_KIND_JOIN_PARTS",
+		37:  "OPERATION_KIND_ENABLE_PARTS",
 		21:  "OPERATION_KIND_FAIL_CHANGE",
 		22:  "OPERATION_KIND_END_RETENTION_HOLD",
 		24:  "OPERATION_KIND_END_RESTORE",
@@ -143,6 +159,11 @@ var (
 		"OPERATION_KIND_SUSPEND_CHANGE":     19,
 		"OPERATION_KIND_DECIDE_CHANGE":      32,
 		"OPERATION_KIND_PUBLISH_CHANGE":     20,
+		"OPERATION_KIND_WITHDRAW_DECISION":  33,
+		"OPERATION_KIND_SPLIT_VERSION":      34,
+		"OPERATION_KIND_DISCARD_PARTS":      35,
+		"OPERATION_KIND_JOIN_PARTS":         36,
+		"OPERATION_KIND_ENABLE_PARTS":       37,
 		"OPERATION_KIND_FAIL_CHANGE":        21,
 		"OPERATION_KIND_END_RETENTION_HOLD": 22,
 		"OPERATION_KIND_END_RESTORE":        24,
@@ -1170,7 +1191,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\x99\b\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xc3\t\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1194,7 +1215,12 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x1bOPERATION_KIND_START_CHANGE\x10\x12\x12!\n" +
 	"\x1dOPERATION_KIND_SUSPEND_CHANGE\x10\x13\x12 \n" +
 	"\x1cOPERATION_KIND_DECIDE_CHANGE\x10 \x12!\n" +
-	"\x1dOPERATION_KIND_PUBLISH_CHANGE\x10\x14\x12\x1e\n" +
+	"\x1dOPERATION_KIND_PUBLISH_CHANGE\x10\x14\x12$\n" +
+	" OPERATION_KIND_WITHDRAW_DECISION\x10!\x12 \n" +
+	"\x1cOPERATION_KIND_SPLIT_VERSION\x10\"\x12 \n" +
+	"\x1cOPERATION_KIND_DISCARD_PARTS\x10#\x12\x1d\n" +
+	"\x19OPERATION_KIND_JOIN_PARTS\x10$\x12\x1f\n" +
+	"\x1bOPERATION_KIND_ENABLE_PARTS\x10%\x12\x1e\n" +
 	"\x1aOPERATION_KIND_FAIL_CHANGE\x10\x15\x12%\n" +
 	"!OPERATION_KIND_END_RETENTION_HOLD\x10\x16\x12\x1e\n" +
 	"\x1aOPERATION_KIND_END_RESTORE\x10\x18\x12\"\n" +

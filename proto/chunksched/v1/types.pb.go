@@ -669,8 +669,10 @@ type Dataset struct {
 	// Output only. It has been deleted, and remains until its replaced versions have
 	// expired. Only those can still be read.
 	Deleted bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// Whether new chunks may be placed in parts. Not set selects the default. This release creates no parts.
-	Parts         *bool `protobuf:"varint,100,opt,name=parts,proto3,oneof" json:"parts,omitempty"`
+	// Whether new chunks may be placed in parts. If not set, they may unless most workers have an engine.
+	Parts *bool `protobuf:"varint,100,opt,name=parts,proto3,oneof" json:"parts,omitempty"`
+	// Output of GetDataset only: the bytes of a part that publishers should describe, or zero for none.
+	PartSize      int64 `protobuf:"varint,101,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +749,13 @@ func (x *Dataset) GetParts() bool {
 	return false
 }
 
+func (x *Dataset) GetPartSize() int64 {
+	if x != nil {
+		return x.PartSize
+	}
+	return 0
+}
+
 // ChunkSpec describes an immutable object in the origin and its key range.
 type ChunkSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -763,9 +772,12 @@ type ChunkSpec struct {
 	// Optional: builds the same bytes from versions that workers already hold.
 	Patch *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
 	// Optional: up to 64 parts that tile the object, and a SHA-256 over the range, format,
-	// hashes and parts. This release ignores them.
+	// hashes and parts. Parts that do not match it are ignored.
 	Parts       []*ChunkPart `protobuf:"bytes,100,rep,name=parts,proto3" json:"parts,omitempty"`
 	PartsDigest string       `protobuf:"bytes,101,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
+	// Optional: the CRC-32C of the object, from the pass that computed sha256. The leader
+	// compares it with the origin's instead of reading the object.
+	Crc32C *uint32 `protobuf:"fixed32,102,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
 	// Optional, from `chunk manifest`: identifies the schema of a Parquet file, and spares the leader a read of its footer.
 	SchemaHash    uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -870,6 +882,13 @@ func (x *ChunkSpec) GetPartsDigest() string {
 		return x.PartsDigest
 	}
 	return ""
+}
+
+func (x *ChunkSpec) GetCrc32C() uint32 {
+	if x != nil && x.Crc32C != nil {
+		return *x.Crc32C
+	}
+	return 0
 }
 
 func (x *ChunkSpec) GetSchemaHash() uint64 {
@@ -1031,7 +1050,9 @@ type WorkerSpec struct {
 	// nodeprotocol.FeatureLevel of its release.
 	FeatureLevel uint32 `protobuf:"varint,9,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The allocation unit of its file system in bytes; see nodeprotocol.GetCopyCharge.
-	BlockSize     uint32 `protobuf:"varint,11,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
+	BlockSize uint32 `protobuf:"varint,11,opt,name=block_size,json=blockSize,proto3" json:"block_size,omitempty"`
+	// It answers engine queries, which need whole copies.
+	HasEngine     bool `protobuf:"varint,20,opt,name=has_engine,json=hasEngine,proto3" json:"has_engine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1155,13 @@ func (x *WorkerSpec) GetBlockSize() uint32 {
 		return x.BlockSize
 	}
 	return 0
+}
+
+func (x *WorkerSpec) GetHasEngine() bool {
+	if x != nil {
+		return x.HasEngine
+	}
+	return false
 }
 
 // WorkerStatus is the committed condition of a worker.
@@ -1948,15 +1976,16 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xc9\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xe6\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
 	"\tkey_field\x18\x03 \x01(\tR\bkeyField\x122\n" +
 	"\x06format\x18\x04 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x19\n" +
-	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01B\b\n" +
-	"\x06_parts\"\xda\x02\n" +
+	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01\x12\x1b\n" +
+	"\tpart_size\x18e \x01(\x03R\bpartSizeB\b\n" +
+	"\x06_parts\"\x82\x03\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
@@ -1967,9 +1996,11 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x04root\x18\a \x01(\tR\x04root\x12*\n" +
 	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12.\n" +
 	"\x05parts\x18d \x03(\v2\x18.chunksched.v1.ChunkPartR\x05parts\x12!\n" +
-	"\fparts_digest\x18e \x01(\tR\vpartsDigest\x12 \n" +
+	"\fparts_digest\x18e \x01(\tR\vpartsDigest\x12\x1b\n" +
+	"\x06crc32c\x18f \x01(\aH\x00R\x06crc32c\x88\x01\x01\x12 \n" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
-	"schemaHash\"x\n" +
+	"schemaHashB\t\n" +
+	"\a_crc32c\"x\n" +
 	"\tChunkPart\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x12\n" +
@@ -1979,7 +2010,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xd6\x02\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xf5\x02\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
@@ -1992,7 +2023,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\fupload_limit\x18\b \x01(\x01R\vuploadLimit\x12#\n" +
 	"\rfeature_level\x18\t \x01(\rR\ffeatureLevel\x12\x1d\n" +
 	"\n" +
-	"block_size\x18\v \x01(\rR\tblockSizeJ\x04\b\n" +
+	"block_size\x18\v \x01(\rR\tblockSize\x12\x1d\n" +
+	"\n" +
+	"has_engine\x18\x14 \x01(\bR\thasEngineJ\x04\b\n" +
 	"\x10\v\"\x99\x02\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
@@ -2207,6 +2240,7 @@ func file_chunksched_v1_types_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
+	file_chunksched_v1_types_proto_msgTypes[3].OneofWrappers = []any{}
 	file_chunksched_v1_types_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

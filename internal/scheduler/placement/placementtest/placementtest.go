@@ -2,10 +2,12 @@
 package placementtest
 
 import (
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -160,6 +162,32 @@ func (f *Fixture) NewChunk(start, end, size int64) *pb.ChunkSpec {
 		Start: start, End: end, Size: size, Url: fmt.Sprintf("http://origin.test/%d", f.chunkCount),
 		Sha256: digest, Root: digest, Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
 	}
+}
+
+// NewChunkWithParts is like NewChunk, with partCount parts. It enables parts in the state.
+func (f *Fixture) NewChunkWithParts(start, end, size int64, partCount int) *pb.ChunkSpec {
+	if !f.Catalog().ArePartsEnabled() {
+		f.RunCycle(&pb.Operation{Kind: placement.OpEnableParts})
+	}
+	return AddParts(f.NewChunk(start, end, size), partCount)
+}
+
+// AddParts describes equal parts of a chunk, and returns it. JSON Lines needs a key for each part.
+func AddParts(chunk *pb.ChunkSpec, partCount int) *pb.ChunkSpec {
+	for index := range partCount {
+		getBounds := func(length int64) (int64, int64) {
+			return parts.GetBoundary(length, partCount, index), parts.GetBoundary(length, partCount, index+1)
+		}
+		digest := fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, chunk.GetSha256(), index)))
+		offset, endOffset := getBounds(chunk.GetSize())
+		part := &pb.ChunkPart{Size: endOffset - offset, Sha256: digest, Root: digest}
+		if start, end := getBounds(chunk.GetEnd() - chunk.GetStart()); chunk.GetFormat() == pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES {
+			part.Keys = &pb.KeyRange{Start: chunk.GetStart() + start, End: chunk.GetStart() + end}
+		}
+		chunk.Parts = append(chunk.Parts, part)
+	}
+	chunk.PartsDigest = parts.ComputeDigest(chunk)
+	return chunk
 }
 
 // Submit submits one request to the fixture's dataset.

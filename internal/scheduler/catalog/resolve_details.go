@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"slices"
+
+	chunkparts "github.com/fathom-archive/chunksched/internal/chunk/parts"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file selects the descriptions of parts and the checksums that enter the log. Both only save time.
+
+// A part is one worker's download for a cycle, so a change or a backlog above these limits fills the fleet's budget anyway.
+const (
+	maxChangePartSpecs  = 1 << 12
+	maxPendingPartSpecs = 1 << 16
+)
+
+func (r *resolver) resolveDetails(change Change) {
+	if change.IsBulk() {
+		return
+	}
+	requested := map[int64]*pb.ChunkSpec{}
+	for _, chunk := range r.request.GetAdd() {
+		if len(chunk.GetParts()) > 0 || chunk.Crc32C != nil {
+			requested[chunk.GetStart()] = chunk
+		}
+	}
+	partSpecs := r.selectPartSpecs(change, requested)
+	for _, version := range change.adds {
+		var checksum *uint32
+		if chunk := requested[version.Start()]; chunk != nil {
+			checksum = chunk.Crc32C
+		}
+		if specs := partSpecs[version]; specs != nil || checksum != nil {
+			version.setDetails(&pb.VersionDetails{PartSpecs: specs, Crc32C: checksum})
+		}
+	}
+}
+
+// selectPartSpecs returns none above the limits, because a change waits for its slowest addition.
+func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkSpec) map[Version][]*pb.CatalogVersion {
+	selected := map[Version][]*pb.CatalogVersion{}
+	remainingCount := min(maxChangePartSpecs, maxPendingPartSpecs-r.catalog.partSpecCount)
+	for _, version := range change.adds {
+		parts := parseParts(version, requested[version.Start()])
+		if reverted := r.catalog.Version(r.revertedIDs[version.Start()]); !reverted.IsZero() {
+			parts = r.catalog.listParts(reverted)
+		}
+		r.work += len(parts)
+		if remainingCount -= len(parts); remainingCount < 0 {
+			return nil
+		}
+		for _, part := range parts {
+			selected[version] = append(selected[version], &pb.CatalogVersion{
+				Start: part.Start(), End: part.End(), Size: part.Size(), Format: part.Format(), Sha256: slices.Clone(part.SHA256Bytes()), Root: slices.Clone(part.RootBytes()),
+			})
+		}
+	}
+	return selected
+}
+
+// parseParts returns nil unless the parts of requested are valid for version, whose format is resolved.
+func parseParts(version Version, requested *pb.ChunkSpec) (parts []Version) {
+	if len(requested.GetParts()) == 0 {
+		return nil
+	}
+	chunk := version.ToSpec()
+	if chunk.Parts, chunk.PartsDigest = requested.GetParts(), requested.GetPartsDigest(); version.NeedsRoot() || chunkparts.Validate(chunk) != nil {
+		return nil
+	}
+	for index := range chunk.GetParts() {
+		part, err := parseChunk(version.Dataset(), chunkparts.ToSpec(chunk, index))
+		if err != nil || !part.HasRoot() {
+			return nil
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}

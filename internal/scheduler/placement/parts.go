@@ -1,0 +1,158 @@
+package placement
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"iter"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file holds the rules of parts. A part's replicas follow the rules of any version's. While a
+// visible version has parts, its whole copies stay confirmed, and only the join lists them.
+
+// partFamily is shared by a version and its unexpired parts.
+type partFamily struct {
+	parent Version
+	parts  []Version
+}
+
+// Parts returns the parts in the order of their offsets if HasParts, and otherwise nil. The slice is never modified.
+func (v Version) Parts() []Version {
+	if !v.HasParts() || v.family == nil {
+		return nil
+	}
+	return slices.Clip(v.family.parts)
+}
+
+// Parent is zero unless the version is an unexpired part.
+func (v Version) Parent() Version {
+	if v.family == nil || v.family.parent == v {
+		return Version{}
+	}
+	return v.family.parent
+}
+
+func (v Version) getWhole() Version { return cmp.Or(v.Parent(), v) }
+
+// SupportsParts reports whether the worker's release can download a part.
+func (w Worker) SupportsParts() bool {
+	return w.spec.GetFeatureLevel() >= nodeprotocol.PartsFeatureLevel
+}
+
+// countEngineWorker includes a worker of an earlier release, which does not report its engine.
+func (s *State) countEngineWorker(worker Worker, sign int) {
+	if worker.spec != nil && (worker.spec.GetHasEngine() || !worker.SupportsParts()) {
+		s.engineWorkerCount += sign
+	}
+}
+
+// AllowsParts reports whether new chunks of the dataset may be split.
+func (s *State) AllowsParts(dataset Dataset) bool {
+	return s.catalog.ArePartsEnabled() && dataset.AllowsParts(2*s.engineWorkerCount <= len(s.workersByName))
+}
+
+// CanSplit reports whether OpSplitVersion applies to version once its change is started.
+func (s *State) CanSplit(version Version) bool {
+	return len(version.PartSpecs()) > 0 && !version.Change().IsDecided() && s.AllowsParts(version.Dataset())
+}
+
+// ArePartsHeld reports whether eligible workers already have the bytes of every part that a split would create, and may reuse them.
+func (s *State) ArePartsHeld(version Version) bool {
+	isMissing := func(spec *pb.CatalogVersion) bool {
+		return !slices.ContainsFunc(slices.Collect(s.iterateHolders([sha256.Size]byte(spec.GetSha256()))), Worker.IsEligible)
+	}
+	return len(version.PartSpecs()) > 0 && !s.needsObjectRead(version) && !slices.ContainsFunc(version.PartSpecs(), isMissing)
+}
+
+// PartCharges sums the charges of all replicas of parts, including the retained ones.
+func (s *State) PartCharges() (total int64) {
+	for _, charge := range s.totals.PartBytes {
+		total += charge
+	}
+	return total
+}
+
+// linkPart takes new versions in ID order.
+func (s *State) linkPart(version Version) {
+	if !version.IsPart() || version.Phase() == catalog.Expired {
+		return
+	}
+	parent := s.Version(version.ParentID())
+	if parent.family == nil {
+		parent.family = &partFamily{parent: parent}
+	}
+	parent.family.parts = append(parent.family.parts, version)
+	version.family, version.change = parent.family, parent.Change()
+}
+
+// unlinkExpiredPart relies on the catalog, which expires all parts of a version in one effect.
+func (v Version) unlinkExpiredPart() {
+	if parent := v.Parent(); !parent.IsZero() && v.Phase() == catalog.Expired {
+		v.family, parent.family = nil, nil
+	}
+}
+
+func (s *State) discardParts(change Change, matches func(Version) bool) {
+	for _, version := range change.Adds() {
+		if version.HasParts() && matches(version) {
+			s.applyEffect(catalog.NewDiscardPartsEffect(version.ID()))
+		}
+	}
+}
+
+func (s *State) joinParts(version Version) bool {
+	if !s.tryEffect(catalog.NewJoinEffect(version.ID())) {
+		return false
+	}
+	s.listConfirmed(version)
+	return true
+}
+
+// repeatLostJoins ends a recovery. No join waits for the archive, so the parts of a version may have been
+// dropped although the recovered catalog has them. The form with more copies is served.
+func (s *State) repeatLostJoins() {
+	for _, version := range slices.Collect(s.SplitVersions()) {
+		wholeCount := version.CountOperators(func(replica Replica) bool { return replica.State() == Confirmed })
+		if slices.ContainsFunc(version.Parts(), func(part Version) bool { return part.CountOperators(Replica.isComplete) < wholeCount }) {
+			s.joinParts(version)
+		}
+	}
+}
+
+// SplitVersions iterates in ID order over the visible versions that are read through their parts.
+func (s *State) SplitVersions() iter.Seq[Version] { return iterateValues(s.splitVersions.Scan) }
+
+func (s *State) indexSplitVersion(version Version) {
+	if version.HasParts() && version.Phase() == catalog.Visible {
+		s.splitVersions.Set(version.ID(), version)
+	} else {
+		s.splitVersions.Delete(version.ID())
+	}
+}
+
+// describeParts completes the order of a part, or of a whole copy that can be joined from parts.
+func (v Version) describeParts(order *pb.DownloadOrder) {
+	if parent := v.Parent(); !parent.IsZero() {
+		order.PartOffset, order.ObjectSize = v.Offset(), parent.Size()
+	}
+	for _, part := range v.Parts() {
+		order.Parts = append(order.Parts, &pb.JoinedPart{Version: part.ID(), Size: part.Size(), Root: hex.EncodeToString(part.RootBytes())})
+	}
+}
+
+func (s *State) hasConsistentParts(version Version) bool {
+	if version.IsPart() && version.Phase() != catalog.Expired {
+		return version.Parent() == s.Version(version.ParentID())
+	}
+	_, isIndexed := s.splitVersions.Get(version.ID())
+	if !version.HasParts() {
+		return !isIndexed && version.Parent().IsZero()
+	}
+	isListed := func(replica Replica) bool { return replica.State() == Listed }
+	return isIndexed == (version.Phase() == catalog.Visible) && len(version.Parts()) > 0 && version.CountOperators(isListed) == 0
+}
