@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,7 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-const costChunkRows = 65536
+const (
+	costChunkRows       = 65536
+	zipfChunkRows       = 4096
+	zipfChunksPerWorker = 5
+)
 
 // workload is a closed loop of requests for rowCount rows.
 type workload struct {
@@ -33,18 +38,35 @@ func listWorkloadNames() (names []string) {
 
 // compareCost saturates the frontends in alternation, and divides each one's work by its CPU time.
 func compareCost(ctx context.Context, o options) error {
-	return runTestbed(ctx, o, layout{workerCount: 6, chunkCount: 8, rowCount: costChunkRows}, func(t *testbed) error {
-		fmt.Println("workload   frontend     requests/CPU-s: median     worst      best  MB/CPU-s  cores  worker µs/request")
-		for _, current := range workloads {
-			if !slices.Contains(o.workloadNames, current.name) {
-				continue
-			}
-			if err := t.measureCost(ctx, o, current); err != nil {
-				return err
-			}
+	shape := layout{workerCount: 6, chunkCount: 8, rowCount: costChunkRows}
+	if o.zipfWorkerCount > 0 {
+		shape = layout{workerCount: o.zipfWorkerCount, chunkCount: zipfChunksPerWorker * int64(o.zipfWorkerCount), rowCount: zipfChunkRows, isZipf: true}
+		o.workloadNames = []string{workloads[0].name}
+	}
+	return runTestbed(ctx, o, shape, func(t *testbed) error {
+		if o.oldBinary == "" {
+			return t.measureWorkloads(ctx, o)
 		}
-		return nil
+		oldOptions := options{binary: o.oldBinary, schedulerBinary: o.binary, directory: o.directory, skipNginx: true, skipHAProxy: true}
+		return runTestbed(ctx, oldOptions, shape, func(old *testbed) error {
+			old.frontends[0].name = "old-cluster"
+			t.frontends = append(t.frontends, old.frontends[0])
+			return t.measureWorkloads(ctx, o)
+		})
 	})
+}
+
+func (t *testbed) measureWorkloads(ctx context.Context, o options) error {
+	fmt.Println("workload   frontend     requests/CPU-s: median     worst      best  MB/CPU-s  cores  worker µs/request")
+	for _, current := range workloads {
+		if !slices.Contains(o.workloadNames, current.name) {
+			continue
+		}
+		if err := t.measureCost(ctx, o, current); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *testbed) measureCost(ctx context.Context, o options, current workload) error {
@@ -53,7 +75,7 @@ func (t *testbed) measureCost(ctx context.Context, o options, current workload) 
 	// Round 0 only fills the connection pools.
 	for round := range o.roundCount + 1 {
 		for index, target := range t.frontends {
-			workerCPUBefore := t.readWorkerCPUSeconds()
+			workerCPUBefore := target.readWorkerCPUSeconds()
 			startedAt, cpuBefore := time.Now(), readCPUSeconds(target.pid)
 			requestCount, err := t.runClosedLoop(ctx, target, current.rowCount, current.clientCount, o.duration)
 			if err != nil {
@@ -62,7 +84,7 @@ func (t *testbed) measureCost(ctx context.Context, o options, current workload) 
 			if cpu := readCPUSeconds(target.pid) - cpuBefore; round > 0 {
 				rates[index] = append(rates[index], requestCount/cpu)
 				cores[index] += cpu / time.Since(startedAt).Seconds() / float64(o.roundCount)
-				workerCosts[index] = append(workerCosts[index], (t.readWorkerCPUSeconds()-workerCPUBefore)/requestCount)
+				workerCosts[index] = append(workerCosts[index], (target.readWorkerCPUSeconds()-workerCPUBefore)/requestCount)
 			}
 		}
 	}
@@ -76,8 +98,8 @@ func (t *testbed) measureCost(ctx context.Context, o options, current workload) 
 	return nil
 }
 
-func (t *testbed) readWorkerCPUSeconds() (seconds float64) {
-	for _, worker := range t.workers {
+func (f *frontend) readWorkerCPUSeconds() (seconds float64) {
+	for _, worker := range f.workers {
 		seconds += readCPUSeconds(worker.PID())
 	}
 	return seconds
@@ -88,7 +110,12 @@ func (t *testbed) drawFirstKey(rowCount int64) int64 {
 	if rowCount > t.rowCount {
 		return 0
 	}
-	return rand.N(t.chunkCount)*t.rowCount + rand.N(t.rowCount-rowCount+1)
+	index := rand.N(t.chunkCount)
+	if t.isZipf {
+		// This inverts the continuous distribution with exponent 1.
+		index = int64(math.Pow(float64(t.chunkCount+1), rand.Float64())) - 1
+	}
+	return index*t.rowCount + rand.N(t.rowCount-rowCount+1)
 }
 
 func (t *testbed) runClosedLoop(ctx context.Context, target *frontend, rowCount int64, clientCount int, duration time.Duration) (requestCount float64, err error) {

@@ -35,11 +35,12 @@ type frontend struct {
 	pid       int
 	isGateway bool
 	client    *http.Client
+	workers   []*localcluster.Node
 }
 
 func (t *testbed) addFrontend(ctx context.Context, added *frontend) error {
 	added.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{MaxConnsPerHost: maxClientConnections, MaxIdleConnsPerHost: maxClientConnections}}
-	t.frontends = append(t.frontends, added)
+	t.frontends, added.workers = append(t.frontends, added), t.workers
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	for {
@@ -101,14 +102,20 @@ func (t *testbed) startGateway(ctx context.Context, name, binary string) (*local
 		return nil, err
 	}
 	node := nodes[0]
-	if binary != node.Command[0] {
-		node.Kill()
-		node.Command[0] = binary
-		if err := node.Start(); err != nil {
-			return nil, err
-		}
+	if err := replaceBinary(node, binary); err != nil {
+		return nil, err
 	}
 	return node, t.addFrontend(ctx, &frontend{name: name, url: node.URL(), pid: node.PID(), isGateway: true})
+}
+
+func replaceBinary(node *localcluster.Node, binary string) error {
+	if binary == node.Command[0] {
+		return nil
+	}
+	node.Kill()
+	node.Command[0] = binary
+	// An earlier release may not read the directory.
+	return errors.Join(os.RemoveAll(node.DataDirectory), node.Start())
 }
 
 // startProxy runs a program that uses the gateway's certificate.
@@ -150,16 +157,16 @@ func (t *testbed) startProxy(ctx context.Context, gateway *localcluster.Node, va
 var receiveBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
 // fetchRows reads and verifies the keys [from, to). The client does the routing
-// for nginx and HAProxy: it names the version, in one request for each chunk.
+// for nginx and HAProxy: it names the version and its bytes, in one request for each chunk.
 func (t *testbed) fetchRows(ctx context.Context, target *frontend, from, to int64) error {
 	for from < to {
-		path, end := "/v1/datasets/"+datasetName, to
+		url, byteRange, end := fmt.Sprintf("%s/v1/datasets/%s/rows?from=%d&to=%d", target.url, datasetName, from, to), "", to
 		if !target.isGateway {
 			chunk := t.chunks[from/t.rowCount]
-			path, end = workerapi.GetVersionPath(chunk.Version), min(to, chunk.Chunk.End)
+			url, end = target.url+workerapi.GetVersionPath(chunk.Version), min(to, chunk.Chunk.End)
+			byteRange = fmt.Sprintf("bytes=%d-%d", (from-chunk.Chunk.Start)*rowSize, (end-chunk.Chunk.Start)*rowSize-1)
 		}
-		url := fmt.Sprintf("%s%s/rows?from=%d&to=%d", target.url, path, from, end)
-		if err := target.verifyAnswer(ctx, url, t.content[from*rowSize:end*rowSize]); err != nil {
+		if err := target.verifyAnswer(ctx, url, byteRange, t.content[from*rowSize:end*rowSize]); err != nil {
 			return fmt.Errorf("%s: %s: %w", target.name, url, err)
 		}
 		from = end
@@ -167,17 +174,20 @@ func (t *testbed) fetchRows(ctx context.Context, target *frontend, from, to int6
 	return nil
 }
 
-func (f *frontend) verifyAnswer(ctx context.Context, url string, expected []byte) error {
+func (f *frontend) verifyAnswer(ctx context.Context, url, byteRange string, expected []byte) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
+	}
+	if byteRange != "" {
+		request.Header.Set("Range", byteRange)
 	}
 	response, err := f.client.Do(request)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent {
 		return fmt.Errorf("status %d", response.StatusCode)
 	}
 	return verifyBody(response.Body, expected)

@@ -26,11 +26,14 @@ import (
 
 type options struct {
 	binary, oldBinary, directory string
-	duration                     time.Duration
-	roundCount                   int
-	workloadNames                []string
-	skipNginx, skipHAProxy       bool
-	clientTimeout                time.Duration
+	// schedulerBinary replaces binary for the schedulers, unless it is empty.
+	schedulerBinary        string
+	duration               time.Duration
+	roundCount             int
+	zipfWorkerCount        int
+	workloadNames          []string
+	skipNginx, skipHAProxy bool
+	clientTimeout          time.Duration
 	// The remaining fields are for the fault comparison.
 	workerCount                int
 	rate                       float64
@@ -63,13 +66,14 @@ func checkChoices(flag string, values, choices []string) error {
 func main() {
 	var o options
 	pflag.StringVar(&o.binary, "binary", "chunksched", "the chunksched binary")
-	pflag.StringVar(&o.oldBinary, "old-binary", "", "a second binary, whose gateway is measured beside the others")
+	pflag.StringVar(&o.oldBinary, "old-binary", "", "a second binary, whose gateway is measured beside the others; cost also measures it with its own workers")
 	pflag.StringVar(&o.directory, "temp-dir", "", "the parent of the nodes' data")
 	pflag.DurationVar(&o.duration, "duration", 5*time.Second, "the length of one measurement")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "the number of repetitions")
 	pflag.BoolVar(&o.skipHAProxy, "skip-haproxy", false, "leave HAProxy out")
 	pflag.BoolVar(&o.skipNginx, "skip-nginx", false, "leave nginx out")
 	pflag.StringSliceVar(&o.workloadNames, "workloads", listWorkloadNames(), "cost: the answer sizes to measure")
+	pflag.IntVar(&o.zipfWorkerCount, "zipf-workers", 0, "cost: measure 4KiB with this many workers under Zipf load, instead of six under uniform load")
 	pflag.DurationVar(&o.clientTimeout, "client-timeout", 2*time.Second, "overload: the time after which a client closes its connection")
 	pflag.IntVar(&o.workerCount, "workers", 40, "faults: the number of workers, of which 5% are faulty")
 	pflag.StringSliceVar(&o.faultNames, "faults", faultNames, "faults: the cases to measure")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -27,6 +28,8 @@ type layout struct {
 	chunkCount, rowCount int64
 	// hasLinks puts a proxy that can delay responses before each worker.
 	hasLinks bool
+	// isZipf makes the popularity of a chunk inversely proportional to its rank.
+	isZipf bool
 }
 
 // testbed is a cluster with one dataset, and the frontends that serve it.
@@ -73,7 +76,7 @@ func runTestbed(ctx context.Context, o options, shape layout, use func(*testbed)
 
 func (t *testbed) startCluster(ctx context.Context, o options) (err error) {
 	t.cluster, err = localcluster.Open(localcluster.Config{
-		Directory: t.directory, Binary: o.binary, AdvertiseWorker: t.advertiseWorker,
+		Directory: t.directory, Binary: cmp.Or(o.schedulerBinary, o.binary), AdvertiseWorker: t.advertiseWorker,
 		// The replicas must stay where the proxies' static configuration expects them.
 		Settings: map[string]string{"cycle": "200ms", "repair_delay": "1h", "grace_window": "1h", "worker_query_capacity": "1000000/s"},
 		GetEnvironment: func(node *localcluster.Node) []string {
@@ -93,6 +96,11 @@ func (t *testbed) startCluster(ctx context.Context, o options) (err error) {
 	}
 	if t.workers, err = t.cluster.AddNodes(specs...); err != nil {
 		return err
+	}
+	for _, worker := range t.workers {
+		if err := replaceBinary(worker, o.binary); err != nil {
+			return err
+		}
 	}
 	return t.cluster.WaitUntilReady(ctx)
 }
