@@ -8,11 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt(t *testing.T) {
-	testenv.ExpectFailure(t, "it has no listed replica")
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1", "--set", "heartbeat_interval=300ms", "--set", "repair_delay=2s")
 	w.runCommand("dataset create events --replicas 1")

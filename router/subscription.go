@@ -30,6 +30,7 @@ func (s *subscription) handleEvent(event func(now time.Duration)) {
 
 // publishView requires the mutex.
 func (s *subscription) publishView() {
+	s.startInventoryRequests()
 	previous, view := s.published.Load(), s.core.View()
 	if view == previous.View {
 		return

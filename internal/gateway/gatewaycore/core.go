@@ -236,6 +236,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 		c.settings = announced
 	}
 	c.clusterID, c.welcomed = welcome.ClusterId, true
+	c.selector.absentWorkers.setContacts(welcome.GetAbsentWorkers())
 	return nil
 }
 

@@ -16,7 +16,7 @@ import (
 // adoptRecovery gives the core a snapshot of epoch, in which only the new worker 1 holds version 1.
 func (h *coreHarness) adoptRecovery(t *testing.T, epoch uint64, sha256 []byte, revokedNames ...string) {
 	recovered, _ := advanceSnapshot(t, snapshot.Empty(), &pb.SnapshotDelta{
-		Number: epoch << nodeprotocol.EpochShift, Settings: settings.Default().ToProto(), RevokedNodes: revokedNames, Datasets: []*pb.Dataset{{Name: "events"}},
+		Number: epoch << nodeprotocol.EpochShift, Settings: settings.Default().ToProto(), RevokedNodes: revokedNames, Datasets: []*pb.Dataset{{Name: "events", Replicas: 3}},
 		Workers: []*pb.RoutingWorker{{Id: 1, Name: "new", Liveness: pb.Liveness_LIVENESS_ALIVE}},
 		Chunks:  []*pb.RoutingChunk{{Version: 1, Dataset: "events", End: 1, Replicas: []uint32{1}, VisibleFrom: 1, Sha256: sha256}},
 	})

@@ -92,6 +92,11 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		return
 	}
 	next, _ := r.chooseCandidate(now)
+	awaitsInventory := false
+	if next == nil {
+		awaitsInventory = r.addAbsentHolders(now)
+		next, _ = r.chooseCandidate(now)
+	}
 	if next != nil {
 		r.startAttempt(next, kind, now)
 		return
@@ -109,7 +114,7 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	hasRoundLeft := r.retryAt != timeline.Never || r.backoffTime < retryHeartbeats*r.selector.getHeartbeatInterval()
 	mayRetry := !hasTimedOut && hasRoundLeft || r.mustAwaitCapacity(now)
 	switch {
-	case r.hasCandidate(candidateFailed) && mayRetry:
+	case (awaitsInventory || r.hasCandidate(candidateFailed)) && mayRetry:
 		r.scheduleRound(now)
 	case isWaiting:
 		if r.readmitDuringSilence(now) {

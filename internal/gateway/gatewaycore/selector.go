@@ -65,6 +65,7 @@ type Selector struct {
 	site          string
 	newest        atomic.Pointer[snapshot.Snapshot]
 	formerHolders atomic.Pointer[formerHolders]
+	absentWorkers absentWorkers
 	latencies     latencyHistogram
 	throughput    throughputAverage
 	budget        retryBudget

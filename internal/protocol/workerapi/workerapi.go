@@ -5,9 +5,10 @@
 //	GET  /v1/versions/{id}/rows-proof?from=&to=  the input of a rows.Verifier; start is its ResumeOffset
 //	GET  /v1/versions/{id}                       the version's bytes, for a peer that checks their SHA-256; supports HEAD and one Range
 //	POST /v1/versions/{id}/query?from=&to=       the answer of the worker's engine to the request body
+//	GET  /v1/inventory                           the IDs of the held versions, 8 big-endian bytes each
 //	GET  /healthz                                200; the reachability probe
 //
-// Each GET has a Content-Length, and gives identical bytes on every replica, so a
+// Each GET of a version has a Content-Length, and gives identical bytes on every replica, so a
 // broken read resumes elsewhere. A failure after the
 // first byte aborts the response. An error has one of the statuses below and a
 // plain-text body.
@@ -23,6 +24,7 @@ import (
 const (
 	VersionPrefix = "/v1/versions/"
 	QuerySuffix   = "/query"
+	InventoryPath = "/v1/inventory"
 	ProbePath     = "/healthz"
 
 	FromParameter = "from"

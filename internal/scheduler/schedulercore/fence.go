@@ -231,8 +231,11 @@ func (l *leader) updateRoster(now time.Duration) {
 			delete(l.fence.votes, name)
 		}
 	}
-	if l.fence.isRosterProposed = len(added)+len(removed) > 0; l.fence.isRosterProposed {
-		l.core.output.Propose(placement.NewEffectCommand(catalog.NewRosterEffect(added, removed)))
+	effect := catalog.NewRosterEffect(added, removed)
+	update := effect.GetUpdateRoster()
+	update.ChangedContacts, update.RemovedContacts = l.findContactChanges(now)
+	if l.fence.isRosterProposed = len(added)+len(removed)+len(update.GetChangedContacts())+len(update.GetRemovedContacts()) > 0; l.fence.isRosterProposed {
+		l.core.output.Propose(placement.NewEffectCommand(effect))
 	}
 }
 

@@ -42,6 +42,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	}
 	// A gateway that may be serving this cluster's chunks must get their corrections.
 	welcome.AwaitsRestore = c.isUnpublishedAndAwaitingRestore(now)
+	welcome.AbsentWorkers = c.listAbsentWorkers()
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil

@@ -1,6 +1,7 @@
 package queryserver
 
 import (
+	"encoding/binary"
 	"net/http"
 	"strconv"
 	"strings"
@@ -35,6 +36,18 @@ func serveBytes(response *response, pin *chunkstore.Pin) error {
 		return nil
 	}
 	return pin.WriteRange(response, start, end)
+}
+
+func (s *Server) serveInventory(response *response) error {
+	var body []byte
+	for _, held := range s.config.Store.ListCopies() {
+		body = binary.BigEndian.AppendUint64(body, held.Version)
+	}
+	if !response.describeBody(bytesContentType, int64(len(body))) {
+		return nil
+	}
+	_, err := response.Write(body)
+	return err
 }
 
 // parseByteRange returns the half-open range of an RFC 9110 Range header, limited to size.

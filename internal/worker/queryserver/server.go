@@ -131,6 +131,9 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 		return version, err
 	}
 	defer response.releaseMemory()
+	if suffix == workerapi.InventoryPath {
+		return 0, s.serveInventory(response)
+	}
 	pin, err := s.config.Store.Pin(version)
 	if err != nil {
 		return version, err
@@ -151,6 +154,9 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 var routeSuffixes = []string{"", workerapi.ProofSuffix, workerapi.RowsProofSuffix, workerapi.QuerySuffix}
 
 func parseRoute(request *http.Request) (version uint64, suffix string, err error) {
+	if request.URL.Path == workerapi.InventoryPath {
+		return 0, workerapi.InventoryPath, nil
+	}
 	id, hasPrefix := strings.CutPrefix(request.URL.Path, workerapi.VersionPrefix)
 	if index := strings.IndexByte(id, '/'); index >= 0 {
 		id, suffix = id[:index], id[index:]

@@ -224,8 +224,10 @@ type Welcome struct {
 	AwaitsRestore bool `protobuf:"varint,10,opt,name=awaits_restore,json=awaitsRestore,proto3" json:"awaits_restore,omitempty"`
 	// Workers only: the names that they must refuse in every other role.
 	SchedulerNames []string `protobuf:"bytes,14,rep,name=scheduler_names,json=schedulerNames,proto3" json:"scheduler_names,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Gateways only, within the retention of a recovery: workers whose copies the snapshot may not list.
+	AbsentWorkers []*WorkerContact `protobuf:"bytes,20,rep,name=absent_workers,json=absentWorkers,proto3" json:"absent_workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -289,6 +291,13 @@ func (x *Welcome) GetAwaitsRestore() bool {
 func (x *Welcome) GetSchedulerNames() []string {
 	if x != nil {
 		return x.SchedulerNames
+	}
+	return nil
+}
+
+func (x *Welcome) GetAbsentWorkers() []*WorkerContact {
+	if x != nil {
+		return x.AbsentWorkers
 	}
 	return nil
 }
@@ -3822,7 +3831,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
 	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunksJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"\xd8\x01\n" +
+	"\x10\v\"\x9d\x02\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -3830,7 +3839,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\v2\x17.chunksched.v1.SettingsR\bsettings\x12%\n" +
 	"\x0eawaits_restore\x18\n" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
-	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\"2\n" +
+	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\x12C\n" +
+	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xff\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
@@ -4219,107 +4229,109 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	nil,                             // 45: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
 	nil,                             // 46: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
 	(*Settings)(nil),                // 47: chunksched.v1.Settings
-	(*WorkerStatus)(nil),            // 48: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 49: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 50: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 51: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 52: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 53: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 54: google.protobuf.Duration
-	(*Dataset)(nil),                 // 55: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 56: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 57: chunksched.v1.Liveness
-	(ObjectState)(0),                // 58: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 59: chunksched.v1.AcceptSchema
+	(*WorkerContact)(nil),           // 48: chunksched.v1.WorkerContact
+	(*WorkerStatus)(nil),            // 49: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 50: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 51: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 52: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 53: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 54: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 55: google.protobuf.Duration
+	(*Dataset)(nil),                 // 56: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 57: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 58: chunksched.v1.Liveness
+	(ObjectState)(0),                // 59: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 60: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	47, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	6,  // 1: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	6,  // 2: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
-	2,  // 3: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	15, // 4: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	3,  // 5: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	11, // 6: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	5,  // 7: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	10, // 8: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	4,  // 9: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	12, // 10: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	48, // 11: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	47, // 12: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	49, // 13: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	13, // 14: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	50, // 15: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	51, // 16: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	32, // 17: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	21, // 18: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	14, // 19: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	52, // 20: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	17, // 21: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	18, // 22: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	19, // 23: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	16, // 24: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	7,  // 25: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 26: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 27: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	53, // 28: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	32, // 29: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	24, // 30: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	13, // 31: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 32: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	27, // 33: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 34: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	30, // 35: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 36: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 37: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	29, // 38: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	54, // 39: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	16, // 40: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	16, // 41: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	16, // 42: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	28, // 43: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	16, // 44: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	47, // 45: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	55, // 46: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	32, // 47: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	33, // 48: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	31, // 49: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	56, // 50: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	57, // 51: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	56, // 52: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	38, // 53: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	15, // 54: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	27, // 55: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	35, // 56: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	58, // 57: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	56, // 58: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	59, // 59: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	45, // 60: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	46, // 61: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	37, // 62: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	50, // 63: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	50, // 64: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	24, // 65: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	8,  // 66: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	25, // 67: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	20, // 68: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	22, // 69: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	34, // 70: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	40, // 71: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	42, // 72: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	43, // 73: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	9,  // 74: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	26, // 75: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	21, // 76: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	23, // 77: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	39, // 78: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	41, // 79: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	35, // 80: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	44, // 81: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	74, // [74:82] is the sub-list for method output_type
-	66, // [66:74] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	48, // 1: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	6,  // 2: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
+	6,  // 3: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	2,  // 4: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
+	15, // 5: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	3,  // 6: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	11, // 7: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	5,  // 8: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	10, // 9: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	4,  // 10: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	12, // 11: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	49, // 12: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	47, // 13: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	50, // 14: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	13, // 15: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	51, // 16: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	52, // 17: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	32, // 18: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	21, // 19: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	14, // 20: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	53, // 21: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	17, // 22: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	18, // 23: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	19, // 24: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	16, // 25: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	7,  // 26: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 27: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	54, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	32, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	24, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	13, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 33: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	27, // 34: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	3,  // 35: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	30, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	29, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	55, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	16, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	16, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	16, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	28, // 44: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	16, // 45: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	47, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	56, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	32, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	33, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	31, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	57, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	58, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	57, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	38, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	15, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	27, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	35, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	59, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	57, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	60, // 60: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	45, // 61: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	46, // 62: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	37, // 63: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	51, // 64: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	51, // 65: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	24, // 66: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	8,  // 67: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	25, // 68: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	20, // 69: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	22, // 70: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	34, // 71: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	40, // 72: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	42, // 73: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	43, // 74: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	9,  // 75: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	26, // 76: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	21, // 77: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	23, // 78: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	39, // 79: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	41, // 80: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	35, // 81: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	44, // 82: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	75, // [75:83] is the sub-list for method output_type
+	67, // [67:75] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
