@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -157,7 +158,10 @@ func TestImportSubmitsEveryChunkOnceWithStableKeys(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, changes, targetChangeCount)
 		var nextKey int64
-		for _, change := range drainChannel(committed) {
+		requests := drainChannel(committed)
+		require.NotZero(t, requests[0].IdempotencyHash, "the first commit must bind the key to the manifest")
+		slices.SortFunc(requests, func(a, b *pb.ChangeRequest) int { return cmp.Compare(a.Add[0].Start, b.Add[0].Start) })
+		for _, change := range requests {
 			keys = append(keys, change.IdempotencyKey)
 			for _, chunk := range change.Add {
 				require.Equal(t, nextKey, chunk.Start)

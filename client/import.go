@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -23,8 +24,8 @@ const (
 	maxChunksPerChange = 256
 	// maxBatchBytes keeps a request well below the scheduler's message limit.
 	maxBatchBytes = 1 << 20
-	// maxConcurrentValidations overlaps the round trips of a dry run.
-	maxConcurrentValidations = 8
+	// maxConcurrentBatches overlaps round trips, commits and writes to the archive.
+	maxConcurrentBatches = 8
 )
 
 // ImportOptions are the optional parts of an import.
@@ -84,7 +85,9 @@ func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.
 	if err != nil {
 		return nil, err
 	}
-	if changes, err := c.validateBatches(ctx, batches, options); err != nil {
+	validation := options
+	validation.DryRun, validation.OnProgress = true, nil
+	if changes, err := c.submitBatches(ctx, batches, validation); err != nil {
 		return nil, err
 	} else if options.DryRun {
 		return changes, nil
@@ -135,53 +138,58 @@ func hashChunks(sorted []*pb.ChunkSpec) uint64 {
 	return binary.BigEndian.Uint64(hash.Sum(nil))
 }
 
-// validateBatches is a dry run of the batches, several at a time. Its error is that
-// of the first batch with a refused change.
-func (c *Client) validateBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
-	options.DryRun, options.OnProgress = true, nil
+// submitBatches sends several batches at a time, and starts none after a failure. It
+// returns the accepted changes, and the error of the first batch that has one.
+func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
 	results, failures := make([][]*pb.Change, len(batches)), make([]error, len(batches))
+	var progressMutex sync.Mutex
+	chunkCount := 0
 	group, active := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentValidations)
-	for index := 0; index < len(batches) && active.Err() == nil; index++ {
+	group.SetLimit(maxConcurrentBatches)
+	// The first batch binds the idempotency key to the manifest, and may set the format of the dataset.
+	firstDone := make(chan struct{})
+	for index, batch := range batches {
 		group.Go(func() error {
-			results[index], failures[index] = c.submitBatches(ctx, batches[index:index+1], options)
+			if index == 0 {
+				defer close(firstDone)
+			} else if !options.DryRun {
+				<-firstDone
+			}
+			if active.Err() != nil {
+				return active.Err()
+			}
+			results[index], failures[index] = c.submitBatch(ctx, batch, options)
+			if failures[index] == nil && options.OnProgress != nil {
+				progressMutex.Lock()
+				defer progressMutex.Unlock()
+				for _, request := range batch.Changes {
+					chunkCount += len(request.Add)
+				}
+				options.OnProgress(chunkCount)
+			}
 			return failures[index]
 		})
 	}
-	_ = group.Wait() // failures has the errors, in key order.
-	return slices.Concat(results...), cmp.Or(cmp.Or(failures...), ctx.Err())
+	err := group.Wait()
+	return slices.Concat(results...), cmp.Or(cmp.Or(failures...), err)
 }
 
-// submitBatches stops after the first batch that has a refused change.
-func (c *Client) submitBatches(ctx context.Context, batches []*pb.SubmitChangesRequest, options ImportOptions) ([]*pb.Change, error) {
-	var changes []*pb.Change
-	chunkCount := 0
-	for _, request := range batches {
-		batch := request.Changes
-		request.DryRun = options.DryRun
-		response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, request)
-		if err != nil {
-			return changes, err
-		}
-		if len(response.Results) != len(batch) {
-			return changes, fmt.Errorf("the scheduler answered %d changes with %d results", len(batch), len(response.Results))
-		}
-		for index, result := range response.Results {
-			additions := batch[index].Add
-			if result.Error == "" {
-				changes = append(changes, result.Change)
-				chunkCount += len(additions)
-			}
-			err = cmp.Or(err, checkResult(result, additions, options.SkipConflicts))
-		}
-		if err != nil {
-			return changes, err
-		}
-		if options.OnProgress != nil {
-			options.OnProgress(chunkCount)
-		}
+func (c *Client) submitBatch(ctx context.Context, request *pb.SubmitChangesRequest, options ImportOptions) (changes []*pb.Change, err error) {
+	request.DryRun = options.DryRun
+	response, err := callScheduler(ctx, c, schedulerService.SubmitChanges, request)
+	if err != nil {
+		return nil, err
 	}
-	return changes, nil
+	if len(response.Results) != len(request.Changes) {
+		return nil, fmt.Errorf("the scheduler answered %d changes with %d results", len(request.Changes), len(response.Results))
+	}
+	for index, result := range response.Results {
+		if result.Error == "" {
+			changes = append(changes, result.Change)
+		}
+		err = cmp.Or(err, checkResult(result, request.Changes[index].Add, options.SkipConflicts))
+	}
+	return changes, err
 }
 
 // checkResult returns no RefusalError, because other changes of the import may have been committed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -118,7 +119,8 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 		case len(changes) == 1:
 			output.addLine("the import is submitted as change %d", changes[0].Id)
 		default:
-			output.addLine("the import is submitted as %d changes, from %d to %d", len(changes), changes[0].Id, changes[len(changes)-1].Id)
+			compareIDs := func(a, b *pb.Change) int { return cmp.Compare(a.Id, b.Id) }
+			output.addLine("the import is submitted as %d changes, from %d to %d", len(changes), slices.MinFunc(changes, compareIDs).Id, slices.MaxFunc(changes, compareIDs).Id)
 		}
 		output.addLine("  it %s", describeEffect(total))
 		if flags.wait && len(changes) == 1 {

@@ -85,7 +85,11 @@ func validateKey(key string) error {
 
 // hidesSegment reports whether some server could find one of the lower-case names in one segment of a key.
 func hidesSegment(segment string, names ...string) bool {
-	decoded := separatorDecoder.Replace(strings.ToLower(segment))
+	decoded := strings.ToLower(segment)
+	if !strings.ContainsAny(decoded, `%/\;`) {
+		return slices.Contains(names, decoded)
+	}
+	decoded = separatorDecoder.Replace(decoded)
 	for part := range strings.FieldsFuncSeq(decoded, func(character rune) bool { return character == '/' || character == '\\' }) {
 		if name, _, _ := strings.Cut(part, ";"); slices.Contains(names, name) {
 			return true

@@ -37,6 +37,9 @@ func (c *contents) appendGroup(group contents) {
 
 // omitConflicts returns the groups that have no conflict, or all those of an identical pending change.
 func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
+	if r.isFreeOfConflicts(whole) {
+		return whole
+	}
 	var remaining, withShared contents
 	for group := range whole.iterateGroups {
 		compared, err := r.compareWithVisible(group)
@@ -68,6 +71,12 @@ func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
 		}
 	}
 	return remaining
+}
+
+// isFreeOfConflicts implies the same of each group, and is several times as fast as their checks.
+func (r *resolver) isFreeOfConflicts(whole contents) bool {
+	compared, err := r.compareWithVisible(whole)
+	return err == nil && r.dataset.findPendingRange(compared.change.requestedKeys, r.supersededID).change.IsZero() && r.checkStamps(compared) == nil
 }
 
 // isPartOf reports whether a pending change has the same effect on the keys of a group.

@@ -5,8 +5,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -36,15 +35,43 @@ func DecodeCommand(data []byte) (*pb.Command, error) {
 // CheckKnownFields refuses a message with a field or an enum value of a newer release.
 // Ignoring one could turn a client's request into something that it did not ask for.
 func CheckKnownFields(message proto.Message) error {
-	return protorange.Range(message.ProtoReflect(), func(path protopath.Values) error {
-		last := path.Index(-1)
-		isUnknown := last.Step.Kind() == protopath.UnknownAccessStep
-		if field := last.Step.FieldDescriptor(); field != nil && field.Enum() != nil && !field.IsList() {
-			isUnknown = field.Enum().Values().ByNumber(last.Value.Enum()) == nil
+	if path, found := findUnknownField(message.ProtoReflect()); found {
+		return catalog.Errorf(catalog.Invalid, "the request has a field or value of a newer release, at %s: upgrade the schedulers first", path)
+	}
+	return nil
+}
+
+// findUnknownField visits only messages and enums, unlike protorange.Range (journal/import.md).
+// The values of the schema's maps are neither.
+func findUnknownField(message protoreflect.Message) (path string, found bool) {
+	if len(message.GetUnknown()) > 0 {
+		return ".?", true
+	}
+	fields := message.Descriptor().Fields()
+	for fieldIndex := range fields.Len() {
+		field := fields.Get(fieldIndex)
+		if kind := field.Kind(); kind != protoreflect.MessageKind && kind != protoreflect.EnumKind || field.IsMap() || !message.Has(field) {
+			continue
 		}
-		if isUnknown {
-			return catalog.Errorf(catalog.Invalid, "the request has a field or value of a newer release, at %s: upgrade the schedulers first", path.Path[1:])
+		value := message.Get(field)
+		if !field.IsList() {
+			if path, found := findUnknownValue(field, value); found {
+				return "." + field.TextName() + path, true
+			}
+			continue
 		}
-		return nil
-	})
+		for index := range value.List().Len() {
+			if path, found := findUnknownValue(field, value.List().Get(index)); found {
+				return fmt.Sprintf(".%s[%d]%s", field.TextName(), index, path), true
+			}
+		}
+	}
+	return "", false
+}
+
+func findUnknownValue(field protoreflect.FieldDescriptor, value protoreflect.Value) (path string, found bool) {
+	if field.Enum() != nil {
+		return "", field.Enum().Values().ByNumber(value.Enum()) == nil
+	}
+	return findUnknownField(value.Message())
 }
