@@ -11,6 +11,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 )
 
 // Request describes the hypothetical change. The zero value forecasts the work
@@ -92,7 +93,7 @@ func Run(ctx context.Context, current *placement.State, request Request) (*Resul
 		return nil, err
 	}
 	for version := range current.Versions() {
-		if version.Phase() == catalog.Visible && version.CountEligible(placement.Listed) == 0 {
+		if version.Phase() == catalog.Visible && !version.IsPart() && planner.CountServingReplicas(version) == 0 {
 			result.UnavailableChunks++
 		}
 	}
@@ -128,7 +129,7 @@ func summarizeFinalState(current *placement.State, result *Result) {
 		return replica.State() == placement.Listed && isRemaining(replica.Worker())
 	}
 	for version := range current.Versions() {
-		if version.Phase() != catalog.Visible {
+		if version.Phase() != catalog.Visible || version.IsPart() {
 			continue
 		}
 		replicaCount := 0

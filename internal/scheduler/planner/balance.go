@@ -300,7 +300,7 @@ func (p *Planner) isBetterPlacement(version placement.Version, source, destinati
 }
 
 func (p *Planner) canMove(version placement.Version, source, destination *node) bool {
-	isMovable := p.tasks[version] == nil && version.Phase() == catalog.Visible && (version.ExtraReplicas() == 0 || source.isAboveCapacity())
+	isMovable := p.tasks[version] == nil && version.Phase() == catalog.Visible && !version.IsPart() && (version.ExtraReplicas() == 0 || source.isAboveCapacity())
 	if !isMovable || version.FindReplica(source.worker).State() != placement.Listed || !p.isBetterPlacement(version, source, destination) {
 		return false
 	}

@@ -248,13 +248,17 @@ func (p *Planner) resynchronizeChanges() {
 }
 
 func (p *Planner) failChange(task *task, message string) {
+	if parent := p.findParentTask(task.version); parent != nil {
+		p.abandonParts(parent)
+		return
+	}
 	p.proposeOnChange(task.change, placement.OpFailChange, message)
 	p.markDirty(task)
 }
 
 // updateReadiness counts a pending version toward its change.
 func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
-	version, current := task.version, task.change
+	version := task.version
 	var confirmed []placement.Worker
 	for _, worker := range slices.Concat(c.holders, c.drainingHolders) {
 		if !p.fleet.getNode(worker).isHeard {
@@ -264,7 +268,24 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 			confirmed = append(confirmed, worker)
 		}
 	}
-	hasFloor := len(listOperators(confirmed)) >= version.Floor()
+	task.hasFloor = len(listOperators(confirmed)) >= version.Floor()
+	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
+	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
+	p.admission.missing.setReplicas(task, p.getCharge(version), version.Floor()-len(operators), operators)
+	if parent := p.findParentTask(version); parent != nil {
+		p.updateParentReadiness(parent)
+	} else {
+		p.countReadiness(task)
+	}
+}
+
+// countReadiness takes an addition whose own floor, or that of a part, may have changed.
+func (p *Planner) countReadiness(task *task) {
+	version, current := task.version, task.change
+	if current == nil {
+		return
+	}
+	hasFloor := task.hasFloor || awaitsParts(version) && p.countCompleteParts(version) == len(version.Parts())
 	if task.isReady && !hasFloor {
 		p.recordLoss(current)
 	}
@@ -275,9 +296,6 @@ func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
 	}
 	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified)
 	p.updatePriority(current)
-	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
-	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
-	p.admission.missing.setReplicas(task, p.getCharge(version), version.Floor()-len(operators), operators)
 	if current.readyCount == int64(len(current.change.Adds())) {
 		p.admission.publishable.Set(current.change.ID(), current)
 	}

@@ -14,7 +14,7 @@ const cohortCommits = 32
 
 // listJoiners returns the underfilled workers among those of a small change's version.
 func (p *Planner) listJoiners(r *request, c *replicaSummary) []placement.Worker {
-	if r.reason != smallChange || p.fleet.hasSites() {
+	if r.reason != smallChange || p.fleet.hasSites() || r.version.IsPart() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Concat(c.holders, c.incoming), func(worker placement.Worker) bool {

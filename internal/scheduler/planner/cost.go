@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -68,6 +69,8 @@ const (
 	maxReservedChunks = 32
 	// tieWeight prefers the emptier of two workers that finish at about the same time.
 	tieWeight = 0.03
+	// freeBuildCycles of a local build cost nothing. No whole transfer, with its space, is spent to save them.
+	freeBuildCycles = 6
 	// overheadCycles is the fixed time of a download, for its request and its fsync.
 	overheadCycles = 0.005
 )
@@ -161,7 +164,7 @@ func (o *offer) getFinishTime() float64 { return o.wait + o.duration }
 
 // getCost is the cost function.
 func (p *Planner) getCost(r *request, quoted *offer) float64 {
-	duration := max(quoted.duration-r.freeSeconds, 0)
+	duration := p.getPricedDuration(r, quoted)
 	cost := quoted.wait + duration + quoted.node.getPreemptionCost(r.reason, duration)
 	if quoted.isLocal && quoted.transferSize == 0 {
 		// Admission may have counted on this link, which takes no space.
@@ -170,8 +173,23 @@ func (p *Planner) getCost(r *request, quoted *offer) float64 {
 	return cost + p.getPlacementPrice(r, quoted.node, quoted.isLocal)
 }
 
+// getPricedDuration returns the part of the offer's duration that counts in its cost.
+func (p *Planner) getPricedDuration(r *request, quoted *offer) float64 {
+	freeSeconds := r.freeSeconds
+	if quoted.isLocal && isExpedited(r.version.Size(), quoted.transferSize) {
+		freeSeconds = max(freeSeconds, freeBuildCycles*p.fleet.model.cycleSeconds)
+		if isJoining(r.version) {
+			freeSeconds = max(freeSeconds, p.settings.RepairDelay.Seconds())
+		}
+	}
+	return max(quoted.duration-freeSeconds, 0)
+}
+
 // getIndexCost is getCost for a new request of the mean size, at any site.
 func (m *costModel) getIndexCost(reason pb.Reason, candidate *node) float64 {
+	if reason == partOrder {
+		return candidate.getPartWait(smallChange) + candidate.getPreemptionCost(smallChange, m.cycleSeconds) + m.getPartPrice(candidate)
+	}
 	quoted := m.quoteDownload(reason, candidate, m.meanSize)
 	return quoted.getFinishTime() + candidate.getPreemptionCost(reason, quoted.duration) + m.getFillPrice(reason, candidate, 0)
 }
@@ -183,6 +201,9 @@ func (n *node) getPreemptionCost(reason pb.Reason, duration float64) float64 {
 // getPlacementPrice returns the price of the move that may follow a placement on the
 // candidate. A local build leaves the chunk at the sites at which it is.
 func (p *Planner) getPlacementPrice(r *request, candidate *node, isLocal bool) float64 {
+	if r.version.IsPart() {
+		return p.fleet.model.getPartPrice(candidate) + p.getSitePrice(r, candidate)
+	}
 	price := p.fleet.model.getFillPrice(r.reason, candidate, r.age)
 	if isLocal {
 		return price
@@ -196,9 +217,18 @@ func (m *costModel) quoteDownload(reason pb.Reason, candidate *node, size float6
 	return offer{node: candidate, wait: wait, duration: duration, transferSize: int64(size)}
 }
 
+// quoteRequest is quoteDownload for a version that may be a part.
+func (m *costModel) quoteRequest(r *request, candidate *node) offer {
+	quoted := m.quoteDownload(r.reason, candidate, float64(r.version.Size()))
+	if r.version.IsPart() {
+		quoted.wait = candidate.getPartWait(r.reason)
+	}
+	return quoted
+}
+
 // quoteLocalBuild returns the offer for a patch or for a copy with the same bytes.
 func (m *costModel) quoteLocalBuild(reason pb.Reason, candidate *node, size, transferSize int64) offer {
-	wait, duration := candidate.getWait(reason), m.getBuildDuration(size, transferSize, candidate.getRate())
+	wait, duration := candidate.getWait(reason), m.getBuildDuration(candidate, size, transferSize)
 	if isExpedited(size, transferSize) {
 		wait = candidate.getExpeditedWait()
 	}
@@ -206,8 +236,10 @@ func (m *costModel) quoteLocalBuild(reason pb.Reason, candidate *node, size, tra
 }
 
 // getBuildDuration estimates a local build until its worker reports progress.
-func (m *costModel) getBuildDuration(size, transferSize int64, rate float64) float64 {
-	// A disk copies and hashes at least this fast, and several times faster than its link.
-	const minDiskRate, minDiskSpeedup = 200e6, 4
-	return max(m.getDuration(float64(transferSize), rate), m.getDuration(float64(size), max(minDiskRate, minDiskSpeedup*rate)))
+func (m *costModel) getBuildDuration(builder *node, size, transferSize int64) float64 {
+	// A disk without a reported rate is assumed to be this fast, and several times faster than its link.
+	const defaultDiskRate, defaultDiskSpeedup = 200e6, 4
+	rate := builder.getRate()
+	diskRate := cmp.Or(builder.buildRate, max(defaultDiskRate, defaultDiskSpeedup*rate))
+	return max(m.getDuration(float64(transferSize), rate), m.getDuration(float64(size), diskRate))
 }

@@ -11,6 +11,11 @@ import (
 // rateClassesPerDoubling keeps the rates within one pool less than 19% apart.
 const rateClassesPerDoubling = 4
 
+// partOrder is the index in pool.byCost of the order for parts.
+const partOrder = noReason
+
+var costOrders = append([]pb.Reason{partOrder}, servingOrder...)
+
 // pool holds the destinations of one site and about one rate. Their order by cost hardly
 // depends on the chunk, so a search compares only the best worker of each pool.
 type pool struct {
@@ -82,7 +87,7 @@ func (f *fleet) updateCosts(current *node) {
 	if current.pool == nil {
 		f.enterPool(current, key)
 	}
-	for _, reason := range servingOrder {
+	for _, reason := range costOrders {
 		byCost, index := &current.pool.byCost[reason], int(current.heapIndexes[reason])
 		cost := f.model.getIndexCost(reason, current)
 		if cost != byCost.items[index].key {
@@ -98,7 +103,7 @@ func (f *fleet) enterPool(current *node, key poolKey) {
 		index, f.pools = len(f.pools), append(f.pools, &pool{poolKey: key})
 	}
 	current.pool = f.pools[index]
-	for _, reason := range servingOrder {
+	for _, reason := range costOrders {
 		current.pool.byCost[reason].reason = reason
 		heap.Push(&current.pool.byCost[reason], current)
 	}
@@ -106,7 +111,7 @@ func (f *fleet) enterPool(current *node, key poolKey) {
 
 func (f *fleet) leavePool(current *node) {
 	left := current.pool
-	for _, reason := range servingOrder {
+	for _, reason := range costOrders {
 		heap.Remove(&left.byCost[reason], int(current.heapIndexes[reason]))
 	}
 	current.pool = nil

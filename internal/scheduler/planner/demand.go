@@ -82,6 +82,9 @@ func (q *demandQueue) countRemoval(removed demand) {
 func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 	added := demand{task: task, dataset: task.version.Dataset(), readRate: p.hotspots.rates[task.version.ID()], batch: p.stepCount}
 	switch {
+	case task.version.IsPart() && task.change != nil:
+		// Whole copies that wait for a download slot do not hold it up.
+		added.batch = 0
 	case isSpare:
 		added.batch, added.rank = math.MaxUint64, 0
 	case reason == smallChange:
@@ -117,6 +120,7 @@ func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
 
 func (p *Planner) serveDemands() {
 	p.balancer.largestBlockedSize = 0
+	p.updateSplitBudget()
 	for _, reason := range servingOrder {
 		if !p.isDeferred(reason) {
 			p.serveQueue(reason)
@@ -231,7 +235,7 @@ func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64)
 			p.markDirty(task)
 			return demandEnded
 		}
-		if p.needsOnlySpare(task, &c) && !task.isQueuedForSpare && len(p.queues[reason].demands) > 1 {
+		if p.needsOnlySpare(task, &c) && !task.isQueuedForSpare && len(p.queues[reason].demands) > 1 && !version.IsPart() {
 			// The floors of the other versions go first.
 			p.markDirty(task)
 			return demandEnded

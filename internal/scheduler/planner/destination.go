@@ -96,7 +96,7 @@ func (r *request) allows(candidate *node) bool {
 // allowsWorker checks all of them but the disk space.
 func (r *request) allowsWorker(candidate *node) bool {
 	worker := candidate.worker
-	if r.partition != nil && !r.isWithinPartition(worker) {
+	if r.partition != nil && !r.isWithinPartition(worker) || r.version.IsPart() && !worker.SupportsParts() {
 		return false
 	}
 	// A flapping worker's copy counts only until its change is visible.
@@ -238,7 +238,7 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		r.freeSeconds = 0
 	}
 	// An urgent download does not wait for origin_budget. It preempts one that has a share.
-	needsOriginShare := isUrgent(r.reason) && !r.inheritsOriginShare
+	needsOriginShare := isUrgent(r.reason) && !r.inheritsOriginShare && !isJoining(r.version)
 	matches := func(candidate *node) bool {
 		if r.needsIdleWorker && candidate.loads[r.reason].ownCount > 0 {
 			return false
@@ -248,11 +248,13 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 	matchesOutsideCohort := func(candidate *node) bool { return matches(candidate) && !p.repeatsCohort(r, candidate) }
 	considerDownload := func(candidate *node) {
 		if candidate != nil {
-			considerOffer(model.quoteDownload(r.reason, candidate, float64(r.version.Size())))
+			considerOffer(model.quoteRequest(r, candidate))
 		}
 	}
 	orders := []pb.Reason{r.reason}
-	if r.age > 0 {
+	if r.version.IsPart() {
+		orders[0] = partOrder
+	} else if r.age > 0 {
 		// The order of large changes ignores the band, as an old request does.
 		orders = append(orders, largeChange)
 	}

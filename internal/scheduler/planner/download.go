@@ -20,9 +20,13 @@ type download struct {
 	source *node
 	// readsPeer is the worker's own report. Without a source, the origin has failed it.
 	readsPeer bool
+	// isJoin means that it reads from the holders of the version's parts.
+	isPart, isJoin bool
 	// reason can rise above firstReason, which is that of its assignment.
 	reason, firstReason pb.Reason
 	assignedAt          time.Duration
+	// expectedDuration is the time from assignedAt to its end, as first estimated.
+	expectedDuration time.Duration
 	// number is the commit that assigns it.
 	number uint64
 	// isLocal and transferSize are as in offer.
@@ -71,7 +75,7 @@ func (d *download) getRate() float64 {
 // getDuration returns the seconds that the whole download takes once it has started.
 func (d *download) getDuration(model *costModel) float64 {
 	if d.isLocal {
-		return max(d.buildSeconds, model.getBuildDuration(d.size, d.transferSize, d.getRate()))
+		return max(d.buildSeconds, model.getBuildDuration(d.destination, d.size, d.transferSize))
 	}
 	return model.getDuration(float64(d.transferSize), d.getRate())
 }
@@ -96,10 +100,14 @@ func compareDownloads(a, b *download) int {
 }
 
 func comparePriorities(a, b *download) int {
+	return cmp.Or(compareTrueFirst(a.isExpedited(), b.isExpedited()), nodeprotocol.ComparePriority(a.reason, b.reason), compareTrueFirst(a.isPart, b.isPart))
+}
+
+func compareTrueFirst(a, b bool) int {
 	switch {
-	case a.isExpedited() == b.isExpedited():
-		return nodeprotocol.ComparePriority(a.reason, b.reason)
-	case a.isExpedited():
+	case a == b:
+		return 0
+	case a:
 		return -1
 	default:
 		return +1
@@ -122,7 +130,7 @@ func (p *Planner) findDownload(version placement.Version, worker placement.Worke
 	return nil
 }
 
-func (d *download) isFromOrigin() bool { return d.source == nil && d.transferSize > 0 }
+func (d *download) isFromOrigin() bool { return d.source == nil && d.transferSize > 0 && !d.isJoin }
 
 func (n *node) hasOriginDownload() bool {
 	return slices.ContainsFunc(n.downloads, (*download).isFromOrigin)
@@ -137,6 +145,7 @@ func (p *Planner) addDownload(version placement.Version, reason pb.Reason, accep
 	entry := &download{
 		version: version, size: version.Size(), destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
 		assignedAt: p.now, comparedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize,
+		isPart: version.IsPart(), isJoin: isJoining(version) && !accepted.isLocal,
 	}
 	if replica := version.FindReplica(current.worker); !replica.IsZero() {
 		entry.number = replica.Since()
@@ -145,6 +154,7 @@ func (p *Planner) addDownload(version placement.Version, reason pb.Reason, accep
 	p.copyBytes[reason] += version.Size()
 	duration := entry.getDuration(&p.fleet.model)
 	entry.shiftFinishTime(p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration)
+	entry.expectedDuration = convertSeconds(entry.dueAt - p.now.Seconds())
 	current.insertDownload(entry, &p.fleet.model)
 	if !isEmergency(reason) {
 		current.preemptedSeconds[reason] += duration
@@ -191,7 +201,7 @@ func (p *Planner) observeDownload(version placement.Version, replica placement.R
 		source = p.fleet.getNode(worker)
 	}
 	// If it is a local build, the worker's first report says so.
-	quoted := p.fleet.model.quoteDownload(replica.Reason(), current, float64(version.Size()))
+	quoted := p.fleet.model.quoteRequest(&request{version: version, reason: replica.Reason()}, current)
 	entry := p.addDownload(version, replica.Reason(), &quoted, source)
 	entry.dueAt, entry.isInherited = p.now.Seconds(), true
 }

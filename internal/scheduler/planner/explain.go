@@ -118,6 +118,8 @@ func (p *Planner) ExplainVersion(version placement.Version) string {
 	switch {
 	case task == nil || version.Phase() == catalog.Expired:
 		return ""
+	case awaitsParts(version):
+		return p.explainParts(version)
 	case task.queuedAs != noReason && p.settings.PauseDownloads:
 		return "downloads are paused"
 	case task.waitingReason != "":

@@ -87,7 +87,7 @@ func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
 	}
 	for _, id := range busyIDs {
 		version, needed := p.state.Version(id), h.rates[id]/replicaLoad
-		if version.IsZero() || version.Phase() != catalog.Visible || h.unusedBytes+unplaceableBytes < p.getCharge(version) {
+		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() || h.unusedBytes+unplaceableBytes < p.getCharge(version) {
 			continue
 		}
 		if min(needed, float64(p.fleet.members.Len())) <= float64(getTarget(version)) || version.ExtraReplicas() >= maxExtraReplicas {

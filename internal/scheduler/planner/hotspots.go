@@ -191,7 +191,7 @@ func (p *Planner) adjustExtraReplicas() {
 	operationCount := len(p.step.Operations)
 	for _, id := range busyIDs {
 		version := p.state.Version(id)
-		if version.IsZero() || version.Phase() != catalog.Visible {
+		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() {
 			continue
 		}
 		p.addHotLoad(version, h.rates[id]/float64(getTarget(version)))

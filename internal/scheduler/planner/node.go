@@ -55,6 +55,10 @@ type node struct {
 	delay, delayUntil time.Duration
 	throughput        throughput
 	health            health
+	// buildRate is the reported bytes per second of its local builds, or zero.
+	buildRate float64
+	// partAssignedAt is when it last got a part, or zero.
+	partAssignedAt time.Duration
 
 	// downloads holds the ASSIGNED records, and those that the last step proposed, in the
 	// order in which the worker runs them. uploads holds those of which it is the source.
@@ -88,6 +92,8 @@ type node struct {
 type load struct {
 	// aheadSeconds is the backlog of higher priorities, and ownSeconds that of the same.
 	aheadSeconds, ownSeconds float64
+	// partSeconds is the share of ownSeconds for parts, which precede whole copies.
+	partSeconds float64
 	// stalledCount of the ownCount downloads are stalled.
 	ownCount, stalledCount int
 	// delayWeight is the highest among the downloads that it would preempt.
@@ -127,6 +133,9 @@ func (n *node) updateLoads(model *costModel) {
 		current, seconds := &n.loads[entry.reason], entry.getRemainingSeconds(model)
 		current.ownSeconds += seconds
 		current.ownCount++
+		if entry.isPart {
+			current.partSeconds += seconds
+		}
 		if entry.isStalled() {
 			current.stalledCount++
 		}
@@ -171,6 +180,11 @@ func (n *node) areLowerPrioritiesFailing(reason pb.Reason) (hasError bool) {
 func (n *node) getWait(reason pb.Reason) float64 {
 	backlog := n.loads[reason].aheadSeconds + n.loads[reason].ownSeconds + n.uploadSeconds
 	return max(backlog, n.delay.Seconds()) + n.health.getPenalty()
+}
+
+// getPartWait is like getWait, for a part.
+func (n *node) getPartWait(reason pb.Reason) float64 {
+	return max(n.loads[reason].aheadSeconds+n.loads[reason].partSeconds, n.delay.Seconds()) + n.health.getPenalty()
 }
 
 // getExpeditedWait is like getWait, for a download that precedes every priority.

@@ -111,7 +111,7 @@ func (p *Planner) drawOffer(r *request) (drawn offer) {
 		candidate := item.node
 		isWitness := candidate.health.penalty == 0 && !slices.Contains(failedOperators, candidate.worker.Operator())
 		if candidate.entry.isDestination && isWitness && p.canHold(r, candidate) {
-			drawn = f.model.quoteDownload(r.reason, candidate, float64(r.version.Size()))
+			drawn = f.model.quoteRequest(r, candidate)
 		}
 		return drawn.node == nil
 	}

@@ -44,6 +44,8 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		task.failedRoundCount++
 		p.backOff(task, task.describeFailure())
 		return demandEnded
+	case p.splitIfFaster(task, r, &selected):
+		return demandEnded
 	case p.isBlocked(r, &selected):
 		isBehindStalls := selected.node != nil && selected.node.loads[r.reason].stalledCount > 0
 		if len(p.originStalls.hostDeadlines) > 0 && (isBehindStalls || p.hasSlotWithoutOriginBudget(*r)) {
@@ -53,6 +55,11 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		return demandBlocked
 	case r.exceedsStallLimit(selected.node):
 		return p.blockDemand(task)
+	}
+	if isJoining(task.version) {
+		p.assign(task, r.reason, &selected, nil)
+		c.incoming = append(c.incoming, selected.node.worker)
+		return demandContinues
 	}
 	source, mustWait := p.findSource(task, r.reason, &selected)
 	if mustWait {
@@ -116,9 +123,12 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 	if p.isHot(task) && !accepted.isLocal {
 		destination.hotLoad += p.getReplicaLoad()
 	}
+	if version.IsPart() {
+		destination.partAssignedAt = p.now
+	}
 	p.fleet.reindex(destination)
 	p.fleet.markStale(destination)
-	if reason != balance && !accepted.isLocal {
+	if reason != balance && !accepted.isLocal && !version.IsPart() {
 		p.balancer.inflowBytes += float64(p.getCharge(version))
 	}
 	if reason == repair || reason == drain {
@@ -156,7 +166,11 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	p.backOff(task, reason+p.describeUnusableWorkers())
 	// A change does not wait for the replacement of a draining holder.
 	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining {
-		p.resolveStarvation(task.change, r)
+		if parent := p.findParentTask(task.version); parent != nil {
+			p.abandonParts(parent)
+		} else {
+			p.resolveStarvation(task.change, r)
+		}
 	}
 	if isEmergency(r.reason) && !task.isAwaitingSpace {
 		task.isAwaitingSpace = true

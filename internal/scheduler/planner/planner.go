@@ -39,11 +39,12 @@ type Planner struct {
 	// visitsLeft counts down the workers that the current step may still examine.
 	visitsLeft int
 
-	fleet     fleet
-	admission admission
-	hotspots  hotspots
-	balancer  balancer
-	siteMover siteMover
+	fleet       fleet
+	admission   admission
+	hotspots    hotspots
+	balancer    balancer
+	siteMover   siteMover
+	splitBudget splitBudget
 
 	// tasks has an entry for each version that is not settled.
 	tasks map[placement.Version]*task
@@ -151,12 +152,14 @@ type task struct {
 	moveCharge int64
 
 	// These belong to a version of a started change.
-	change                  *changeTask
-	isReady, isSpareRefused bool
-	reservedBytes           int64
-	missing                 missingReplicas
+	change                            *changeTask
+	hasFloor, isReady, isSpareRefused bool
+	reservedBytes                     int64
+	missing                           missingReplicas
 	// verifiedIn is the last step that sets its root or the state of its object.
-	verifiedIn uint64
+	verifiedIn    uint64
+	split         splitProgress
+	abandonsParts bool
 
 	isBelowFloor, isUnavailable bool
 }

@@ -15,7 +15,7 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 	// A dirty task has operations in this step, which c does not show.
 	isStable := version.Phase() == catalog.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
 	// During a drain, a retired copy may be that of a task.unreliableHolder.
-	if !isStable || !p.canRebalance() || hasDrainingCopy(version) {
+	if !isStable || !p.canRebalance() || hasDrainingCopy(version) || version.IsPart() {
 		return
 	}
 	for replica := range version.Replicas() {

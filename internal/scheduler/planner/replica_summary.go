@@ -82,7 +82,7 @@ func (p *Planner) isStraggling(entry *download) bool {
 func (p *Planner) addCopy(c *replicaSummary, task *task, worker placement.Worker) {
 	if !worker.IsEligible() && p.fleet.getNode(worker).isLost() {
 		mayResume := p.now < p.fleet.getNode(worker).hangDeadline && !worker.IsDraining() && !p.isUnreliable(task, worker)
-		if mayResume && task.version.Phase() == catalog.Visible {
+		if mayResume && task.version.Phase() == catalog.Visible && !isJoining(task.version) {
 			c.holders = append(c.holders, worker)
 		}
 		return
@@ -95,7 +95,7 @@ func (p *Planner) addCopy(c *replicaSummary, task *task, worker placement.Worker
 		c.reportingCount++
 	}
 	switch {
-	case task.version.Phase() == catalog.Pending:
+	case task.version.Phase() == catalog.Pending || isJoining(task.version):
 		switch {
 		case !isReporting || !worker.IsEligible():
 			// Nothing waits for repair_delay before the change is visible.
@@ -112,7 +112,13 @@ func (p *Planner) addCopy(c *replicaSummary, task *task, worker placement.Worker
 	}
 }
 
-func getTarget(version placement.Version) int { return version.Floor() + int(version.ExtraReplicas()) }
+// getTarget gives a part the extra replicas of its parent, because every read may need that part.
+func getTarget(version placement.Version) int {
+	if version.IsPart() && version.IsLive() {
+		version = version.Parent()
+	}
+	return version.Floor() + int(version.ExtraReplicas())
+}
 
 // listOperators returns the distinct operators of the workers.
 func listOperators(groups ...[]placement.Worker) []string {
@@ -135,6 +141,12 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []placement
 	}
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
+	if len(version.Parts()) > 0 {
+		if isJoining(version) && (count < getTarget(version) || lacksOperators) {
+			return smallChange
+		}
+		return noReason
+	}
 	if version.Phase() == catalog.Pending {
 		switch target := p.getPendingTarget(task); {
 		case count+len(c.drainingHolders) < target || len(listOperators(c.holders, c.drainingHolders, incoming)) < floor:
@@ -142,7 +154,7 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []placement
 		case count < target || lacksOperators:
 			return drain
 		case count == floor:
-			return getSpareReason(task)
+			return p.getSpareReason(task)
 		}
 		return noReason
 	}

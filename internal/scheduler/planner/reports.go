@@ -71,6 +71,10 @@ func (p *Planner) ObserveReport(worker placement.Worker, report *pb.WorkerReport
 		}
 		current.delay, current.delayUntil = delay, now+2*p.settings.SilenceTimeout()
 	}
+	current.buildRate = 0
+	if rate := float64(report.GetBuildRate()); rate >= 1 {
+		current.buildRate = rate
+	}
 	p.updateHealth(current, truncate(report.GetDiskError()))
 	for _, progress := range report.GetProgress() {
 		if entry := p.findReported(current, progress.GetVersion(), report); entry != nil {
@@ -140,6 +144,10 @@ func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
 	entry.hasFailed, entry.lastError = true, truncate(failure.GetMessage())
 	task.failedOn = append(task.failedOn, current.worker)
 	p.markDirty(task)
+	failureCount := len(task.failedOn)
+	if parent := p.findParentTask(entry.version); parent != nil {
+		failureCount = p.recordPartFailure(parent)
+	}
 	if failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT {
 		task.recordObjectFailure(current.worker, entry.lastError)
 		return
@@ -148,7 +156,7 @@ func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
 		task.failureMessage = entry.lastError
 	}
 	isAtOrigin := failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS
-	if isAtOrigin && len(task.failedOn) > maxBlamedWorkers {
+	if isAtOrigin && failureCount > maxBlamedWorkers {
 		p.postponeTask(task, task.describeFailure(), p.settings.SilenceTimeout())
 		return
 	}
@@ -212,7 +220,7 @@ func (n *node) isLimitedByOwnLink() bool {
 	if len(n.uploads) > 0 {
 		return false
 	}
-	return len(n.downloads) == 0 || (!n.downloads[0].isLocal && n.downloads[0].source == nil)
+	return len(n.downloads) == 0 || (!n.downloads[0].isLocal && !n.downloads[0].isJoin && n.downloads[0].source == nil)
 }
 
 // isStalled reports whether the worker's last sample showed next to no progress.

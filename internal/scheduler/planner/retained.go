@@ -22,9 +22,9 @@ func isRetained(version placement.Version, replica placement.Replica) bool {
 	return replica.State() == placement.Retired && (version.Phase() == catalog.Replaced || version.Phase() == catalog.Visible && replica.Worker().IsDraining())
 }
 
-// isRepairable reports whether the version is a replaced one that can get a copy.
+// isRepairable reports whether the version is a replaced one that can get a copy. If it is read through its parts, those do.
 func (p *Planner) isRepairable(version placement.Version) bool {
-	return version.Phase() == catalog.Replaced && version.Object() != catalog.ObjectWrong
+	return version.Phase() == catalog.Replaced && version.Object() != catalog.ObjectWrong && len(version.Parts()) == 0
 }
 
 // getReplacedDeficit leaves an unread version without a copy, because that copy would

@@ -26,16 +26,32 @@ func (p *Planner) review(task *task) {
 	p.releaseUselessRecords(task)
 	p.updateAvailability(task)
 	task.change = p.admission.findStarted(version.Change(), task)
+	if task.change == nil {
+		p.reserveWholeCopies(task)
+	}
 	if version.Phase() != catalog.Visible && task.change == nil && !p.isRepairable(version) {
 		p.finishTask(task)
 		return
 	}
+	if p.splitIfHeld(task) {
+		task.queuedAs = noReason
+		return
+	}
+	if task.abandonsParts && awaitsParts(version) && !version.Change().IsDecided() {
+		p.emitOnVersion(task, placement.OpDiscardParts)
+	}
 
 	c := p.classifyReplicas(task)
-	if version.Phase() == catalog.Visible {
+	switch {
+	case isJoining(version):
+		p.joinParts(task, &c)
+	case version.Phase() == catalog.Visible:
 		p.updateListing(task, &c)
-	} else if task.change != nil {
+	case task.change != nil:
 		p.retireDrainingCopies(task, &c)
+		if version.IsPart() {
+			p.markLateParts(task, &c)
+		}
 	}
 	p.markStragglers(task, &c)
 	p.releaseOriginShares(task, &c)
@@ -61,7 +77,7 @@ func (p *Planner) review(task *task) {
 			task.waitingReason = ""
 		}
 		p.enqueue(task, &c, reason)
-	case task.change == nil && len(c.incoming)+len(c.stragglers) == 0:
+	case task.change == nil && !isJoining(version) && len(c.incoming)+len(c.stragglers) == 0:
 		p.relistForBalance(task, &c)
 		p.finishTask(task)
 	default:
@@ -76,7 +92,7 @@ func (p *Planner) finishTask(task *task) {
 		return
 	}
 	p.setMoveSource(task, nil)
-	if p.fleet.hasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor {
+	if p.fleet.hasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor && !task.version.IsPart() {
 		p.siteMover.addCandidate(task.version)
 	}
 	if !task.isBelowFloor {
@@ -101,8 +117,14 @@ func (p *Planner) releaseUselessRecords(task *task) {
 }
 
 func (p *Planner) updateAvailability(task *task) {
-	version := task.version
-	isVisible, listedCount := version.Phase() == catalog.Visible, version.CountEligible(placement.Listed)
+	if parent := p.findParentTask(task.version); parent != nil {
+		task = parent
+	}
+	version, listedCount := task.version, 0
+	isVisible := version.Phase() == catalog.Visible && !version.IsPart()
+	if isVisible {
+		listedCount = CountServingReplicas(version)
+	}
 	setCountedFlag(&task.isBelowFloor, &p.belowFloorCount, isVisible && listedCount < version.Floor())
 	setCountedFlag(&task.isUnavailable, &p.unavailableCount, isVisible && listedCount == 0)
 }
@@ -299,7 +321,7 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 // cancelSurplusDownloads cancels each download without which there is no deficit.
 func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	version := task.version
-	if len(c.incoming)+len(c.stragglers) == 0 {
+	if len(c.incoming)+len(c.stragglers) == 0 || awaitsParts(version) {
 		return
 	}
 	deficit := p.getDeficit(task, c, c.incoming)

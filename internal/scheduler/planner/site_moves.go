@@ -85,7 +85,7 @@ func (m *siteMover) popVersion() placement.Version {
 
 // improveSites starts a move of one misplaced replica of the version, if a worker is idle.
 func (p *Planner) improveSites(version placement.Version) {
-	if version.Phase() != catalog.Visible {
+	if version.Phase() != catalog.Visible || version.IsPart() {
 		return
 	}
 	holders := listHolders(version)

@@ -118,6 +118,9 @@ func (p *Planner) getSiteSpread(version placement.Version, groups ...[]placement
 // getSitePrice returns the seconds that the download waits to avoid the destination's site.
 func (p *Planner) getSitePrice(r *request, destination *node) float64 {
 	candidate, price := destination.entry.site, policies[r.reason].sitePrice*p.fleet.model.transferSeconds
+	if r.version.IsPart() {
+		price *= min(float64(r.version.Size())/max(p.fleet.model.meanSize, 1), 1)
+	}
 	switch {
 	case p.repeatsCohort(r, destination):
 		return repeatedSiteShare * price

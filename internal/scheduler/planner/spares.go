@@ -65,8 +65,14 @@ func (p *Planner) grantSparesAfterLosses(current *changeTask) {
 }
 
 // getSpareReason returns the reason of a pending version's spare, if it should have one.
-func getSpareReason(task *task) pb.Reason {
+func (p *Planner) getSpareReason(task *task) pb.Reason {
 	if task.isSpareRefused {
+		return noReason
+	}
+	if parent := p.findParentTask(task.version); parent != nil {
+		if parent.split.hasSpares {
+			return smallChange
+		}
 		return noReason
 	}
 	return task.change.spareReason

@@ -98,6 +98,9 @@ func (a *admission) endBackoffs() {
 }
 
 func (p *Planner) suspendChange(current *changeTask, reason string) {
+	if current.change.IsDecided() {
+		return
+	}
 	p.proposeOnChange(current, placement.OpSuspendChange, "")
 	p.setStarted(current, false)
 	p.admission.releaseClaim(current)

@@ -1,0 +1,49 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+)
+
+// A version that is visible through its parts is joining: it gets its whole copies from the
+// parts' holders, with the priority and the rules of a small change.
+
+func isJoining(version placement.Version) bool {
+	return version.Phase() == catalog.Visible && len(version.Parts()) > 0
+}
+
+// reserveWholeCopies continues the reservation of a published change. It reserves nothing unless the version is joining.
+func (p *Planner) reserveWholeCopies(task *task) {
+	missingCount := 0
+	if version := task.version; isJoining(version) {
+		missingCount = max(version.Floor()-version.CountEligible(placement.Assigned)-version.CountEligible(placement.Confirmed), 0)
+	}
+	p.reserveReplicas(task, missingCount)
+}
+
+// joinParts switches to the whole copies at their floor. It waits for the running
+// downloads of a hot chunk's extra replicas, without which the floor would take the whole load.
+func (p *Planner) joinParts(task *task, c *replicaSummary) {
+	version := task.version
+	awaitsExtras := len(c.holders)+len(c.drainingHolders) < getTarget(version) && slices.ContainsFunc(c.incoming, func(worker placement.Worker) bool {
+		return !p.fleet.getNode(worker).isUnderperforming()
+	})
+	if len(listOperators(c.holders, c.drainingHolders)) >= version.Floor() && !awaitsExtras {
+		p.emitOnVersion(task, placement.OpJoinParts)
+	} else {
+		p.retireDrainingCopies(task, c)
+	}
+}
+
+// CountServingReplicas counts the listed replicas on eligible workers. One replica of a joining version is one copy of each part.
+func CountServingReplicas(version placement.Version) int {
+	count := version.CountEligible(placement.Listed)
+	for index, part := range version.Parts() {
+		if partCount := part.CountEligible(placement.Listed); index == 0 || partCount < count {
+			count = partCount
+		}
+	}
+	return count
+}

@@ -1,0 +1,181 @@
+package planner_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// partCount makes a part take one cycle.
+const partCount = 10
+
+// newPartsHarness returns a fleet in which every part and its spare can have a worker of its own.
+func newPartsHarness(t *testing.T) (*harness, []placement.Worker, []placement.Version) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	workers := h.addCurrentWorkers(60, "", 10*chunkSize, 100)
+	return h, workers, h.addChunks(20, workers)
+}
+
+func (h *harness) putWithParts(index int64) (placement.Change, placement.Version) {
+	change := h.Put(h.NewChunkWithParts(10*index, 10*index+10, chunkSize, partCount))
+	return change, change.Adds()[0]
+}
+
+func (h *harness) runUntilJoined(version placement.Version) int {
+	return h.runUntil(60, func() bool { return len(listWorkers(version, placement.Listed)) >= 3 })
+}
+
+func (h *harness) assertNoPartRemains() {
+	h.runCycles(60)
+	assert.Zero(h.t, h.PartCharges())
+	assert.NoError(h.t, h.planner.CheckSettled())
+}
+
+func TestRewriteIsVisibleThroughPartsAndThenJoined(t *testing.T) {
+	h, _, _ := newPartsHarness(t)
+	change, version := h.putWithParts(0)
+	assert.Equal(t, 3, h.runUntilVisible(20, change))
+	assert.Len(t, version.Parts(), partCount)
+	assert.Equal(t, 4*partCount, h.assignedCount[pb.Reason_REASON_CHANGE])
+	h.runCycles(2)
+	assert.Empty(t, h.planner.ListEndangered(1))
+	assert.Equal(t, 9, h.runUntilJoined(version))
+	assert.Equal(t, map[pb.Reason]int{pb.Reason_REASON_CHANGE: 4*partCount + 3}, h.assignedCount)
+	h.assertNoPartRemains()
+}
+
+func TestPartsSurviveAFailoverInEachCycle(t *testing.T) {
+	h, _, _ := newPartsHarness(t)
+	_, version := h.putWithParts(0)
+	for range 16 {
+		h.changeLeader()
+		h.runCycles(1)
+	}
+	assert.Positive(t, h.PartCharges())
+	assert.Len(t, listWorkers(version, placement.Listed), 3)
+	h.assertNoPartRemains()
+}
+
+func TestPartWhoseWorkersAllStallIsReplacedWithinCycles(t *testing.T) {
+	h, _, _ := newPartsHarness(t)
+	change, version := h.putWithParts(0)
+	h.runCycles(2)
+	for _, worker := range listWorkers(version.Parts()[4], placement.Assigned) {
+		h.stalled[worker] = true
+	}
+	h.runCycles(1)
+	assert.Contains(t, h.getWaitingReason(change), "9 of 10 parts are complete; part 5")
+	assert.LessOrEqual(t, h.runUntilVisible(20, change), 3)
+}
+
+func TestJoiningVersionIsEndangeredByOnePartAndThatPartIsRepaired(t *testing.T) {
+	h, _, _ := newPartsHarness(t)
+	change, version := h.putWithParts(0)
+	h.runUntilVisible(20, change)
+	h.runCycles(2)
+	part := version.Parts()[4]
+	for _, worker := range listWorkers(part, placement.Listed)[1:] {
+		h.SetLiveness(worker, placement.Dead)
+	}
+	h.runCycles(1)
+	assert.Contains(t, h.planner.ListEndangered(10), version)
+	assert.NotContains(t, h.planner.ListEndangered(10), part)
+	h.runCycles(3)
+	assert.Equal(t, 3, part.CountEligible(placement.Listed))
+	h.runUntilJoined(version)
+}
+
+func TestBurstThatFillsTheFleetIsNotSplit(t *testing.T) {
+	h, _, _ := newPartsHarness(t)
+	for index := range int64(20) {
+		h.putWithParts(index)
+	}
+	assert.Equal(t, 11, h.runUntil(20, func() bool { return h.PendingChangeCount() == 0 }))
+	assert.Zero(t, h.PartCharges())
+}
+
+func TestPartsTakeAtMostAQuarterOfTheFreeSpace(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("grace_window", "1h")
+	workers := h.addCurrentWorkers(40, "", 2*chunkSize, 100)
+	h.addChunks(4, workers)
+	splitCount := 0
+	for index := range int64(4) {
+		change, version := h.putWithParts(index)
+		h.runUntilVisible(30, change)
+		isSplit := len(version.Parts()) > 0
+		if h.runUntilJoined(version); isSplit {
+			splitCount++
+			assert.LessOrEqual(t, 4*h.PartCharges(), 80*chunkSize-h.Totals().UsedBytes)
+		}
+	}
+	assert.Equal(t, 3, splitCount)
+}
+
+func TestEditIsSplitOnlyIfAReplicaCannotBePatched(t *testing.T) {
+	h, workers, versions := newPartsHarness(t)
+	h.SetLiveness(workers[3], placement.Suspect)
+	for index, expectedPartCount := range []int{0, partCount} {
+		base := versions[index]
+		chunk := h.NewChunkWithParts(base.Start(), base.End(), chunkSize, partCount)
+		chunk.Patch = &pb.Patch{BaseSha256: []string{base.ToSpec().GetSha256()}, Url: chunk.GetUrl() + ".patch", Size: 10}
+		change := h.Put(chunk)
+		version := change.Adds()[0]
+		h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectPresent})
+		assert.LessOrEqual(t, h.runUntilVisible(20, change), 3)
+		assert.Len(t, version.Parts(), expectedPartCount)
+		h.runUntilJoined(version)
+		assert.Subset(t, listWorkers(version, placement.Listed), workers[3*index+1:3*index+3])
+	}
+}
+
+func TestPartsOfAHotChunkGetItsExtraReplicas(t *testing.T) {
+	h, _, versions := newPartsHarness(t)
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: versions[0].ID(), Amount: 2})
+	change, version := h.putWithParts(0)
+	h.runUntilVisible(20, change)
+	require.Len(t, version.Parts(), partCount)
+	assert.GreaterOrEqual(t, planner.CountServingReplicas(version), 5)
+	h.runUntilJoined(version)
+	assert.Len(t, listWorkers(version, placement.Listed), 5)
+}
+
+func TestFailingPartsAreDiscardedAndPenalizeFewWorkers(t *testing.T) {
+	for _, kind := range []pb.FailureKind{pb.FailureKind_FAILURE_KIND_ACCESS, pb.FailureKind_FAILURE_KIND_OBJECT} {
+		h, workers, _ := newPartsHarness(t)
+		change, version := h.putWithParts(0)
+		h.failure = &pb.DownloadFailure{Kind: kind, Message: "injected failure"}
+		h.runCycles(3)
+		assert.LessOrEqual(t, len(slices.DeleteFunc(workers, func(worker placement.Worker) bool { return h.planner.ExplainWorker(worker) == "" })), 12)
+		h.failure = nil
+		h.runUntilVisible(20, change)
+		assert.Len(t, listWorkers(version, placement.Listed), 3)
+		h.assertNoPartRemains()
+	}
+}
+
+func TestRevertReusesRetainedPartsWhileDownloadsArePaused(t *testing.T) {
+	h, _, _ := newPartsHarness(t)
+	first, _ := h.putWithParts(0)
+	h.runUntilVisible(20, first)
+	second, _ := h.putWithParts(0)
+	h.runUntilVisible(5, second)
+	h.SetSetting("pause_downloads", "true")
+	status, err := h.Submit(&pb.ChangeRequest{RevertChange: second.ID()})
+	require.NoError(t, err)
+	revert := h.PendingChange(status.GetId())
+	version := revert.Adds()[0]
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectPresent})
+	h.runUntilVisible(10, revert)
+	h.SetSetting("pause_downloads", "false")
+	h.runUntilJoined(version)
+	h.assertNoPartRemains()
+}

@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file decides which versions are split. That is asked for each replica of a small change's
+// floor, once its best worker is known. So a patch wins while every replica has one, and a
+// version is also split later, if it loses a worker. See journal/planner-parts.md.
+
+const (
+	// Parts move every byte twice, so they must be minSplitSpeedup times as fast, and save minSplitCycles.
+	minSplitSpeedup = 2
+	minSplitCycles  = 1.5
+	// maxPartSpaceShare limits the parts, retained ones included, as a share of the free space.
+	maxPartSpaceShare = 0.25
+)
+
+// splitBudget is what the current step can still give to parts.
+type splitBudget struct {
+	// rate and freeBytes sum over the workerCount workers that can take a part now.
+	rate        float64
+	freeBytes   int64
+	workerCount int
+	// backlogBytes are assigned or queued at the priority of small changes or above.
+	backlogBytes float64
+	// plannedCharge is the space for the parts that this step creates. previousCharge is that
+	// of the last step, whose replicas this one assigns.
+	plannedCharge, previousCharge int64
+}
+
+func (p *Planner) isSplittable(task *task) bool {
+	return task.change != nil && !task.change.change.IsDecided() && p.state.CanSplit(task.version)
+}
+
+// updateSplitBudget scans the fleet only if a queued version could be split.
+func (p *Planner) updateSplitBudget() {
+	b, demands := &p.splitBudget, p.queues[smallChange].demands
+	*b = splitBudget{previousCharge: b.plannedCharge}
+	if p.isOriginFailing() || !slices.ContainsFunc(demands, func(entry demand) bool { return p.isSplittable(entry.task) }) {
+		return
+	}
+	p.fleet.usable.Scan(func(item indexItem) bool {
+		if current := item.node; current.entry.isDestination && current.health.penalty == 0 && current.worker.SupportsParts() {
+			queued := &current.loads[smallChange]
+			b.rate, b.freeBytes, b.workerCount = b.rate+current.getRate(), b.freeBytes+current.entry.freeBytes, b.workerCount+1
+			b.backlogBytes += (queued.aheadSeconds + queued.ownSeconds) * current.getRate()
+		}
+		return true
+	})
+	for _, entry := range demands {
+		share := 1.0
+		if entry.task.change != nil && !entry.task.version.IsPart() {
+			share = entry.task.change.transferShare
+		}
+		b.backlogBytes += share * float64(entry.task.reservedBytes)
+	}
+	if p.settings.OriginBudget > 0 {
+		b.rate = min(b.rate, p.settings.OriginBudget)
+	}
+}
+
+// splitIfFaster reports whether it has split the version instead of accepting the offer for a whole copy.
+func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
+	b, version, cycle := &p.splitBudget, task.version, p.fleet.model.cycleSeconds
+	if b.rate == 0 || r.reason != smallChange || r.isExtra || r.hasFloorWithDraining || whole.node == nil || !p.isSplittable(task) || p.isHostStalled(version) {
+		return false
+	}
+	var largestSize, charge int64
+	for _, part := range version.PartSpecs() {
+		largestSize, charge = max(largestSize, part.GetSize()), charge+nodeprotocol.GetCopyCharge(p.fleet.blockSizes.typical, part.GetSize())
+	}
+	size, copyCount := float64(version.Size()), int64(p.getPendingTarget(task))
+	backlogBytes := b.backlogBytes + float64(copyCount)*size - task.change.transferShare*float64(task.reservedBytes)
+	partsSeconds := max(float64(largestSize)/max(whole.node.getRate(), b.rate/float64(b.workerCount)), backlogBytes/b.rate)
+	wholeSeconds := whole.wait + p.getPricedDuration(r, whole)
+	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !p.hasSpaceForParts(copyCount*charge) {
+		return false
+	}
+	// Spares that had to queue would delay the floors.
+	hasSpares := !task.change.isAppend && backlogBytes+size <= partsSeconds*b.rate && p.hasSpaceForParts((copyCount+1)*charge)
+	if hasSpares {
+		backlogBytes, copyCount = backlogBytes+size, copyCount+1
+	}
+	b.backlogBytes, b.plannedCharge = backlogBytes, b.plannedCharge+copyCount*charge
+	task.split = splitProgress{startedAt: p.now, hasSpares: hasSpares}
+	p.emitOnVersion(task, placement.OpSplitVersion)
+	return true
+}
+
+// splitIfHeld lets a revert use the retained parts of a version that never had its whole copies.
+func (p *Planner) splitIfHeld(task *task) bool {
+	version := task.version
+	if !p.isSplittable(task) || !p.state.ArePartsHeld(version) || len(listOperators(p.listUsableContentHolders(version))) >= version.Floor() {
+		return false
+	}
+	p.emitOnVersion(task, placement.OpSplitVersion)
+	return true
+}
+
+// hasSpaceForParts leaves the reservations, which include the whole copies, and the headroom of bulk changes.
+func (p *Planner) hasSpaceForParts(charge int64) bool {
+	charge += p.splitBudget.plannedCharge
+	freeBytes := min(p.splitBudget.freeBytes, p.fleet.freeBytes) - p.admission.reservedBytes - charge
+	return charge <= p.getSpareBytes(true) && float64(p.state.PartCharges()+p.splitBudget.previousCharge+charge) <= maxPartSpaceShare*float64(freeBytes)
+}
+
+func (p *Planner) emitOnVersion(task *task, kind pb.OperationKind) {
+	p.step.Add(&pb.Operation{Kind: kind, Version: task.version.ID()})
+	p.markDirty(task)
+}
