@@ -56,7 +56,7 @@ func (w *worker) Fetch(request workercore.FetchRequest) {
 				w.detectStalledLink(requestedAt)
 			}
 			t.sources.isCurrent.Store(false)
-			t.sources.areHoldersCurrent.Store(false)
+			t.sources.holderLookups.Clear()
 			w.metrics.fetchFailures.WithLabelValues(source).Inc()
 			if ctx.Err() == nil && result.Fault != workercore.FaultNoPeer {
 				w.fetchLog.Do(func() { w.logger.Warn("download failed", "version", request.Version, "source", source, "error", err) })

@@ -20,6 +20,9 @@ const (
 // maxVerifyCount bounds the threads that wait for an fsync.
 const maxVerifyCount = 16
 
+// maxBuildRate, in bytes per second, is that of the hashes and the validation on four cores.
+const maxBuildRate = 500e6
+
 // A build from a patch may take as long as a download of the whole object, within these limits.
 const (
 	minBuildTimeout = 30 * time.Second
@@ -46,6 +49,8 @@ func (w *worker) Verify(request workercore.VerifyRequest) {
 				// The failure may have followed the deletion of an unreadable copy.
 				w.core.CopyCorrupted(request.Version, now)
 			}
+			// A build reads as many bytes as it writes.
+			w.core.SetBuildRateEstimate(min(w.store.GetFlushRate()/2, maxBuildRate))
 			w.core.VerifyFinished(request.Version, fault, message, now)
 		})
 	})
@@ -98,11 +103,7 @@ func (w *worker) applyPatch(t *transfer, request workercore.VerifyRequest) error
 }
 
 func (w *worker) runBuild(build func(context.Context, chunkstore.Build) error, request workercore.VerifyRequest, patch io.ReaderAt) error {
-	if err := w.buildSlot.Acquire(w.ctx, 1); err != nil {
-		return err
-	}
-	defer w.buildSlot.Release(1)
-	// A patch of tiny, scattered copies could otherwise hold the slot for hours.
+	// A patch of tiny, scattered copies could otherwise delay the next builds for hours.
 	downloadSeconds := float64(request.Order.Chunk.Size) / w.state.getState().Limits.DownloadBudget
 	timeout := time.Duration(min(downloadSeconds, maxBuildTimeout.Seconds())) * time.Second
 	ctx, cancel := context.WithTimeout(w.ctx, max(timeout, minBuildTimeout))

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -53,9 +54,9 @@ type sourceCache struct {
 	// then raises skipCount, and so asks another scheduler.
 	isSignerSuspect atomic.Bool
 	skipCount       int
-	// holders is looked up separately, so that a URL that cannot be resolved hides no peer.
-	holders           *pb.GetChunkSourcesResponse
-	areHoldersCurrent atomic.Bool
+	// holderLookups maps the version and its parts to a *holderLookup. It is separate, so that
+	// a URL that cannot be resolved hides no peer.
+	holderLookups sync.Map
 }
 
 func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, proxy *url.URL) *fetcher {
@@ -149,7 +150,8 @@ func (f *fetcher) resolveURL(ctx context.Context, cache *sourceCache, request wo
 }
 
 func (f *fetcher) openOriginRange(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (io.ReadCloser, error) {
-	selected := origin.Range{Offset: request.Offset, Length: request.Length, ObjectSize: request.Order.Chunk.Size}
+	order := request.Order
+	selected := origin.Range{Offset: order.PartOffset + request.Offset, Length: request.Length, ObjectSize: cmp.Or(order.ObjectSize, order.Chunk.Size)}
 	if request.Source == sourcePatch {
 		selected.ObjectSize = request.Order.Chunk.Patch.Size
 	}
@@ -185,29 +187,6 @@ func (f *fetcher) listPeers(sources *pb.GetChunkSourcesResponse) []*pb.RoutingWo
 	})
 }
 
-func (f *fetcher) selectPeer(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (*pb.RoutingWorker, error) {
-	if request.Peer != nil {
-		return request.Peer, nil
-	}
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if !cache.areHoldersCurrent.Load() {
-		lookupContext, cancel := newLookupContext(ctx)
-		defer cancel()
-		holders, err := f.schedulers.GetChunkPeers(lookupContext, request.Version)
-		if err != nil {
-			return nil, &origin.Error{Rejected: true, Err: err}
-		}
-		cache.holders = holders
-		cache.areHoldersCurrent.Store(true)
-	}
-	peers := f.listPeers(cache.holders)
-	if len(peers) == 0 {
-		return nil, &origin.Error{Rejected: true, Err: errNoPeer}
-	}
-	return peers[request.PeerIndex%len(peers)], nil
-}
-
 func (f *fetcher) openPeerRange(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) (body io.ReadCloser, peerID uint32, err error) {
 	peer, err := f.selectPeer(ctx, cache, request)
 	if err != nil {
@@ -219,19 +198,20 @@ func (f *fetcher) openPeerRange(ctx context.Context, cache *sourceCache, request
 		body, err = f.openProvenRange(ctx, peerURL, request)
 		return body, peer.Id, err
 	}
-	selected := origin.Range{Offset: request.Offset, Length: request.Length, ObjectSize: request.Order.Chunk.Size}
-	body, err = f.peers.OpenRange(ctx, peerURL+workerapi.GetVersionPath(request.Version), selected)
+	selected := origin.Range{Offset: request.Offset - request.Copy.Offset, Length: request.Length, ObjectSize: request.Copy.Size}
+	body, err = f.peers.OpenRange(ctx, peerURL+workerapi.GetVersionPath(request.Copy.Version), selected)
 	return body, peer.Id, err
 }
 
 // openProvenRange returns a reader that yields only verified bytes.
 func (f *fetcher) openProvenRange(ctx context.Context, peerURL string, request workercore.FetchRequest) (io.ReadCloser, error) {
-	root, err := proof.ParseRoot(request.Order.Chunk.Root)
+	root, err := proof.ParseRoot(request.Copy.Root)
 	if err != nil {
 		return nil, &origin.Error{Rejected: true, Err: err}
 	}
-	size, start, end := request.Order.Chunk.Size, request.Offset, request.Offset+request.Length
-	body, err := f.peers.OpenBody(ctx, peerURL+workerapi.GetProofPath(request.Version, start, end), proof.GetEncodedSize(size, start, end))
+	size, start := request.Copy.Size, request.Offset-request.Copy.Offset
+	end := start + request.Length
+	body, err := f.peers.OpenBody(ctx, peerURL+workerapi.GetProofPath(request.Copy.Version, start, end), proof.GetEncodedSize(size, start, end))
 	if err != nil {
 		return nil, err
 	}

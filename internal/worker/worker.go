@@ -60,10 +60,7 @@ type worker struct {
 	fetchLog, diskLog rate.Sometimes
 
 	verifySlots *semaphore.Weighted
-	// buildSlot runs one patch or link at a time, which bounds their memory. One
-	// build already saturates the disk.
-	buildSlot *semaphore.Weighted
-	tasks     sync.WaitGroup
+	tasks       sync.WaitGroup
 	// controlMutex orders the changes that arrive on the control socket.
 	controlMutex sync.Mutex
 
@@ -94,7 +91,6 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 		fetchLog:      rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		diskLog:       rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		verifySlots:   semaphore.NewWeighted(maxVerifyCount),
-		buildSlot:     semaphore.NewWeighted(1),
 		transfers:     map[uint64]*transfer{},
 		saveRequests:  make(chan struct{}, 1),
 		clusterSaved:  make(chan struct{}),

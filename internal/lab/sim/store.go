@@ -13,44 +13,43 @@ import (
 var errWrongHash = errors.New("the file has another SHA-256 than the order")
 
 func (p *workerProcess) Verify(request workercore.VerifyRequest) {
-	// A link reads its whole base, in the same queue as the builds.
+	// A link reads its whole base, as a build does.
 	if request.Method == workercore.VerifyPatch || request.Method == workercore.VerifyLink {
 		p.builds = append(p.builds, request)
-		if len(p.builds) == 1 {
-			p.continueBuild(0)
-		}
+		p.continueBuild(request, 0)
 		return
+	}
+	if request.Order.Chunk.Size >= workercore.MinMeasuredSize {
+		// The real worker derives this from the flushes of the download.
+		p.runAfter(0, func() { p.worker.SetBuildRateEstimate(int64(p.host.Class.DiskRate * p.host.getSpeed())) })
 	}
 	// A download is hashed and written as it arrives, so only its last cycle's bytes remain to be flushed.
 	dirtyBytes := min(float64(request.Order.Chunk.Size), p.host.Class.DownloadBudget*p.s.settings.Cycle.Seconds())
 	p.runAfter(fsyncTime+convertSeconds(dirtyBytes/p.host.Class.DiskRate), func() { p.finishVerify(request) })
 }
 
-// continueBuild writes one cycle's bytes of the running build, from offset on.
-func (p *workerProcess) continueBuild(offset int64) {
-	host, request := p.host, p.builds[0]
+// continueBuild writes one cycle's bytes of a build, from offset on. The running builds share the disk.
+func (p *workerProcess) continueBuild(request workercore.VerifyRequest, offset int64) {
+	host := p.host
 	if host.isDiskHanging() {
-		p.waitForDisk(func() { p.continueBuild(offset) })
+		p.waitForDisk(func() { p.continueBuild(request, offset) })
 		return
 	}
 	rate := host.Class.DiskRate
 	if request.Method == workercore.VerifyLink {
 		rate = host.getDiskReadRate()
 	}
-	rate *= host.getSpeed()
+	rate *= host.getSpeed() / float64(len(p.builds))
 	end := min(request.Order.Chunk.Size, offset+max(1, int64(rate*p.s.settings.Cycle.Seconds())))
 	isLastStep := end == request.Order.Chunk.Size
 	p.runAfter(convertSeconds(float64(end-offset)/rate), func() {
 		hasFailed := !host.isDiskHanging() && host.getWriteError() != nil
 		if !isLastStep && !hasFailed {
 			p.worker.VerifyProgressed(request.Version, end)
-			p.continueBuild(end)
+			p.continueBuild(request, end)
 			return
 		}
-		p.builds = p.builds[1:]
-		if len(p.builds) > 0 {
-			p.continueBuild(0)
-		}
+		p.builds = slices.DeleteFunc(p.builds, func(running workercore.VerifyRequest) bool { return running.Version == request.Version })
 		p.finishVerify(request)
 	})
 }

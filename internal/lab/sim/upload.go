@@ -30,13 +30,13 @@ func (t *transfer) findPeer() {
 			return
 		}
 		// An error means that the version has ended, and so has no holder.
-		sources, _ := p.stream.scheduler.scheduler.GetChunkSources(t.request.Version)
+		sources, _ := p.stream.scheduler.scheduler.GetChunkSources(t.request.Copy.Version)
 		holders := slices.DeleteFunc(sources.GetPeers(), func(holder *pb.RoutingWorker) bool { return holder.Name == p.name })
 		if len(holders) == 0 {
 			t.reject(0, workercore.FaultNoPeer, "no other worker holds the version")
 			return
 		}
-		t.request.Peer = holders[t.request.PeerIndex%len(holders)]
+		t.request.Peer = t.request.SelectPeer(holders)
 		t.requestFromPeer()
 	})
 }

@@ -104,7 +104,7 @@ func (s *Store) loadPageCache(version uint64) {
 // writeAll fills an empty Partial that no other goroutine uses. Reading and writing, each
 // hash, the validation and the flush all run concurrently.
 func (p *Partial) writeAll(ctx context.Context, source io.Reader, onProgress func(byteCount int64)) error {
-	p.writeback.flush = func(int64) error { return p.file.Sync() }
+	p.writeback = writeback{flush: func(int64) error { return p.file.Sync() }}
 	var size int64
 	writeBlock := func(data []byte) error {
 		if _, err := p.file.writeDirect(data, size); err != nil {

@@ -107,7 +107,7 @@ func (p *Partial) openFile() (err error) {
 			return err
 		}
 	}
-	p.writeback = writeback{flush: p.writeCheckpoint, startedSize: record.Offset}
+	p.writeback = writeback{flush: p.writeCheckpoint, startedSize: record.Offset, rate: &p.store.flushRate}
 	p.file, err = p.store.openFile(p.store.getPath(partialDirectory, p.version), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return err

@@ -79,6 +79,7 @@ type manifest struct {
 
 // Store is an open worker directory.
 type Store struct {
+	flushRate atomic.Int64
 	directory string
 	lock      *flock.Flock
 	// discarded and blockSize are constant after Open.

@@ -1,5 +1,11 @@
 package chunkstore
 
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+)
+
 const (
 	// checkpointInterval is the number of new bytes at which a flush starts.
 	checkpointInterval = 16 << 20
@@ -13,6 +19,8 @@ const (
 type writeback struct {
 	// flush makes the first size bytes durable.
 	flush func(size int64) error
+	// rate, if not nil, gets a moving average of the bytes per second of the flushes.
+	rate *atomic.Int64
 	// startedSize is the argument of the latest flush.
 	startedSize int64
 	// result is nil unless a flush has started whose error has not been returned.
@@ -31,9 +39,20 @@ func (w *writeback) advance(size int64) error {
 	}
 	result := make(chan error, 1)
 	w.startedSize, w.result = size, result
-	go func() { result <- w.flush(size) }()
+	go func() {
+		startedAt := time.Now()
+		err := w.flush(size)
+		if err == nil && w.rate != nil {
+			rate := int64(float64(unflushed) / (time.Since(startedAt) + 1).Seconds())
+			w.rate.Store((3*cmp.Or(w.rate.Load(), rate) + rate) / 4)
+		}
+		result <- err
+	}()
 	return nil
 }
+
+// GetFlushRate returns the bytes per second at which recent downloads were made durable, or zero.
+func (s *Store) GetFlushRate() int64 { return s.flushRate.Load() }
 
 // wait returns the error of the latest flush, once.
 func (w *writeback) wait() error {

@@ -110,8 +110,9 @@ type Core struct {
 	queue []*download
 	// fetches holds the ranges in flight.
 	fetches []*fetch
-	// verifying holds the downloads with a verification in flight.
+	// verifying holds the downloads with a verification in flight, or waiting in builds.
 	verifying []*download
+	builds    buildQueue
 	budget    budget
 	// originDelays has the key download.getOrigin.
 	originDelays map[string]sourceDelays

@@ -49,6 +49,7 @@ type download struct {
 	objectError string
 
 	source    source
+	join      joinState
 	retries   retryState
 	lastError string
 	failure   *pb.DownloadFailure
@@ -159,16 +160,25 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 	if isNewOrder || previous.GetSource().GetId() != order.Source.GetId() {
 		d.selectPlannedSource()
 	}
+	if isNewOrder || len(previous.Parts) != len(order.Parts) {
+		d.join = newJoinState(order)
+	}
 	if d.method == VerifyPatch && order.Chunk.Patch == nil {
 		d.method, d.restarting = VerifyDownload, true
 	}
 }
 
-func (c *Core) beginVerify(d *download) {
+func (c *Core) beginVerify(d *download, now time.Duration) {
 	d.verifying = true
 	c.verifying = append(c.verifying, d)
 	c.reconcile(d.version, c.replicas[d.version])
-	c.output.Verify(VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases})
+	request := VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases}
+	if d.method == VerifyPatch || d.method == VerifyLink {
+		c.builds.waiting = append(c.builds.waiting, request)
+		c.startBuilds(now)
+	} else {
+		c.output.Verify(request)
+	}
 }
 
 // VerifyProgressed says that a patch has written, or a link has read, byteCount bytes in total.
@@ -186,6 +196,7 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 	}
 	d.verifying = false
 	c.verifying = removeElement(c.verifying, d)
+	c.finishBuild(version, fault, now)
 	held := c.replicas[version]
 	switch {
 	case fault == FaultNone:

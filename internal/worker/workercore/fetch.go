@@ -11,7 +11,9 @@ import (
 type fetch struct {
 	download  *download
 	sourceKey sourceKey
-	// attempt is the download's source.attempt at the time of the request.
+	// part is nil unless the range comes from a holder of a part.
+	part *joinedPart
+	// attempt is the download's source.attempt, or part.failureCount, at the time of the request.
 	attempt                  int
 	offset, length, received int64
 	// overhead is the budget that is reserved for the range's proof.
@@ -28,6 +30,17 @@ type fetch struct {
 }
 
 func (f *fetch) isCancelled() bool { return f.deadline == timeline.Never }
+
+func (f *fetch) getPeerVersion() uint64 {
+	if f.part != nil {
+		return f.part.Version
+	}
+	return f.download.version
+}
+
+func (c *Core) formatTimeout(f *fetch) string {
+	return "a range timed out after " + c.getFetchTimeout(f).String()
+}
 
 // getFetchTimeout returns how long f may go without a byte or, with a fixed deadline, take.
 func (c *Core) getFetchTimeout(f *fetch) time.Duration {
@@ -48,14 +61,17 @@ func (c *Core) beginFetch(d *download, length, overhead int64, now time.Duration
 		download: d, attempt: d.source.attempt, offset: d.getNextExtent().start, length: length, overhead: overhead,
 		requestedAt: now, firstByteDelay: c.getDelays(d).lowestResponse, isFromPeer: d.isFromPeer(), sourceKey: d.getSourceKey(),
 	}
-	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource()}
+	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource(), Copy: d.getPeerCopy()}
 	if f.isFromPeer {
-		request.Peer, request.Proven = d.source.plannedPeer, overhead > 0
-		// The session spreads the workers that download one version over its holders.
-		const maxFirstIndex = 1 << 20 // It keeps the sum positive in an int.
-		request.PeerIndex = int((c.session.id+d.version)%maxFirstIndex) + d.retries.peerFailureCount
+		request.Peer, request.peerFailureCount, request.Proven = d.source.plannedPeer, d.retries.peerFailureCount, overhead > 0
+		if f.part = d.getNextPart(); f.part != nil {
+			request.Peer, request.peerFailureCount, f.attempt = nil, f.part.failureCount, f.part.failureCount
+		}
+		request.site = c.spec.Site
+		// The product's high bits keep two workers from selecting the same holder of every part.
+		request.firstPeerIndex = int((c.session.id ^ request.Copy.Version) * 0x9e3779b97f4a7c15 >> 40)
 		// The origin has not been tried yet, so a slow peer is worth leaving.
-		f.hasFixedDeadline = request.Peer != nil
+		f.hasFixedDeadline = request.Peer != nil || f.part != nil
 	}
 	f.deadline = now + c.getFetchTimeout(f)
 	d.takeBytes(length)
@@ -135,17 +151,19 @@ func (c *Core) RangeFinished(version uint64, offset int64, result FetchResult, n
 	d.fetches, c.fetches = removeElement(d.fetches, f), removeElement(c.fetches, f)
 	d.returnBytes(extent{f.offset + f.received, f.offset + f.length})
 	if result.Fault == FaultInvalidProof {
-		c.recordPeerFault(result.PeerID, version, now)
+		c.recordPeerFault(result.PeerID, f.getPeerVersion(), now)
 	}
 	if result.Fault != FaultNone {
 		c.forgetDelays(d)
 	}
-	if f.attempt == d.source.attempt {
+	if f.part != nil {
+		c.judgeHolder(f, result, now)
+	} else if f.attempt == d.source.attempt {
 		c.judgeSource(f, result, now)
 	}
 	c.reconcile(version, c.replicas[version])
 	if d.queued && d.isTransferComplete() {
-		c.beginVerify(d)
+		c.beginVerify(d, now)
 	}
 	c.finishEvent(now)
 }
@@ -159,13 +177,10 @@ func (c *Core) judgeSource(f *fetch, result FetchResult, now time.Duration) {
 	switch {
 	case result.Fault == FaultNone:
 		c.recordDelay(d, result)
-		if !c.isOverdue(f, now) {
-			delete(c.slowUntil, f.sourceKey)
-		}
-		d.source.needsProbe, d.lastError = false, ""
-		d.retries.backoffCount, d.retries.timeoutCount = 0, 0
+		d.source.needsProbe = false
+		c.recordSuccess(f, now)
 	case f.timedOut:
-		message := "a range timed out after " + c.getFetchTimeout(f).String()
+		message := c.formatTimeout(f)
 		if !f.hasFixedDeadline {
 			d.retries.timeoutCount++
 		}
@@ -173,6 +188,14 @@ func (c *Core) judgeSource(f *fetch, result FetchResult, now time.Duration) {
 	case !f.isCancelled():
 		c.switchSource(d, result, now)
 	}
+}
+
+func (c *Core) recordSuccess(f *fetch, now time.Duration) {
+	if !c.isOverdue(f, now) {
+		delete(c.slowUntil, f.sourceKey)
+	}
+	d := f.download
+	d.lastError, d.retries.backoffCount, d.retries.timeoutCount = "", 0, 0
 }
 
 // settleRemainder charges the part of a finished range that recordReceived has not.

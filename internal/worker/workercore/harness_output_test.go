@@ -84,9 +84,11 @@ func (h *harness) Fetch(request FetchRequest) {
 	}
 	require.Positive(h.t, request.Length)
 	require.LessOrEqual(h.t, request.Offset+request.Length, file.size)
+	start := request.Offset - request.Copy.Offset
+	require.True(h.t, start >= 0 && start+request.Length <= request.Copy.Size, "the range is outside version %d", request.Copy.Version)
 	fetch := &testFetch{FetchRequest: request, requestedAt: h.now}
 	if request.Proven {
-		fetch.proofBytes = proof.GetEncodedSize(file.size, request.Offset, request.Offset+request.Length) - request.Length
+		fetch.proofBytes = proof.GetEncodedSize(request.Copy.Size, start, start+request.Length) - request.Length
 	}
 	h.fetches, h.requests = append(h.fetches, fetch), append(h.requests, request)
 	h.checkBudget()

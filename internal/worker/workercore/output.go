@@ -1,6 +1,7 @@
 package workercore
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -38,16 +39,48 @@ type Output interface {
 type FetchRequest struct {
 	Version uint64
 	Order   *pb.DownloadOrder
-	// Offset identifies the range among those of the version, which end in any order.
+	// Offset identifies the range among those of the version, which end in any order. In the
+	// origin's object, Order.PartOffset adds to it.
 	Offset, Length int64
 	// Source is ORIGIN or PEER for a range of the object, and PATCH for one of its patch.
 	Source pb.TransferSource
-	// Peer is the order's source. If it is nil, the driver selects the holder PeerIndex,
-	// modulo the number of other holders.
-	Peer      *pb.RoutingWorker
-	PeerIndex int
-	// Proven asks the peer for a proof under the order's root. The budget covers it.
+	// Copy is what a peer reads the range from: a part in a join, and otherwise the version itself.
+	Copy PeerCopy
+	// Peer is the order's source. If it is nil, the driver calls SelectPeer.
+	Peer *pb.RoutingWorker
+	// firstPeerIndex spreads the workers that read one copy over its holders.
+	firstPeerIndex, peerFailureCount int
+	site                             string
+	// Proven asks the peer for a proof under Copy.Root. The budget covers it.
 	Proven bool
+}
+
+// PeerCopy is a version that has the bytes of a download from Offset on.
+type PeerCopy struct {
+	Version      uint64
+	Offset, Size int64
+	Root         string
+}
+
+// SelectPeer returns one of the other holders of r.Copy, or nil if there is none. Successive
+// failures select each in turn, those at the worker's site first and quarantined ones last.
+func (r FetchRequest) SelectPeer(holders []*pb.RoutingWorker) *pb.RoutingWorker {
+	if len(holders) == 0 {
+		return nil
+	}
+	getRank := func(holder *pb.RoutingWorker) int {
+		switch {
+		case holder.Quarantined:
+			return 2
+		case holder.Site != r.site:
+			return 1
+		}
+		return 0
+	}
+	firstIndex := r.firstPeerIndex % len(holders)
+	ranked := slices.Concat(holders[firstIndex:], holders[:firstIndex])
+	slices.SortStableFunc(ranked, func(a, b *pb.RoutingWorker) int { return getRank(a) - getRank(b) })
+	return ranked[r.peerFailureCount%len(ranked)]
 }
 
 // FetchResult is the outcome of a Fetch.

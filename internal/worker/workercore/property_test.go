@@ -56,6 +56,9 @@ func TestRandomHistories(t *testing.T) {
 				if rapid.Bool().Draw(t, "has source") {
 					order.Source = &pb.RoutingWorker{Id: 7}
 				}
+				if rapid.Bool().Draw(t, "has parts") {
+					addParts(order, 3)
+				}
 				h.assignOrder(version, order)
 			},
 			"set disk error": func(t *rapid.T) {

@@ -36,6 +36,8 @@ func compareDownloads(a, b *download) int {
 	return cmp.Or(
 		cmp.Compare(a.getClass(), b.getClass()),
 		nodeprotocol.ComparePriority(a.order.Reason, b.order.Reason),
+		// A part takes about one cycle, so it precedes the whole copies of its priority.
+		cmp.Compare(min(b.order.ObjectSize, 1), min(a.order.ObjectSize, 1)),
 		cmp.Compare(a.order.Number, b.order.Number),
 		cmp.Compare(a.version, b.version))
 }
@@ -98,7 +100,7 @@ func (c *Core) prepareDownload(d *download, now time.Duration) bool {
 	switch {
 	case !hasCapacity:
 	case d.isTransferComplete():
-		c.beginVerify(d)
+		c.beginVerify(d, now)
 	case d.isOrderedDuringPause && c.settings.PauseDownloads:
 		d.lastError, d.retries.retryAt = "downloads are paused, and the worker has no valid local copy", now+c.settings.Cycle
 	case c.needsStartJitter(d):

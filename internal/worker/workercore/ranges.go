@@ -41,7 +41,7 @@ const (
 func getMaxProofSize(length int64) int64 { return length/bytesPerProofByte + fixedProofSize }
 
 func (c *Core) isProven(d *download) bool {
-	return d.isFromPeer() && d.order.Chunk.Root != "" && c.getCycleBudget() >= minProvenBudget
+	return d.isFromPeer() && d.getPeerCopy().Root != "" && c.getCycleBudget() >= minProvenBudget
 }
 
 func (c *Core) getMaxOutstandingBytes() int64 { return min(c.getCycleBudget(), maxOutstandingBytes) }
@@ -64,7 +64,7 @@ func (c *Core) getMinCharge(d *download) int64 {
 func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
 	charge, delay := c.connectionWindow, c.getDelays(d).lowestResponse
 	switch {
-	case d.source.needsProbe:
+	case d.needsProbe():
 		return minCharge
 	case c.connectionWindow == 0:
 		return maxOutstandingBytes
@@ -88,17 +88,20 @@ func (c *Core) getAllowance(now time.Duration) int64 {
 }
 
 func (c *Core) canStartRange(d *download) bool {
-	isProbing := d.source.needsProbe && len(d.fetches) > 0
+	isProbing := d.needsProbe() && len(d.fetches) > 0
 	hasConnection := len(d.fetches) < connectionsPerDownload && !isProbing
 	return d.countUnrequestedBytes() > 0 && hasConnection && !slices.ContainsFunc(d.fetches, (*fetch).isCancelled)
 }
 
 // startRanges requests as much of d as the allowance has beyond reserved.
 func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
-	minCharge := c.getMinCharge(d)
-	maxCharge := c.getMaxCharge(d, minCharge)
 	for c.canStartRange(d) {
+		minCharge := c.getMinCharge(d)
+		maxCharge := c.getMaxCharge(d, minCharge)
 		next := d.getNextExtent()
+		if part := d.findNextPart(); part != nil {
+			next.end = min(next.end, part.Offset+part.Size)
+		}
 		freeShare, fetchCount := c.getFreeShare(d.getSourceKey(), now)
 		if freeShare < minCharge && fetchCount > 0 {
 			c.scheduleAt = min(c.scheduleAt, now+c.settings.Cycle)

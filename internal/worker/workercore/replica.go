@@ -159,7 +159,7 @@ func (c *Core) AdoptLocalFile(version uint64, order *pb.DownloadOrder, now time.
 	c.replicas[version] = held
 	d := &download{version: version, order: order, method: VerifyAdopted}
 	c.downloads[version] = d
-	c.beginVerify(d)
+	c.beginVerify(d, now)
 	c.finishEvent(now)
 	return true
 }

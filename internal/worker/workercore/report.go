@@ -116,6 +116,7 @@ func (c *Core) sendReport(now time.Duration) {
 		BusyNanoseconds:  int64(c.session.busyTime),
 		ArchivedSequence: c.archivedSequence,
 		Witness:          c.witness.buildReport(now),
+		BuildRate:        c.builds.getRate(),
 		Leaving:          c.leaving,
 		DiskError:        c.diskError,
 		PeerFaults:       c.listPeerFaults(now),

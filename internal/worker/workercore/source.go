@@ -63,7 +63,24 @@ func (d *download) selectNextPeer() {
 	d.source = source{attempt: d.source.attempt + 1, isPeer: true, needsProbe: true}
 }
 
-func (d *download) isFromPeer() bool { return d.method == VerifyDownload && d.source.isPeer }
+// isFromPeer, needsProbe and getPeerCopy describe the next range.
+func (d *download) isFromPeer() bool {
+	return d.method == VerifyDownload && d.source.isPeer || d.getNextPart() != nil
+}
+
+func (d *download) needsProbe() bool {
+	if part := d.getNextPart(); part != nil {
+		return part.needsProbe
+	}
+	return d.source.needsProbe
+}
+
+func (d *download) getPeerCopy() PeerCopy {
+	if part := d.getNextPart(); part != nil {
+		return part.PeerCopy
+	}
+	return PeerCopy{Version: d.version, Size: d.order.Chunk.Size, Root: d.order.Chunk.Root}
+}
 
 func (d *download) getTransferSource() pb.TransferSource {
 	switch {
@@ -127,6 +144,7 @@ func (c *Core) handlePeerFailure(d *download, result FetchResult, now time.Durat
 		return
 	}
 	d.selectOrigin()
+	d.join = newJoinState(d.order)
 	switch {
 	case origin.Fault == FaultAccess:
 		d.fail(pb.FailureKind_FAILURE_KIND_ACCESS, origin.Message)

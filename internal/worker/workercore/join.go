@@ -1,0 +1,82 @@
+package workercore
+
+import (
+	"sort"
+	"time"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file reads a whole copy from the holders of its parts, in order, so that the file is hashed
+// as it arrives and can be resumed. A part whose holders fail comes from the sources of source.go.
+
+// After maxJoinTimeouts, the holders are slower than the origin, or unreachable from this worker.
+const maxJoinTimeouts = 2 * peersPerRound
+
+type joinState struct {
+	parts        []*joinedPart
+	timeoutCount int
+}
+
+type joinedPart struct {
+	PeerCopy
+	// failureCount selects the holder. Of the ranges in flight, only the first to fail counts.
+	failureCount int
+	// needsProbe is that of source.
+	needsProbe bool
+}
+
+// newJoinState ignores parts that do not tile the chunk.
+func newJoinState(order *pb.DownloadOrder) (join joinState) {
+	var offset int64
+	for _, part := range order.Parts {
+		if part.Size <= 0 || part.Size > order.Chunk.Size-offset {
+			return joinState{}
+		}
+		join.parts = append(join.parts, &joinedPart{PeerCopy: PeerCopy{Version: part.Version, Size: part.Size, Root: part.Root, Offset: offset}})
+		offset += part.Size
+	}
+	if offset < order.Chunk.Size {
+		return joinState{}
+	}
+	return join
+}
+
+// getNextPart returns the part from whose holders the next range comes, or nil for another source.
+func (d *download) getNextPart() *joinedPart {
+	if part := d.findNextPart(); part != nil && part.failureCount < peersPerRound {
+		return part
+	}
+	return nil
+}
+
+// findNextPart returns the part with the next byte to request, or nil unless d is a join. After a
+// failed verification, only the origin's bytes alone can show whether the object is wrong.
+func (d *download) findNextPart() *joinedPart {
+	parts := d.join.parts
+	if len(parts) == 0 || d.method != VerifyDownload || d.hasFailedVerification || d.join.timeoutCount >= maxJoinTimeouts {
+		return nil
+	}
+	offset := d.getNextExtent().start
+	return parts[sort.Search(len(parts)-1, func(index int) bool { return offset < parts[index+1].Offset })]
+}
+
+// judgeHolder is judgeSource for a range of a part.
+func (c *Core) judgeHolder(f *fetch, result FetchResult, now time.Duration) {
+	d, part := f.download, f.part
+	switch {
+	case f.attempt != part.failureCount:
+	case result.Fault == FaultNone:
+		part.needsProbe = false
+		c.recordSuccess(f, now)
+	case f.timedOut:
+		d.join.timeoutCount++
+		part.failureCount, part.needsProbe, d.lastError = part.failureCount+1, true, c.formatTimeout(f)
+	case result.Fault == FaultDisk:
+		d.fail(pb.FailureKind_FAILURE_KIND_DISK, result.Message)
+	case result.Fault == FaultNoPeer:
+		part.failureCount = peersPerRound
+	case !f.isCancelled():
+		part.failureCount, part.needsProbe, d.lastError = part.failureCount+1, true, truncateMessage(result.Message)
+	}
+}
