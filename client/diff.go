@@ -31,8 +31,8 @@ func WritePatch(ctx context.Context, output io.Writer, target File, bases []File
 		})
 	}
 	hashes := &pb.ChunkSpec{Size: target.Size(), Format: format.Opaque}
-	group.Go(func() error {
-		_, err := inspectContent(ctx, target, hashes, "", true)
+	group.Go(func() (err error) {
+		hashes, _, err = describeContent(ctx, target, hashes, nil)
 		return err
 	})
 	counter := &limitedWriter{destination: output, maxSize: math.MaxInt64}
@@ -41,5 +41,5 @@ func WritePatch(ctx context.Context, output io.Writer, target File, bases []File
 		return nil, err
 	}
 	description.Size = counter.size
-	return &pb.ChunkSpec{Size: target.Size(), Sha256: hashes.Sha256, Root: hashes.Root, Patch: description}, nil
+	return &pb.ChunkSpec{Size: target.Size(), Sha256: hashes.Sha256, Root: hashes.Root, Crc32C: hashes.Crc32C, Patch: description}, nil
 }

@@ -23,7 +23,8 @@ var errNoLeader = connect.NewError(connect.CodeUnavailable, "no leader")
 type mockScheduler struct {
 	chunkschedv1connect.UnimplementedSchedulerServiceHandler
 	// chunks is the catalog. A version ID is an index of it.
-	chunks []*pb.ChunkInfo
+	chunks   []*pb.ChunkInfo
+	partSize int64
 	// completionErrors holds the errors of CompleteUpload, by upload ID.
 	completionErrors map[string]error
 
@@ -61,8 +62,8 @@ func (m mockScheduler) GetChange(_ context.Context, request *pb.GetChangeRequest
 	return &pb.GetChangeResponse{Change: change}, err
 }
 
-func (mockScheduler) ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error) {
-	return &pb.ListDatasetsResponse{Datasets: []*pb.DatasetInfo{{Dataset: &pb.Dataset{Name: "blocks", KeyField: "height"}}}}, nil
+func (m mockScheduler) ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error) {
+	return &pb.ListDatasetsResponse{Datasets: []*pb.DatasetInfo{{Dataset: &pb.Dataset{Name: "blocks", KeyField: "height", PartSize: m.partSize}}}}, nil
 }
 
 func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {

@@ -12,11 +12,9 @@ import (
 	"os"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -175,45 +173,19 @@ func decompressRows(ctx context.Context, file File, expected pb.ChunkFormat) (lo
 	return wrapTemporaryFile(temporary, size), nil
 }
 
-// inspectContent validates content, and concurrently sets the hashes of chunk.
-func inspectContent(ctx context.Context, content File, chunk *pb.ChunkSpec, keyField string, allowEmpty bool) (result format.Result, err error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		result, err = format.Validate(contextReaderAt{ctx, content}, chunk, keyField)
-		if result.IsEmpty && !allowEmpty {
-			return ErrEmpty
-		}
-		return err
+// describeContent validates content, and returns chunk with its hashes and parts. dataset may be nil.
+func describeContent(ctx context.Context, content File, chunk *pb.ChunkSpec, dataset *pb.Dataset) (*pb.ChunkSpec, format.Result, error) {
+	return parts.Describe(ctx, parts.Object{
+		Chunk: chunk, Stream: io.NewSectionReader(content, 0, content.Size()), Content: contextReaderAt{ctx, content},
+		KeyField: dataset.GetKeyField(), PartSize: dataset.GetPartSize(),
 	})
-	group.Go(func() (err error) {
-		chunk.Sha256, err = computeSHA256(ctx, content)
-		return err
-	})
-	group.Go(func() (err error) {
-		chunk.Root, err = computeRoot(ctx, content)
-		return err
-	})
-	err = group.Wait()
-	return result, err
 }
 
 func computeSHA256(ctx context.Context, file File) (string, error) {
 	hash := sha256.New()
-	err := copyFile(ctx, hash, file)
-	return hex.EncodeToString(hash.Sum(nil)), err
-}
-
-func computeRoot(ctx context.Context, file File) (string, error) {
-	var builder proof.Builder
-	err := copyFile(ctx, &builder, file)
-	root, _ := builder.Finish()
-	return root.String(), err
-}
-
-func copyFile(ctx context.Context, destination io.Writer, file File) error {
-	size, err := io.CopyBuffer(destination, io.NewSectionReader(contextReaderAt{ctx, file}, 0, file.Size()), make([]byte, hashBufferSize))
+	size, err := io.CopyBuffer(hash, io.NewSectionReader(contextReaderAt{ctx, file}, 0, file.Size()), make([]byte, hashBufferSize))
 	if err == nil && size != file.Size() {
-		return fmt.Errorf("the content has %d bytes: expected %d", size, file.Size())
+		err = fmt.Errorf("the content has %d bytes: expected %d", size, file.Size())
 	}
-	return err
+	return hex.EncodeToString(hash.Sum(nil)), err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -64,11 +66,17 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	defer job.stop()
 	defer cancel() // The job may be waiting for the listing.
 	chunk := &pb.ChunkSpec{Start: object.Start, End: object.End, Size: content.Size(), Format: contentFormat}
-	inspection, err := inspectContent(ctx, content, chunk, definition.KeyField, options.AllowEmpty)
+	chunk, inspection, err := describeContent(ctx, content, chunk, definition)
+	if inspection.IsEmpty && !options.AllowEmpty {
+		err = ErrEmpty
+	}
 	if err != nil {
 		return nil, object.annotateError(err)
 	}
 	if contentFormat == format.Opaque {
+		// The digest covers the format that the leader resolves.
+		chunk.Format = cmp.Or(object.Format, definition.Format)
+		parts.UpdateDigest(chunk)
 		// Only the caller may exempt a chunk from the format that its dataset has by then.
 		chunk.Format = object.Format
 	}

@@ -13,10 +13,16 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+// An import of over maxDescribedCount objects keeps the fleet busy without parts, whose hashes
+// would make its manifest 20 times as large.
+const maxDescribedCount = 256
 
 // shard selects every count-th record, from index on.
 type shard struct{ index, count int }
@@ -36,8 +42,8 @@ func newChunkManifestCommand() *cobra.Command {
 		Use:   "manifest LIST",
 		Short: "Hash objects in parallel, and print a complete manifest",
 		Long: `Read and validate the objects in LIST (- for standard input), and print a manifest for
-"chunk import" with their size, sha256, blake3 and format. LIST is a CSV or JSON Lines
-file with the fields start, end and url. Any other field of a manifest must match the
+"chunk import" with their size, sha256, blake3, format and parts. LIST is a CSV or JSON
+Lines file with the fields start, end and url. Any other field of a manifest must match the
 object. The command needs no cluster, and the outputs of all shards can be concatenated.
 
 An invalid object is reported and left out, and the exit status is then 1.`,
@@ -52,6 +58,8 @@ An invalid object is reported and left out, and the exit status is then 1.`,
 	jobCount := flags.Int("jobs", 2*runtime.GOMAXPROCS(0), "`COUNT` of objects that are read at once")
 	resumePath := flags.String("resume", "", "skip the objects that `MANIFEST`, an earlier output, already has")
 	flags.StringVar(&completer.KeyField, "key-field", "key", "`NAME` of the dataset's key field")
+	addParsedFlag(flags, &completer.PartSize, units.ParseSize, "part-size", fmt.Sprint(parts.DefaultSize, "B"),
+		fmt.Sprintf("largest `SIZE` of a part: a worker's budget for one cycle; 0, the default above %d objects, describes none", maxDescribedCount))
 	localCopies := flags.StringArray("local", nil, "read the objects below a URL from a directory, as `URL=DIRECTORY`; repeatable")
 	addS3Flags(flags, &completer.S3)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -71,6 +79,9 @@ An invalid object is reported and left out, and the exit status is then 1.`,
 		})
 		if err != nil {
 			return err
+		}
+		if len(listed) > maxDescribedCount && !flags.Changed("part-size") {
+			completer.PartSize = 0
 		}
 		remaining, err := selectRecords(listed, selected, *resumePath)
 		if err != nil {

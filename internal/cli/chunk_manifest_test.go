@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 )
 
@@ -50,7 +52,7 @@ func TestManifestShardsConcatenateToACompleteManifest(t *testing.T) {
 	for _, flags := range [][]string{nil, {"--local", url + "=" + directory}} {
 		var outputs string
 		for _, selected := range []string{"1/3", "2/3", "3/3"} {
-			output, err := executeCommand(t, append([]string{"chunk", "manifest", listPath, "--shard", selected}, flags...)...)
+			output, err := executeCommand(t, append([]string{"chunk", "manifest", listPath, "--shard", selected, "--part-size", "500B"}, flags...)...)
 			require.NoError(t, err)
 			outputs += output
 		}
@@ -58,11 +60,15 @@ func TestManifestShardsConcatenateToACompleteManifest(t *testing.T) {
 		chunks, err := manifest.Read(strings.NewReader(outputs))
 		require.NoError(t, err)
 		require.Len(t, chunks, len(contents))
+		_, err = manifest.Read(strings.NewReader(strings.Replace(outputs, `"end":300`, `"end":299`, 1)))
+		assert.ErrorContains(t, err, "line 4: parts_digest does not match")
 		for index, content := range contents {
 			assert.EqualValues(t, len(content), chunks[index].Size)
 			assert.Equal(t, fmt.Sprintf("%x", sha256.Sum256([]byte(content))), chunks[index].Sha256)
 			assert.Equal(t, fmt.Sprintf("%x", blake3.Sum256([]byte(content))), chunks[index].Root)
 			assert.Equal(t, expectedFormats[index], format.GetName(chunks[index].Format))
+			assert.Equal(t, crc32.Checksum([]byte(content), crc32.MakeTable(crc32.Castagnoli)), chunks[index].GetCrc32C())
+			assert.Equal(t, content != "", parts.Validate(chunks[index]) == nil)
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
 		Address: w.config.AdvertiseAddress, Capacity: limits.Capacity, DownloadBudget: limits.DownloadBudget,
 		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion, Adopts: w.config.AdoptDirectory != "",
 		Site: w.config.Site, UploadLimit: min(cmp.Or(limits.UploadLimit, limits.DownloadBudget), limits.DownloadBudget),
-		FeatureLevel: nodeprotocol.FeatureLevel, BlockSize: w.store.GetBlockSize(),
+		FeatureLevel: nodeprotocol.FeatureLevel, BlockSize: w.store.GetBlockSize(), HasEngine: w.config.EngineURL != "",
 	}
 }
 

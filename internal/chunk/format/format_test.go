@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
-	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -237,23 +236,6 @@ func FuzzParquetErrorsAreClassified(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, err := validateText(text, Parquet); err != nil {
 			require.ErrorIs(t, err, ErrInvalidParquet)
-		}
-	})
-}
-
-func FuzzParallelValidationEqualsSequential(f *testing.F) {
-	for position := range 7 {
-		for _, defect := range []string{"\n\n\n", "\ufeff", "{\"key\":0}\n", "x\n"} {
-			text := strings.Repeat("{\"key\":1}\n", position) + defect + strings.Repeat("{\"key\":2}\n", 6-position)
-			f.Add(text)
-			f.Add(strings.TrimSpace(text))
-		}
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		chunk := &pb.ChunkSpec{End: 10, Size: int64(len(text)), Format: JSONLines}
-		index, err := rows.Validate(strings.NewReader(text), chunk, "")
-		for partCount := int64(2); partCount <= maxPartCount; partCount++ {
-			require.Equal(t, err == nil && index.RowCount > 0, hasValidRows(strings.NewReader(text), chunk, "", partCount), fmt.Sprint(partCount, " parts"))
 		}
 	})
 }

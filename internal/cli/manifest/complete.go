@@ -3,9 +3,7 @@ package manifest
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +19,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -37,6 +35,8 @@ const (
 type Completer struct {
 	// KeyField is that of the dataset.
 	KeyField string
+	// PartSize is that of parts.Object.
+	PartSize int64
 	// LocalDirectories maps a prefix of URLs to a directory that has the same files.
 	LocalDirectories map[string]string
 	S3               origin.S3Config
@@ -122,10 +122,7 @@ func (c *Completer) readFile(ctx context.Context, listed *pb.ChunkSpec, path str
 	if err != nil {
 		return nil, err
 	}
-	return c.hashContent(listed, io.NewSectionReader(file, 0, info.Size()), func(output io.Writer) error {
-		_, err := io.CopyN(output, file, info.Size())
-		return err
-	})
+	return c.describeContent(ctx, listed, io.NewSectionReader(file, 0, info.Size()), file)
 }
 
 func (c *Completer) readObject(listed *pb.ChunkSpec, object origin.ObjectReader) (_ *pb.ChunkSpec, err error) {
@@ -134,26 +131,23 @@ func (c *Completer) readObject(listed *pb.ChunkSpec, object origin.ObjectReader)
 			return nil, err
 		}
 	}
-	return c.hashContent(listed, io.NewSectionReader(object, 0, object.Size), func(output io.Writer) error { return object.CopyRange(output, 0, object.Size) })
+	stream, output := io.Pipe()
+	defer stream.Close()
+	go func() { output.CloseWithError(object.CopyRange(output, 0, object.Size)) }()
+	return c.describeContent(object.Context, listed, io.NewSectionReader(object, 0, object.Size), stream)
 }
 
 var errMismatch = errors.New("the object differs from its record")
 
-// hashContent takes the bytes from copyContent, and reads content only for a Parquet file's footer and keys.
-func (c *Completer) hashContent(listed *pb.ChunkSpec, content *io.SectionReader, copyContent func(io.Writer) error) (*pb.ChunkSpec, error) {
+// describeContent takes the bytes from stream, and reads content only for a Parquet file's footer and keys.
+func (c *Completer) describeContent(ctx context.Context, listed *pb.ChunkSpec, content *io.SectionReader, stream io.Reader) (*pb.ChunkSpec, error) {
 	chunk := proto.CloneOf(listed)
 	chunk.Size, chunk.Format = content.Size(), cmp.Or(listed.Format, format.GetByExtension(listed.Url))
-	hash, tree, validator := sha256.New(), &proof.Builder{}, format.NewValidator(chunk, c.KeyField)
-	if err := copyContent(io.MultiWriter(hash, tree, validator)); err != nil {
-		return nil, err
-	}
-	root, _ := tree.Finish()
-	chunk.Sha256, chunk.Root = hex.EncodeToString(hash.Sum(nil)), root.String()
-	if !IsCompletionOf(chunk, listed) {
+	chunk, _, err := parts.Describe(ctx, parts.Object{Chunk: chunk, Stream: stream, Content: content, KeyField: c.KeyField, PartSize: c.PartSize})
+	if chunk != nil && !IsCompletionOf(chunk, listed) {
 		return nil, fmt.Errorf("%w: it has size %d, sha256 %s and blake3 %s", errMismatch, chunk.Size, chunk.Sha256, chunk.Root)
 	}
-	result, err := validator.Finish(content)
-	if chunk.Format = result.Format; err != nil || chunk.Format != format.Parquet {
+	if err != nil || chunk.Format != format.Parquet {
 		return chunk, err
 	}
 	schema, err := format.ReadSchema(content)
@@ -161,11 +155,11 @@ func (c *Completer) hashContent(listed *pb.ChunkSpec, content *io.SectionReader,
 	return chunk, err
 }
 
-// IsCompletionOf reports whether complete agrees with every field that listed has.
+// IsCompletionOf reports whether complete agrees with listed, apart from the fields that are always computed.
 func IsCompletionOf(complete, listed *pb.ChunkSpec) bool {
 	expected := proto.CloneOf(listed)
 	expected.Sha256, expected.Root, expected.Format = cmp.Or(listed.Sha256, complete.Sha256), cmp.Or(listed.Root, complete.Root), cmp.Or(listed.Format, complete.Format)
-	expected.SchemaHash = complete.SchemaHash
+	expected.SchemaHash, expected.Crc32C, expected.Parts, expected.PartsDigest = complete.SchemaHash, complete.Crc32C, complete.Parts, complete.PartsDigest
 	if listed.Size == UnknownSize {
 		expected.Size = complete.Size
 	}

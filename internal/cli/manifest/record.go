@@ -26,6 +26,9 @@ const (
 	formatField
 	blake3Field
 	schemaHashField
+	crc32cField
+	partsField
+	partsDigestField
 	patchURLField
 	patchSizeField
 	baseSHA256Field
@@ -40,7 +43,9 @@ type requiredFields int
 
 func (f requiredFields) String() string { return strings.Join(fieldNames[:f], ",") }
 
-var fieldNames = [fieldCount]string{"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "patch_url", "patch_size", "base_sha256"}
+var fieldNames = [fieldCount]string{
+	"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "content_crc32c", "part_hashes", "parts_digest", "patch_url", "patch_size", "base_sha256",
+}
 
 var normalizedFieldNames = func() (names [fieldCount]string) {
 	for field, name := range fieldNames {
@@ -92,6 +97,12 @@ func (r record) parse(required requiredFields) (*pb.ChunkSpec, error) {
 			failures[schemaHashField] = fmt.Errorf("schema_hash %.80q is not 16 hexadecimal digits", r[schemaHashField])
 		}
 	}
+	if r[crc32cField] != "" {
+		checksum, err := strconv.ParseUint(r[crc32cField], 16, 32)
+		if chunk.Crc32C = new(uint32(checksum)); err != nil {
+			failures[crc32cField] = fmt.Errorf("content_crc32c %.80q is not 8 hexadecimal digits", r[crc32cField])
+		}
+	}
 	if cmp.Or(r[patchURLField:]...) != "" {
 		chunk.Patch, failures[patchURLField] = r.parsePatch()
 	}
@@ -103,6 +114,10 @@ func (r record) parse(required requiredFields) (*pb.ChunkSpec, error) {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be below end", chunk.Start, chunk.End)
 	case chunk.Size < 0 && r[sizeField] != "":
 		return nil, fmt.Errorf("size %d is negative", chunk.Size)
+	case r[partsField] != "":
+		if err := r.addParts(chunk); err != nil {
+			return nil, fmt.Errorf("%w; run `chunksched chunk manifest` without the field part_hashes", err)
+		}
 	}
 	return chunk, nil
 }

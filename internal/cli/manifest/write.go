@@ -11,26 +11,32 @@ import (
 
 // WriteRecord writes chunk as one line of JSON, in one write.
 func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
-	var schemaHash string
+	var schemaHash, checksum string
+	if chunk.Crc32C != nil {
+		checksum = fmt.Sprintf("%08x", chunk.GetCrc32C())
+	}
 	if chunk.SchemaHash != 0 {
 		schemaHash = fmt.Sprintf("%016x", chunk.SchemaHash)
 	}
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(struct {
-		Start      int64    `json:"start"`
-		End        int64    `json:"end"`
-		URL        string   `json:"url"`
-		Size       int64    `json:"size"`
-		SHA256     string   `json:"sha256"`
-		BLAKE3     string   `json:"blake3"`
-		Format     string   `json:"format"`
-		SchemaHash string   `json:"schema_hash,omitempty"`
-		PatchURL   string   `json:"patch_url,omitempty"`
-		PatchSize  int64    `json:"patch_size,omitempty"`
-		BaseSHA256 []string `json:"base_sha256,omitempty"`
+		Start       int64    `json:"start"`
+		End         int64    `json:"end"`
+		URL         string   `json:"url"`
+		Size        int64    `json:"size"`
+		SHA256      string   `json:"sha256"`
+		BLAKE3      string   `json:"blake3"`
+		Format      string   `json:"format"`
+		SchemaHash  string   `json:"schema_hash,omitempty"`
+		PatchURL    string   `json:"patch_url,omitempty"`
+		PatchSize   int64    `json:"patch_size,omitempty"`
+		BaseSHA256  []string `json:"base_sha256,omitempty"`
+		CRC32C      string   `json:"content_crc32c,omitempty"`
+		PartHashes  string   `json:"part_hashes,omitempty"`
+		PartsDigest string   `json:"parts_digest,omitempty"`
 	}{
 		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format), schemaHash,
-		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(),
+		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(), checksum, formatParts(chunk), chunk.PartsDigest,
 	})
 }

@@ -1,0 +1,81 @@
+package parts
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/base/pipeline"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// Object is the input of Describe.
+type Object struct {
+	// Chunk has the range and the size. An unspecified format is detected.
+	Chunk *pb.ChunkSpec
+	// Stream is read once. Content has the same bytes, and is read only for a Parquet file's footer and keys.
+	Stream   io.Reader
+	Content  io.ReaderAt
+	KeyField string
+	// PartSize is the argument of GetCount.
+	PartSize int64
+}
+
+// Describe validates an object, and returns a copy of its Chunk with the format, hashes, checksum and
+// parts. All come from one read, on several cores, so they describe the same bytes. If only the
+// final checks fail, it returns the hashes with the error.
+func Describe(ctx context.Context, object Object) (*pb.ChunkSpec, format.Result, error) {
+	stream := bufio.NewReaderSize(object.Stream, format.DetectionSize)
+	prefix, err := stream.Peek(format.DetectionSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, format.Result{}, err
+	}
+	chunk := proto.CloneOf(object.Chunk)
+	chunk.Format, chunk.Parts, chunk.PartsDigest = cmp.Or(chunk.Format, format.Detect(prefix)), nil, ""
+	validator, whole, checksum := format.NewValidator(chunk, object.KeyField), newHasher(), crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	cutter := newCutter(chunk, object.KeyField, GetCount(chunk.Size, object.PartSize))
+	// The validation comes first, so that it bounds the lines that the cutter buffers.
+	size, err := pipeline.Run(ctx, stream, chunk.Size, func(block []byte) error {
+		_, err := validator.Write(block)
+		return err
+	}, func(block []byte) error {
+		whole.consumeBytes(block)
+		return nil
+	}, func(block []byte) error {
+		if cutter.count > 0 {
+			cutter.consumeBytes(block)
+		}
+		return nil
+	}, func(block []byte) error {
+		_, err := checksum.Write(block)
+		return err
+	})
+	if err == nil && size != chunk.Size {
+		err = fmt.Errorf("the content has %d bytes: expected %d", size, chunk.Size)
+	}
+	if err != nil {
+		return nil, format.Result{}, err
+	}
+	hashes := whole.finish()
+	chunk.Sha256, chunk.Root, chunk.Crc32C = hashes.Sha256, hashes.Root, new(checksum.Sum32())
+	result, err := validator.Finish(object.Content)
+	if err == nil {
+		chunk.Parts = cutter.finish()
+		UpdateDigest(chunk)
+	}
+	return chunk, result, err
+}
+
+// UpdateDigest sets the digest of a validated chunk, if it has parts.
+func UpdateDigest(chunk *pb.ChunkSpec) {
+	if len(chunk.Parts) > 0 {
+		chunk.PartsDigest = ComputeDigest(chunk)
+	}
+}
