@@ -17,7 +17,7 @@ func (c *Client) CreateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Da
 	return response.GetDataset(), err
 }
 
-// UpdateDataset changes the replica floor or the format of a dataset. Zero fields change nothing.
+// UpdateDataset changes the replica floor or the format of a dataset, or its use of parts. Zero fields change nothing.
 func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Dataset, error) {
 	request := &pb.UpdateDatasetRequest{Dataset: dataset}
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.UpdateDataset, request)

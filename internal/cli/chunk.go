@@ -130,6 +130,14 @@ func writeVersion(output table, version *pb.ChunkInfo) {
 	if version.Change != 0 {
 		output.addLine("  added by change %d", version.Change)
 	}
+	writeReplicas(output, version)
+	for index, part := range version.Parts {
+		output.addLine("  part %d of %d is version %d: range %s, %s", index+1, len(version.Parts), part.Version, formatRange(part.Chunk), units.FormatSize(part.Chunk.GetSize()))
+		writeReplicas(output, part)
+	}
+}
+
+func writeReplicas(output table, version *pb.ChunkInfo) {
 	if version.WaitingReason != "" {
 		output.addLine("  waiting: %s", version.WaitingReason)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -46,14 +47,15 @@ func newDatasetCreateCommand() *cobra.Command {
 
 func newDatasetSetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set NAME [--replicas N] [--format FORMAT]",
-		Short:   "Change the replica floor or the format of a dataset",
+		Use:     "set NAME [--replicas N] [--format FORMAT] [--parts=true|false]",
+		Short:   "Change the replica floor or the format of a dataset, or its use of parts",
 		Example: "  chunksched dataset set blocks --replicas 4",
 		Args:    requireArguments("NAME"),
 	}
 	replicas := command.Flags().Uint32("replicas", 0, "new replica floor `N`")
 	format := addDatasetFormatFlag(command)
-	command.MarkFlagsOneRequired("replicas", "format")
+	parts := command.Flags().Bool("parts", false, "serve large new chunks in parts until their whole copies exist. If never set, it is on unless most workers have an engine")
+	command.MarkFlagsOneRequired("replicas", "format", "parts")
 	return bindClientCommand(command, func(call invocation) error {
 		if call.Flags().Changed("replicas") && *replicas == 0 {
 			return errZeroReplicas
@@ -61,7 +63,11 @@ func newDatasetSetCommand() *cobra.Command {
 		if call.Flags().Changed("format") && *format == chunkformat.Unspecified {
 			return errors.New("--format is auto, but a dataset's format cannot be unset: expected jsonl, parquet or opaque")
 		}
-		dataset, err := call.client.UpdateDataset(call.Context(), &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *format})
+		update := &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *format}
+		if call.Flags().Changed("parts") {
+			update.Parts = parts
+		}
+		dataset, err := call.client.UpdateDataset(call.Context(), update)
 		if err != nil {
 			return err
 		}
@@ -103,7 +109,11 @@ Workers free the space after the retention. The objects stay in the origin until
 
 func printDataset(call invocation, dataset *pb.Dataset) error {
 	return call.print(convertMessage(dataset), func(output table) {
-		output.addLine("dataset %s: replica floor %d, key field %q", dataset.Name, dataset.Replicas, dataset.KeyField)
+		var partsText string
+		if dataset.Parts != nil {
+			partsText = fmt.Sprintf(", parts=%t", dataset.GetParts())
+		}
+		output.addLine("dataset %s: replica floor %d, key field %q%s", dataset.Name, dataset.Replicas, dataset.KeyField, partsText)
 	})
 }
 

@@ -92,6 +92,11 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	}
 	output.addField("disk", "%s of %s used; %s listed, %s retired", units.FormatSize(status.UsedBytes), units.FormatSize(status.CapacityBytes),
 		units.FormatSize(status.ListedBytes), units.FormatSize(status.RetiredBytes))
+	if parts := status.GetParts(); parts.GetEnabled() {
+		output.addField("parts", "%s served in parts; %s used, with retained parts", formatCount(int(parts.SplitChunks), "chunk"), units.FormatSize(parts.UsedBytes))
+	} else if parts.GetWaitingReason() != "" {
+		output.addField("parts", "%s", parts.WaitingReason)
+	}
 	output.addField("downloads", "%d", status.Downloads)
 	output.addField("paused", "%s", paused)
 	if status.Migration != nil {

@@ -111,6 +111,10 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 	if len(faulty) > maxListedItems {
 		warnings = append(warnings, fmt.Sprintf("%d more workers are faulty; see 'node list'", len(faulty)-maxListedItems))
 	}
+	if versions := status.GetParts().GetFailedJoins(); len(versions) > 0 {
+		warnings = append(warnings, fmt.Sprintf("no whole copies have replaced the parts of %s with a wrong object, starting with %v; engine queries fail until they do",
+			english.Plural(len(versions), "version", ""), versions[:min(len(versions), maxListedItems)]))
+	}
 	if versions := status.GetWrongObjects(); len(versions) > 0 {
 		warnings = append(warnings, FormatWrongObjects(versions))
 	}

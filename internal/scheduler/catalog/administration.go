@@ -42,7 +42,7 @@ func (c *Catalog) applyInitialize(effect *pb.Initialize) error {
 	if err != nil {
 		return Errorf(Invalid, "%v", err)
 	}
-	c.clusterID = effect.GetClusterId()
+	c.clusterID, c.wasCreatedWithParts = effect.GetClusterId(), true
 	c.setSettings(initial)
 	return nil
 }

@@ -32,11 +32,11 @@ type Catalog struct {
 	heldRetention time.Duration
 	heldSince     uint64
 	// revoked is sorted, and replaced rather than modified.
-	revoked           []string
-	drained           boundedSet[string]
-	recoveredSequence uint64
-	roster            *pb.Roster
-	arePartsEnabled   bool
+	revoked                              []string
+	drained                              boundedSet[string]
+	recoveredSequence                    uint64
+	roster                               *pb.Roster
+	arePartsEnabled, wasCreatedWithParts bool
 	// partSpecCount sums the lengths of Version.PartSpecs.
 	partSpecCount int
 

@@ -96,7 +96,7 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 			ClusterId: c.clusterID, Sequence: c.sequence, LastNumber: c.lastNumber, LastVersion: c.lastVersion, LastChange: c.lastChange, LastDataset: c.lastDataset,
 			Settings: c.settings.ToProto(), HeldRetentionNanoseconds: int64(c.heldRetention), HeldSince: c.heldSince,
 			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
-			Roster: c.roster, RecoveredSequence: c.recoveredSequence, PartsEnabled: c.arePartsEnabled,
+			Roster: c.roster, RecoveredSequence: c.recoveredSequence, PartsEnabled: c.arePartsEnabled, CreatedWithParts: c.wasCreatedWithParts,
 		},
 		versions:            newPreservedTable(&c.versions, func(version Version) *versionRow { return version.versionRow }),
 		changes:             newPreservedTable(&c.pendingChanges, func(change Change) *changeRow { return change.changeRow }),

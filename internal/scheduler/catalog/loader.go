@@ -85,7 +85,7 @@ func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
 	c.heldRetention, c.heldSince = time.Duration(header.GetHeldRetentionNanoseconds()), header.GetHeldSince()
 	c.revoked, c.archive, c.lostHistories = slices.Sorted(slices.Values(header.GetRevokedNodes())), header.GetArchive(), header.GetLostHistories()
 	c.roster, c.recoveredSequence = header.GetRoster(), header.GetRecoveredSequence()
-	c.arePartsEnabled = header.GetPartsEnabled()
+	c.arePartsEnabled, c.wasCreatedWithParts = header.GetPartsEnabled(), header.GetCreatedWithParts()
 	for _, name := range header.GetDrainedWorkers() {
 		c.drained.addElement(name, c.limits.drainedNames)
 	}

@@ -32,6 +32,12 @@ func NewJoinEffect(versionID uint64) *pb.CatalogEffect {
 // ArePartsEnabled reports whether the switch for parts is committed.
 func (c *Catalog) ArePartsEnabled() bool { return c.arePartsEnabled }
 
+// WasCreatedWithParts is false if an earlier release initialized the cluster.
+func (c *Catalog) WasCreatedWithParts() bool { return c.wasCreatedWithParts }
+
+// HasPartSpecs reports whether a pending version has descriptions of parts.
+func (c *Catalog) HasPartSpecs() bool { return c.partSpecCount > 0 }
+
 // AllowsParts returns an administrator's choice, or defaultValue.
 func (d Dataset) AllowsParts(defaultValue bool) bool {
 	if d.allowsParts == nil {

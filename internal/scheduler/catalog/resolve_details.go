@@ -39,6 +39,9 @@ func (r *resolver) resolveDetails(change Change) {
 
 // selectPartSpecs returns none above the limits, because a change waits for its slowest addition.
 func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkSpec) map[Version][]*pb.CatalogVersion {
+	if !r.dataset.AllowsParts(true) {
+		return nil
+	}
 	selected := map[Version][]*pb.CatalogVersion{}
 	remainingCount := min(maxChangePartSpecs, maxPendingPartSpecs-r.catalog.partSpecCount)
 	for _, version := range change.adds {

@@ -42,6 +42,8 @@ func (s *State) linkChange(stored catalog.Change) Change {
 func (s *State) indexDecision(change Change) {
 	if change.IsDecided() {
 		s.decidedChanges.Set(change.ID(), change)
+	} else {
+		s.decidedChanges.Delete(change.ID())
 	}
 }
 

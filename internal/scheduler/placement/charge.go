@@ -24,6 +24,8 @@ type Usage struct {
 	UsedBytes int64
 	// PartBytes sums the charges of the replicas of parts by state. Charges includes them.
 	PartBytes [Dropping + 1]int64
+	// RetiredPartSize is the share of parts in Bytes[Retired] and Bytes[Dropping].
+	RetiredPartSize int64
 }
 
 // ActiveBytes sums the charges of the replicas that are not on their way out.
@@ -37,6 +39,9 @@ func (u *Usage) addRecord(version Version, replica Replica, sign int64) {
 	u.Charges[replica.state] += sign * version.getCopyCharge(replica)
 	if version.IsPart() {
 		u.PartBytes[replica.State()] += sign * version.getCopyCharge(replica)
+		if replica.State() == Retired || replica.State() == Dropping {
+			u.RetiredPartSize += sign * version.Size()
+		}
 	}
 }
 

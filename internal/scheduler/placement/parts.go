@@ -37,7 +37,8 @@ func (v Version) Parent() Version {
 	return v.family.parent
 }
 
-func (v Version) getWhole() Version { return cmp.Or(v.Parent(), v) }
+// GetWhole returns the parent of an unexpired part, and any other version itself.
+func (v Version) GetWhole() Version { return cmp.Or(v.Parent(), v) }
 
 // SupportsParts reports whether the worker's release can download a part.
 func (w Worker) SupportsParts() bool {
@@ -51,14 +52,14 @@ func (s *State) countEngineWorker(worker Worker, sign int) {
 	}
 }
 
-// AllowsParts reports whether new chunks of the dataset may be split.
+// AllowsParts reports whether new chunks of the dataset may be split, once parts are enabled.
 func (s *State) AllowsParts(dataset Dataset) bool {
-	return s.catalog.ArePartsEnabled() && dataset.AllowsParts(2*s.engineWorkerCount <= len(s.workersByName))
+	return dataset.AllowsParts(2*s.engineWorkerCount <= len(s.workersByName))
 }
 
 // CanSplit reports whether OpSplitVersion applies to version once its change is started.
 func (s *State) CanSplit(version Version) bool {
-	return len(version.PartSpecs()) > 0 && !version.Change().IsDecided() && s.AllowsParts(version.Dataset())
+	return len(version.PartSpecs()) > 0 && !version.Change().IsDecided() && s.catalog.ArePartsEnabled() && s.AllowsParts(version.Dataset())
 }
 
 // ArePartsHeld reports whether eligible workers already have the bytes of every part that a split would create, and may reuse them.

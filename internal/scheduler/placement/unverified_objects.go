@@ -47,7 +47,7 @@ func (s *State) wasObjectVerified(version Version) bool {
 // needsObjectRead reports whether only a worker's download can show that the object exists.
 // A copy with the same bytes does not show it, and may have become a former version after requireObjectCheck.
 func (s *State) needsObjectRead(version Version) bool {
-	version = version.getWhole()
+	version = version.GetWhole()
 	// A revert inherits its root.
 	wasHashed := version.RootSource() == pb.RootSource_ROOT_SOURCE_ORIGIN && !version.HasPublishedBytes()
 	return version.Phase() == catalog.Pending && !version.change.IsDecided() && version.Object() == catalog.ObjectVerified &&
@@ -82,7 +82,7 @@ func (s *State) wasObjectFoundWrong(version Version) bool {
 func (s *State) recordAdoption(version Version) {
 	isConfirmed := func(replica Replica) bool { return replica.state == Confirmed }
 	if s.needsObjectRead(version) && version.count(isConfirmed) == 0 {
-		s.applyEffect(catalog.NewObjectStateEffect(version.getWhole().ID(), catalog.ObjectAdopted))
+		s.applyEffect(catalog.NewObjectStateEffect(version.GetWhole().ID(), catalog.ObjectAdopted))
 	}
 }
 

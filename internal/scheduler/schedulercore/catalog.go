@@ -14,11 +14,14 @@ import (
 
 // ListDatasets lists the datasets by name.
 func (c *Core) ListDatasets() *pb.ListDatasetsResponse {
-	response := &pb.ListDatasetsResponse{}
+	response, partSize := &pb.ListDatasetsResponse{}, c.getPartSize()
 	for dataset := range c.state.Datasets() {
 		definition := dataset.ToProto()
 		// A client then checks its file against the first chunk, even while that is pending.
 		definition.Format = dataset.GetExpectedFormat()
+		if c.state.AllowsParts(dataset) {
+			definition.PartSize = partSize
+		}
 		response.Datasets = append(response.Datasets, &pb.DatasetInfo{
 			Dataset: definition, VisibleChunks: dataset.VisibleChunks(), VisibleBytes: dataset.VisibleBytes(),
 		})
@@ -53,7 +56,7 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 			response.NextRange = &pb.KeyRange{Start: chunk.Start, End: keys.GetEnd()}
 			break
 		}
-		response.Chunks = append(response.Chunks, c.describeVersion(c.state.Version(chunk.Version), now))
+		response.Chunks = append(response.Chunks, c.summarizeVersion(c.state.Version(chunk.Version), now))
 	}
 	return response, nil
 }
@@ -61,9 +64,10 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 // listChunksBelowFloor covers every dataset if dataset is zero.
 func (c *Core) listChunksBelowFloor(dataset placement.Dataset, limit int, now time.Duration) *pb.ListChunksResponse {
 	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
-	for _, version := range c.leader.planner.ListEndangered(math.MaxInt) {
-		if len(response.Chunks) < limit && (dataset.IsZero() || version.Dataset() == dataset) {
-			response.Chunks = append(response.Chunks, c.describeVersion(version, now))
+	isListed := map[placement.Version]bool{}
+	for _, endangered := range c.leader.planner.ListEndangered(math.MaxInt) {
+		if version := endangered.GetWhole(); len(response.Chunks) < limit && !isListed[version] && (dataset.IsZero() || version.Dataset() == dataset) {
+			response.Chunks, isListed[version] = append(response.Chunks, c.summarizeVersion(version, now)), true
 		}
 	}
 	return response
@@ -81,7 +85,7 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 	}
 	key, response := request.GetKey(), &pb.ExplainChunkResponse{Snapshot: c.state.Number()}
 	addIfContaining := func(version placement.Version) {
-		if version.Dataset() == dataset && version.Start() <= key && key < version.End() {
+		if version.Dataset() == dataset && !version.IsPart() && version.Start() <= key && key < version.End() {
 			response.Versions = append(response.Versions, c.describeVersion(version, now))
 		}
 	}
@@ -129,6 +133,7 @@ func (c *Core) describeVersion(version placement.Version, now time.Duration) *pb
 	slices.SortStableFunc(info.Replicas, func(a, b *pb.ReplicaInfo) int {
 		return slices.Index(order, a.GetState()) - slices.Index(order, b.GetState())
 	})
+	c.addPartDescriptions(info, version, now)
 	return info
 }
 
@@ -154,6 +159,9 @@ func (c *Core) explainReplica(version placement.Version, replica placement.Repli
 	case placement.Cancelling, placement.Dropping:
 		return "waiting for the worker to acknowledge"
 	case placement.Confirmed:
+		if version.Phase() == catalog.Visible && version.HasParts() {
+			return "waiting for the floor of whole copies"
+		}
 		return "waiting for the change to become visible"
 	case placement.Retired:
 		switch {

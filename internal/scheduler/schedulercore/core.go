@@ -155,6 +155,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 		if commit.SettingsChanged {
 			c.closeStreams(c.checkRevocation)
 		}
+		c.closeOldGateways(commit.Records)
 		c.pushAssignments(commit)
 		c.pushDelta(commit)
 	}

@@ -56,9 +56,19 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 	step.MassFailure = l.isMassFailure(now) || l.awaitsInventories(now)
 	// The first publication would end the wait for a restore, and a change can precede the first refused node.
 	step.WithholdsPublications = l.core.isUnpublishedAndAwaitingRestore(now)
+	if l.isPartsSwitchDue(now) {
+		// The planner would start whole copies of what it can split in the next cycle.
+		step.Add(&pb.Operation{Kind: placement.OpEnableParts})
+		return step
+	}
 	l.addWorkerOperations(step)
 	l.addObjectOperations(step)
 	l.addQuarantineOperations(step)
+	for _, change := range l.state.ListDecisionsToWithdraw() {
+		if !step.IsFull() {
+			step.Add(&pb.Operation{Kind: placement.OpWithdrawDecision, Change: change.ID()})
+		}
+	}
 	l.planner.Plan(step)
 	// A drop relies on the liveness of the other holders.
 	if l.areVerdictsCurrent(now) {
@@ -84,7 +94,7 @@ func (l *leader) isUrgentCommit(commit *Commit) bool {
 
 func (l *leader) isUrgentOperation(operation *pb.Operation) bool {
 	switch operation.GetKind() {
-	case placement.OpSetLiveness, placement.OpSetQuarantine:
+	case placement.OpSetLiveness, placement.OpSetQuarantine, placement.OpEnableParts, placement.OpSplitVersion, placement.OpDiscardParts:
 		return true
 	case placement.OpSetRoot, placement.OpAcceptSchema, placement.OpSetObjectState:
 		return l.isAwaitingPublication(l.state.Version(operation.GetVersion()))
@@ -119,7 +129,9 @@ func (l *leader) isAwaitingPublication(version placement.Version) bool {
 	if version.IsZero() || version.Phase() != catalog.Pending {
 		return false
 	}
-	return !version.Change().IsBulk() && l.hasCompleteFloor(version)
+	whole := version.GetWhole()
+	lacksFloor := func(part placement.Version) bool { return !l.hasCompleteFloor(part) }
+	return !whole.Change().IsBulk() && (l.hasCompleteFloor(whole) || whole.HasParts() && !slices.ContainsFunc(whole.Parts(), lacksFloor))
 }
 
 // hasCompleteFloor also counts the copies whose confirmation is reported and not yet committed.

@@ -15,50 +15,76 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func TestRepeatedPutEndsADecidedChangeThatLostItsCopiesAndItsObject(t *testing.T) {
-	h := newHarness(t, 3)
+// uploadHarness has an origin with at most one object, whose workers lose their copies while it has none.
+type uploadHarness struct {
+	*harness
+	uploadedURL string
+}
+
+// newLostDecision returns a cluster whose change 1 has lost its copies and its object, while its decision is being archived.
+func newLostDecision(t *testing.T) *uploadHarness {
+	h := &uploadHarness{harness: newHarness(t, 3)}
 	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events"}))
-	stored, digest := h.machine.State().Catalog(), hex.EncodeToString(trueRoot)
-	var uploadedURL string
-	putChunk := func(token string) {
-		upload := &pb.AddUpload{ContentUrl: "http://origin.test/events/" + digest, Token: token, Size: 10}
-		h.apply(placement.NewEffectCommand(&pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: upload}}))
-		uploadedURL = stored.FindUpload(upload.GetContentUrl())
-		chunk := &pb.ChunkSpec{End: 1, Url: uploadedURL, Size: 10, Sha256: digest, Root: digest, Format: jsonLines}
-		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}, NewObjects: true})
-	}
-	runWorkers := func(secondCount int) {
-		for range secondCount {
-			for index, worker := range h.workers {
-				worker.findings.Reset()
-				switch state := placementtest.GetReplicaState(h.getVersion(), h.getRecord(index)); {
-				case state == placement.Assigned && h.getVersion().URL() == uploadedURL:
-					worker.findings.Complete = []uint64{1}
+	h.isArchiveStalled = true
+	h.putChunk("first")
+	h.runWorkers(5)
+	require.True(t, h.getChange().GetDecided())
+	h.uploadedURL = ""
+	h.runWorkers(5)
+	require.True(t, h.getChange().GetDecided(), "the archive may have the decision, and lacks its withdrawal")
+	h.isArchiveStalled = false
+	return h
+}
+
+func (h *uploadHarness) putChunk(token string) {
+	digest := hex.EncodeToString(trueRoot)
+	upload := &pb.AddUpload{ContentUrl: "http://origin.test/events/" + digest, Token: token, Size: 10}
+	h.apply(placement.NewEffectCommand(&pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: upload}}))
+	h.uploadedURL = h.machine.State().Catalog().FindUpload(upload.GetContentUrl())
+	chunk := &pb.ChunkSpec{End: 1, Url: h.uploadedURL, Size: 10, Sha256: digest, Root: digest, Format: jsonLines}
+	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}, NewObjects: true})
+}
+
+func (h *uploadHarness) runWorkers(secondCount int) {
+	for range secondCount {
+		for index, worker := range h.workers {
+			findings := &worker.findings
+			findings.Reset()
+			for version := range h.getRecord(index).Versions() {
+				switch state := placementtest.GetReplicaState(version, h.getRecord(index)); {
+				case state == placement.Assigned && version.URL() == h.uploadedURL:
+					findings.Complete = append(findings.Complete, version.ID())
 				case state == placement.Assigned:
-					worker.findings.Failures = []*pb.DownloadFailure{{Version: 1, Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: nodeprotocol.RefusalPrefix + "404"}}
-				case state == placement.Cancelling || uploadedURL == "":
-					worker.findings.Absent = []uint64{1}
+					findings.Failures = append(findings.Failures, &pb.DownloadFailure{Version: version.ID(), Kind: pb.FailureKind_FAILURE_KIND_OBJECT, Message: nodeprotocol.RefusalPrefix + "404"})
+				case state == placement.Cancelling || h.uploadedURL == "":
+					findings.Absent = append(findings.Absent, version.ID())
 				}
 			}
-			h.runFor(time.Second)
-			if len(h.checks) > 0 && uploadedURL == "" {
-				h.answerCheck(catalog.ObjectWrong, wrongHashMessage)
-			}
+		}
+		h.runFor(time.Second)
+		if len(h.checks) > 0 && h.uploadedURL == "" {
+			h.answerCheck(catalog.ObjectWrong, wrongHashMessage)
 		}
 	}
-	h.isArchiveStalled = true
-	putChunk("first")
-	runWorkers(5)
-	require.True(t, h.getChange().GetDecided())
-	uploadedURL = ""
-	runWorkers(5)
-	h.isArchiveStalled = false
-	runWorkers(300)
-	require.Equal(t, catalog.Pending, h.getVersion().Phase())
-	require.Equal(t, catalog.ObjectWrong, h.getVersion().Object())
+}
 
-	putChunk("second")
-	runWorkers(60)
-	assert.Equal(t, catalog.Visible, h.getVersion().Phase())
-	assert.EqualValues(t, 1, stored.LastChange())
+func TestDecidedChangeThatLostItsCopiesAndItsObjectFailsAndReleasesItsKeys(t *testing.T) {
+	h := newLostDecision(t)
+	h.runWorkers(300)
+	require.Equal(t, pb.ChangeState_CHANGE_STATE_FAILED, h.getChange().GetState(), h.getChange().GetWaitingReason())
+
+	h.putChunk("second")
+	h.runWorkers(60)
+	assert.Equal(t, catalog.Visible, h.machine.State().Version(2).Phase())
+}
+
+func TestDecidedChangeThatCannotRegainItsFloorCanBeCancelled(t *testing.T) {
+	h := newLostDecision(t)
+	h.workers[0].isSilent = true
+	h.apply(placement.NewEffectCommand(catalog.NewObjectStateEffect(1, catalog.ObjectVerified)))
+	h.putChunk("second")
+	h.runWorkers(20)
+	require.Equal(t, pb.ChangeState_CHANGE_STATE_PENDING, h.getChange().GetState())
+	h.apply(placement.NewEffectCommand(catalog.NewCancelEffect(1, "admin")))
+	assert.Equal(t, pb.ChangeState_CHANGE_STATE_CANCELLED, h.getChange().GetState())
 }

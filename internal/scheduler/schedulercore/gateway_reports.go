@@ -120,6 +120,9 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	tracker.site = truncateMessage(report.GetSite())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported = true
+	if report.GetLacksParts() {
+		l.oldGateway = oldGatewayTimer{wasSeen: true, seenAt: now}
+	}
 	if len(report.GetServingWorkers().GetWorkers()) > 0 {
 		tracker.servedAt = now
 	}

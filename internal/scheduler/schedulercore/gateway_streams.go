@@ -26,6 +26,8 @@ type gatewayStream struct {
 	reportQueue
 	// reportedNumber is the applied number of the last report.
 	reportedNumber uint64
+	// lacksParts is as in pb.GatewayReport.
+	lacksParts bool
 }
 
 // OpenGatewayStream accepts the stream of an authenticated gateway, or returns a *catalog.Error.
@@ -35,6 +37,10 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 		return err
 	}
 	if err := c.CheckNotAwaitingRestore(now); err != nil && hello.GetClusterId() == "" {
+		return err
+	}
+	lacksParts := hello.GetFeatureLevel() < nodeprotocol.PartsFeatureLevel
+	if err := c.checkPartsSupport(name, lacksParts); err != nil {
 		return err
 	}
 	if count := len(c.gateways.byName[name]); count >= maxGatewayStreams || count >= maxGatewayStreamsAtStart && hello.GetApplied() == 0 {
@@ -47,13 +53,13 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil
 	}
-	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}}
+	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, lacksParts: lacksParts}
 	c.gateways.add(stream)
 	c.synchronizeGateway(stream)
 	return nil
 }
 
-// ReceiveGatewayReport takes ownership of the report, and sets its name and feature level.
+// ReceiveGatewayReport takes ownership of the report, and sets its name and lacks_parts.
 func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now time.Duration) {
 	const maxListEntries = 1 << 16
 	stream := c.gateways.byID[id]
@@ -67,7 +73,7 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 		c.closeStream(id, catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, maxListEntries))
 		return
 	}
-	report.Name = stream.name
+	report.Name, report.LacksParts = stream.name, stream.lacksParts
 	stream.addReport(c.forwarder.sequence, report.GetSequence())
 	lastChange := c.machine.routing.LastChange()
 	confirmsChange := stream.reportedNumber < lastChange && lastChange <= report.GetApplied()

@@ -34,6 +34,7 @@ type leader struct {
 	witnesses witnessTable
 
 	formerInterval formerInterval
+	oldGateway     oldGatewayTimer
 
 	grace      gracePeriod
 	lastTickAt time.Duration
@@ -80,6 +81,7 @@ func newLeader(core *Core, term uint64, now time.Duration) *leader {
 	l.nextCycleAt = now + min(l.settings.Cycle, 4*getBatchDelay(l.settings))
 	l.recovery, l.fence = resumeRecovery(core.timers, now), newFence(now)
 	l.archive = newArchiveProgress(current, now)
+	l.oldGateway = resumeOldGatewayTimer(core, now)
 	l.workers.initialize(core, now)
 	l.gateways.initialize(core, now)
 	l.extendGrace(now)

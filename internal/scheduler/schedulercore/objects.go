@@ -131,7 +131,7 @@ func (l *leader) receiveDownloadFailures(worker placement.Worker, failures []*pb
 		if l.findDownload(worker, failure.GetVersion()).IsZero() {
 			continue
 		}
-		version := l.state.Version(failure.GetVersion())
+		version := l.state.Version(failure.GetVersion()).GetWhole()
 		switch {
 		case failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT && version.Phase() == catalog.Visible:
 			l.objects.recordSuspicion(version)
@@ -146,7 +146,7 @@ func (l *leader) receiveSuspectObjects(worker placement.Worker, versionIDs []uin
 	for _, id := range versionIDs {
 		replica := l.findReplica(worker, id)
 		if !replica.IsZero() && (replica.State() == placement.Assigned || l.state.GetCommitAge(replica.Since()) < l.settings.SilenceTimeout()) {
-			l.objects.recordSuspicion(l.state.Version(id))
+			l.objects.recordSuspicion(l.state.Version(id).GetWhole())
 		}
 	}
 }

@@ -154,10 +154,12 @@ func (l *leader) getInventoryTimeout() time.Duration {
 
 func (l *leader) countChunksWithoutHolder() (count int) {
 	isReadable := func(replica placement.Replica) bool {
-		return replica.State() == placement.Listed && replica.Worker().IsConnected()
+		// The end of the recovery lists a confirmed whole copy if a part has fewer holders.
+		return (replica.State() == placement.Listed || replica.State() == placement.Confirmed) && replica.Worker().IsConnected()
 	}
+	lacksHolder := func(version placement.Version) bool { return !version.HasReplica(isReadable) }
 	for version := range l.state.UnsettledVersions() {
-		if version.Phase() == catalog.Visible && !version.HasReplica(isReadable) {
+		if version.Phase() == catalog.Visible && !version.IsPart() && lacksHolder(version) && (!version.HasParts() || slices.ContainsFunc(version.Parts(), lacksHolder)) {
 			count++
 		}
 	}

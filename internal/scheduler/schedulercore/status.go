@@ -26,12 +26,12 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		ClusterId: c.state.ClusterID(), Snapshot: c.state.Number(), Watermark: c.state.Watermark(),
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
 		UsedBytes: totals.UsedBytes, ListedBytes: totals.Bytes[placement.Listed], Downloads: totals.Count[placement.Assigned],
-		RetiredBytes: totals.Bytes[placement.Retired] + totals.Bytes[placement.Dropping], Gateways: uint32(l.gateways.byName.Len()),
+		RetiredBytes: getRetiredBytes(totals), Gateways: uint32(l.gateways.byName.Len()),
 		CommandVersion: placement.CommandVersion, VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
 	status.ChunksBelowFloor, status.UnavailableChunks = l.planner.CountEndangered()
-	status.Archive = l.describeArchive(now)
+	status.Archive, status.Parts = l.describeArchive(now), l.describeParts(now)
 	l.countNodes(status, now)
 	status.OriginProblem = cmp.Or(l.planner.ExplainOrigin(), l.explainUnreadableObject())
 	if status.GetAliveWorkers()+status.GetSuspectWorkers() > 0 {

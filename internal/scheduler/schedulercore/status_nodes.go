@@ -57,7 +57,7 @@ func (c *Core) ListNodes(now time.Duration) (*pb.ListNodesResponse, error) {
 		info := &pb.WorkerInfo{
 			Name: worker.Name(), Operator: worker.Operator(), Spec: worker.Spec(), Status: worker.ToStatus(),
 			Lagging: tracker.isLagging, Applied: tracker.applied,
-			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: usage.Bytes[placement.Retired] + usage.Bytes[placement.Dropping],
+			UsedBytes: usage.UsedBytes, ListedBytes: usage.Bytes[placement.Listed], RetiredBytes: getRetiredBytes(usage),
 			ReplicaCount: countRemainingReplicas(worker), DownloadCount: uint32(usage.Count[placement.Assigned]), Problem: l.explainWorker(worker, now),
 		}
 		if rate, isMeasured := l.planner.GetDownloadRate(worker); isMeasured {

@@ -132,8 +132,9 @@ func (l *leader) commitTimers(barrier *pb.Barrier, now time.Duration) {
 
 	timers := &pb.LeaderTimers{
 		WorkerSilenceMilliseconds: map[uint32]int64{}, GatewaySilenceMilliseconds: map[string]int64{},
-		Overloaded:          now < l.grace.overloadEndsAt,
-		RestoreMilliseconds: l.recovery.encodeTimer(now),
+		Overloaded:             now < l.grace.overloadEndsAt,
+		RestoreMilliseconds:    l.recovery.encodeTimer(now),
+		OldGatewayMilliseconds: l.oldGateway.encodeTimer(now),
 	}
 	if l.isInGrace(now) {
 		timers.GraceMilliseconds = (now - l.grace.startedAt).Milliseconds()

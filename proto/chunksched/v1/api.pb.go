@@ -2137,8 +2137,12 @@ type ChunkInfo struct {
 	RepairStartsInSeconds float64 `protobuf:"fixed64,11,opt,name=repair_starts_in_seconds,json=repairStartsInSeconds,proto3" json:"repair_starts_in_seconds,omitempty"`
 	// Bytes that remain to be copied until it has its floor.
 	RemainingBytes int64 `protobuf:"varint,12,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Not zero until whole copies have replaced its parts. available_replicas is then the least among them.
+	PartCount uint32 `protobuf:"varint,13,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Those parts in order, in an answer of ExplainChunk.
+	Parts         []*ChunkInfo `protobuf:"bytes,14,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChunkInfo) Reset() {
@@ -2253,6 +2257,20 @@ func (x *ChunkInfo) GetRemainingBytes() int64 {
 		return x.RemainingBytes
 	}
 	return 0
+}
+
+func (x *ChunkInfo) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *ChunkInfo) GetParts() []*ChunkInfo {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 type ReplicaInfo struct {
@@ -2557,6 +2575,7 @@ type GetStatusResponse struct {
 	// The gateway names under which several processes report at once. Each counts as one gateway.
 	SharedGatewayNames []string       `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
 	Archive            *ArchiveStatus `protobuf:"bytes,140,opt,name=archive,proto3" json:"archive,omitempty"`
+	Parts              *PartsStatus   `protobuf:"bytes,190,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2871,6 +2890,94 @@ func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetParts() *PartsStatus {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+type PartsStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The switch is committed, so gateways of release 43b8777 are refused.
+	Enabled bool `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	// Set while such gateways keep parts off.
+	WaitingReason string `protobuf:"bytes,2,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
+	// Visible chunks that are read through their parts.
+	SplitChunks int64 `protobuf:"varint,3,opt,name=split_chunks,json=splitChunks,proto3" json:"split_chunks,omitempty"`
+	// The space of all copies of parts, retained ones included. They are not in retired_bytes.
+	UsedBytes int64 `protobuf:"varint,4,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// Visible versions whose parts do not join to the published bytes, or whose object is lost before the join.
+	FailedJoins   []uint64 `protobuf:"varint,5,rep,packed,name=failed_joins,json=failedJoins,proto3" json:"failed_joins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartsStatus) Reset() {
+	*x = PartsStatus{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartsStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartsStatus) ProtoMessage() {}
+
+func (x *PartsStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartsStatus.ProtoReflect.Descriptor instead.
+func (*PartsStatus) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *PartsStatus) GetEnabled() bool {
+	if x != nil {
+		return x.Enabled
+	}
+	return false
+}
+
+func (x *PartsStatus) GetWaitingReason() string {
+	if x != nil {
+		return x.WaitingReason
+	}
+	return ""
+}
+
+func (x *PartsStatus) GetSplitChunks() int64 {
+	if x != nil {
+		return x.SplitChunks
+	}
+	return 0
+}
+
+func (x *PartsStatus) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *PartsStatus) GetFailedJoins() []uint64 {
+	if x != nil {
+		return x.FailedJoins
+	}
+	return nil
+}
+
 type ArchiveStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty until the archive's first checkpoint is complete.
@@ -2887,7 +2994,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3006,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3019,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ArchiveStatus) GetUrl() string {
@@ -2953,7 +3060,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3072,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3085,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WorkerProblem) GetName() string {
@@ -3009,7 +3116,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3128,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3141,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -3099,7 +3206,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3218,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3231,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -3188,7 +3295,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3307,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3213,7 +3320,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -3266,7 +3373,7 @@ type ListSchedulersRequest struct {
 
 func (x *ListSchedulersRequest) Reset() {
 	*x = ListSchedulersRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3385,7 @@ func (x *ListSchedulersRequest) String() string {
 func (*ListSchedulersRequest) ProtoMessage() {}
 
 func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3398,7 @@ func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulersRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 type ListSchedulersResponse struct {
@@ -3306,7 +3413,7 @@ type ListSchedulersResponse struct {
 
 func (x *ListSchedulersResponse) Reset() {
 	*x = ListSchedulersResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3425,7 @@ func (x *ListSchedulersResponse) String() string {
 func (*ListSchedulersResponse) ProtoMessage() {}
 
 func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3438,7 @@ func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulersResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListSchedulersResponse) GetSchedulers() []*SchedulerInfo {
@@ -3363,7 +3470,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3482,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3495,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 type ListNodesResponse struct {
@@ -3402,7 +3509,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3521,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3534,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -3476,7 +3583,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3595,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3608,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -3609,7 +3716,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3728,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3741,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -3687,7 +3794,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3806,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3819,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -3751,7 +3858,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3870,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3883,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type MarkNodesDeadRequest struct {
@@ -3793,7 +3900,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3912,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3925,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -3850,7 +3957,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3969,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3982,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type RevokeNodeRequest struct {
@@ -3891,7 +3998,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +4010,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4023,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -3948,7 +4055,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4067,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4080,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type TransferLeaderRequest struct {
@@ -3990,7 +4097,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4109,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4122,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -4048,7 +4155,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4167,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4180,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -4091,7 +4198,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4210,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4223,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 type GetSettingsResponse struct {
@@ -4133,7 +4240,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4252,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4265,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4195,7 +4302,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4314,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4327,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -4253,7 +4360,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4372,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4385,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4299,7 +4406,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4311,7 +4418,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4324,7 +4431,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -4343,7 +4450,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4462,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4475,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -4396,7 +4503,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[67]
+	mi := &file_chunksched_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4515,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[67]
+	mi := &file_chunksched_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4528,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -4475,7 +4582,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[68]
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4594,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[68]
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4607,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -4539,7 +4646,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4551,7 +4658,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4564,7 +4671,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 type RecoveryResponse struct {
@@ -4577,7 +4684,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	mi := &file_chunksched_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4696,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	mi := &file_chunksched_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4709,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RecoveryResponse) GetWasNeeded() bool {
@@ -4769,7 +4876,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x120\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\x06chunks\x126\n" +
 	"\n" +
-	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRangeJ\x04\b\x04\x10\x05\"\xcc\x03\n" +
+	"next_range\x18\x03 \x01(\v2\x17.chunksched.v1.KeyRangeR\tnextRangeJ\x04\b\x04\x10\x05\"\x9b\x04\n" +
 	"\tChunkInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12.\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x05chunk\x12\x14\n" +
@@ -4783,7 +4890,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x12available_replicas\x18\n" +
 	" \x01(\rR\x11availableReplicas\x127\n" +
 	"\x18repair_starts_in_seconds\x18\v \x01(\x01R\x15repairStartsInSeconds\x12'\n" +
-	"\x0fremaining_bytes\x18\f \x01(\x03R\x0eremainingBytes\"\xa9\x02\n" +
+	"\x0fremaining_bytes\x18\f \x01(\x03R\x0eremainingBytes\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\r \x01(\rR\tpartCount\x12.\n" +
+	"\x05parts\x18\x0e \x03(\v2\x18.chunksched.v1.ChunkInfoR\x05parts\"\xa9\x02\n" +
 	"\vReplicaInfo\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x123\n" +
@@ -4799,7 +4909,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xb9\r\n" +
+	"\x10GetStatusRequest\"\xec\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4845,7 +4955,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x16restore_waiting_reason\x18& \x01(\tR\x14restoreWaitingReason\x12%\n" +
 	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x120\n" +
 	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\x127\n" +
-	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchiveJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\x8b\x01\n" +
+	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchive\x121\n" +
+	"\x05parts\x18\xbe\x01 \x01(\v2\x1a.chunksched.v1.PartsStatusR\x05partsJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
+	"\vPartsStatus\x12\x18\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\x12%\n" +
+	"\x0ewaiting_reason\x18\x02 \x01(\tR\rwaitingReason\x12!\n" +
+	"\fsplit_chunks\x18\x03 \x01(\x03R\vsplitChunks\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x04 \x01(\x03R\tusedBytes\x12!\n" +
+	"\ffailed_joins\x18\x05 \x03(\x04R\vfailedJoins\"\x8b\x01\n" +
 	"\rArchiveStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12-\n" +
 	"\x12unarchived_records\x18\x02 \x01(\x03R\x11unarchivedRecords\x12\x1f\n" +
@@ -5016,7 +5134,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
@@ -5060,161 +5178,164 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*ExplainChunkResponse)(nil),   // 39: chunksched.v1.ExplainChunkResponse
 	(*GetStatusRequest)(nil),       // 40: chunksched.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),      // 41: chunksched.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 42: chunksched.v1.ArchiveStatus
-	(*WorkerProblem)(nil),          // 43: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),               // 44: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),        // 45: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),          // 46: chunksched.v1.SchedulerInfo
-	(*ListSchedulersRequest)(nil),  // 47: chunksched.v1.ListSchedulersRequest
-	(*ListSchedulersResponse)(nil), // 48: chunksched.v1.ListSchedulersResponse
-	(*ListNodesRequest)(nil),       // 49: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 50: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 51: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 52: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 53: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 54: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 55: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 56: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 57: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 58: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 59: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 60: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 61: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 62: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 63: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 64: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 65: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 66: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 67: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 68: chunksched.v1.RestoreResponse
-	(*RecoveryRequest)(nil),        // 69: chunksched.v1.RecoveryRequest
-	(*RecoveryResponse)(nil),       // 70: chunksched.v1.RecoveryResponse
-	nil,                            // 71: chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	nil,                            // 72: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 73: chunksched.v1.Dataset
-	(*Change)(nil),                 // 74: chunksched.v1.Change
-	(*KeyRange)(nil),               // 75: chunksched.v1.KeyRange
-	(*ChangeRequest)(nil),          // 76: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),               // 77: chunksched.v1.Conflict
-	(*ChunkSpec)(nil),              // 78: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 79: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 80: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 81: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 82: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 83: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 84: chunksched.v1.Settings
+	(*PartsStatus)(nil),            // 42: chunksched.v1.PartsStatus
+	(*ArchiveStatus)(nil),          // 43: chunksched.v1.ArchiveStatus
+	(*WorkerProblem)(nil),          // 44: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),               // 45: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),        // 46: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),          // 47: chunksched.v1.SchedulerInfo
+	(*ListSchedulersRequest)(nil),  // 48: chunksched.v1.ListSchedulersRequest
+	(*ListSchedulersResponse)(nil), // 49: chunksched.v1.ListSchedulersResponse
+	(*ListNodesRequest)(nil),       // 50: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 51: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),             // 52: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),            // 53: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),       // 54: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 55: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),   // 56: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),  // 57: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),      // 58: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),     // 59: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),  // 60: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 61: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),     // 62: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),    // 63: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),  // 64: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil), // 65: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),          // 66: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),         // 67: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),         // 68: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),        // 69: chunksched.v1.RestoreResponse
+	(*RecoveryRequest)(nil),        // 70: chunksched.v1.RecoveryRequest
+	(*RecoveryResponse)(nil),       // 71: chunksched.v1.RecoveryResponse
+	nil,                            // 72: chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	nil,                            // 73: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                // 74: chunksched.v1.Dataset
+	(*Change)(nil),                 // 75: chunksched.v1.Change
+	(*KeyRange)(nil),               // 76: chunksched.v1.KeyRange
+	(*ChangeRequest)(nil),          // 77: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),               // 78: chunksched.v1.Conflict
+	(*ChunkSpec)(nil),              // 79: chunksched.v1.ChunkSpec
+	(Liveness)(0),                  // 80: chunksched.v1.Liveness
+	(ReplicaState)(0),              // 81: chunksched.v1.ReplicaState
+	(Reason)(0),                    // 82: chunksched.v1.Reason
+	(*WorkerSpec)(nil),             // 83: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),           // 84: chunksched.v1.WorkerStatus
+	(*Settings)(nil),               // 85: chunksched.v1.Settings
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	73, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	73, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	73, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	73, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	74, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	74, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	74, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	74, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	73, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	74, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
-	75, // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
-	71, // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	74, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	75, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	76, // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
+	72, // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
 	15, // 9: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
 	18, // 10: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	72, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	76, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	74, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	76, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	73, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	77, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	75, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	77, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
 	27, // 15: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	74, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	77, // 17: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
-	74, // 18: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	74, // 19: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	74, // 20: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	75, // 21: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	75, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	78, // 17: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	75, // 18: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	75, // 19: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	75, // 20: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	76, // 21: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
 	36, // 22: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	75, // 23: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	78, // 24: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	76, // 23: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	79, // 24: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
 	37, // 25: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	79, // 26: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	80, // 27: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	81, // 28: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	36, // 29: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	46, // 30: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	45, // 31: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	43, // 32: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	44, // 33: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	42, // 34: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
-	46, // 35: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 36: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	51, // 37: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	52, // 38: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	82, // 39: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	83, // 40: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	84, // 41: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	84, // 42: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	84, // 43: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	74, // 44: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
-	0,  // 45: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 46: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 47: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 48: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	16, // 49: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	19, // 50: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	11, // 51: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	9,  // 52: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
-	13, // 53: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	21, // 54: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	23, // 55: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	25, // 56: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	28, // 57: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	30, // 58: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	32, // 59: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	34, // 60: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	38, // 61: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	40, // 62: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	47, // 63: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	49, // 64: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	53, // 65: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	55, // 66: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	57, // 67: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	59, // 68: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	61, // 69: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	63, // 70: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	65, // 71: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	67, // 72: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	69, // 73: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	69, // 74: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,  // 75: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 76: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 77: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 78: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	17, // 79: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	20, // 80: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	12, // 81: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10, // 82: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	14, // 83: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	22, // 84: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	24, // 85: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	26, // 86: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	29, // 87: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	31, // 88: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	33, // 89: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	35, // 90: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	39, // 91: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	41, // 92: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	48, // 93: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	50, // 94: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	54, // 95: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	56, // 96: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	58, // 97: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	60, // 98: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	62, // 99: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	64, // 100: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	66, // 101: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	68, // 102: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	70, // 103: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	70, // 104: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	75, // [75:105] is the sub-list for method output_type
-	45, // [45:75] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 26: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
+	80, // 27: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	81, // 28: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	82, // 29: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	36, // 30: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	47, // 31: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	46, // 32: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	44, // 33: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	45, // 34: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	43, // 35: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
+	42, // 36: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
+	47, // 37: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	47, // 38: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	52, // 39: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	53, // 40: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	83, // 41: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	84, // 42: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	85, // 43: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	85, // 44: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	85, // 45: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	75, // 46: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	0,  // 47: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,  // 48: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,  // 49: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,  // 50: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	16, // 51: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	19, // 52: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	11, // 53: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	9,  // 54: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
+	13, // 55: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	21, // 56: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	23, // 57: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	25, // 58: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	28, // 59: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	30, // 60: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	32, // 61: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	34, // 62: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	38, // 63: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	40, // 64: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	48, // 65: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	50, // 66: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	54, // 67: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	56, // 68: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	58, // 69: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	60, // 70: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	62, // 71: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	64, // 72: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	66, // 73: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	68, // 74: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	70, // 75: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	70, // 76: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,  // 77: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 78: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 79: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 80: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	17, // 81: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	20, // 82: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	12, // 83: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10, // 84: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	14, // 85: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	22, // 86: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	24, // 87: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	26, // 88: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	29, // 89: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	31, // 90: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	33, // 91: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	35, // 92: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	39, // 93: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	41, // 94: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	49, // 95: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	51, // 96: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	55, // 97: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	57, // 98: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	59, // 99: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	61, // 100: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	63, // 101: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	65, // 102: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	67, // 103: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	69, // 104: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	71, // 105: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	71, // 106: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	77, // [77:107] is the sub-list for method output_type
+	47, // [47:77] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -5225,14 +5346,14 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[13].OneofWrappers = []any{}
-	file_chunksched_v1_api_proto_msgTypes[51].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   73,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1920,8 +1920,10 @@ type CatalogHeader struct {
 	EpochStart    uint64         `protobuf:"varint,13,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
 	LostHistories []*LostHistory `protobuf:"bytes,14,rep,name=lost_histories,json=lostHistories,proto3" json:"lost_histories,omitempty"`
 	PartsEnabled  bool           `protobuf:"varint,40,opt,name=parts_enabled,json=partsEnabled,proto3" json:"parts_enabled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A release with parts initialized the cluster, so it began without older gateways.
+	CreatedWithParts bool `protobuf:"varint,41,opt,name=created_with_parts,json=createdWithParts,proto3" json:"created_with_parts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CatalogHeader) Reset() {
@@ -2069,6 +2071,13 @@ func (x *CatalogHeader) GetLostHistories() []*LostHistory {
 func (x *CatalogHeader) GetPartsEnabled() bool {
 	if x != nil {
 		return x.PartsEnabled
+	}
+	return false
+}
+
+func (x *CatalogHeader) GetCreatedWithParts() bool {
+	if x != nil {
+		return x.CreatedWithParts
 	}
 	return false
 }
@@ -3413,7 +3422,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x11collected_uploads\x18\n" +
 	" \x01(\fH\x00R\x10collectedUploads\x12%\n" +
 	"\rfrozen_hashes\x18\v \x01(\fH\x00R\ffrozenHashesB\b\n" +
-	"\x06record\"\xd5\x05\n" +
+	"\x06record\"\x83\x06\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
@@ -3437,7 +3446,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\vepoch_start\x18\r \x01(\x04R\n" +
 	"epochStart\x12A\n" +
 	"\x0elost_histories\x18\x0e \x03(\v2\x1a.chunksched.v1.LostHistoryR\rlostHistories\x12#\n" +
-	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\"Z\n" +
+	"\rparts_enabled\x18( \x01(\bR\fpartsEnabled\x12,\n" +
+	"\x12created_with_parts\x18) \x01(\bR\x10createdWithParts\"Z\n" +
 	"\vLostHistory\x12*\n" +
 	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\x12\x1f\n" +
 	"\vnext_number\x18\x02 \x01(\x04R\n" +

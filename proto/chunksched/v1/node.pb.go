@@ -2328,8 +2328,10 @@ type GatewayReport struct {
 	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
 	// Workers that have failed most test reads for repair_delay, repeated while they do.
 	FailedTestReads []*WorkerFault `protobuf:"bytes,160,rep,name=failed_test_reads,json=failedTestReads,proto3" json:"failed_test_reads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by the receiving scheduler: the gateway's release cannot read parts.
+	LacksParts    bool `protobuf:"varint,190,opt,name=lacks_parts,json=lacksParts,proto3" json:"lacks_parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -2472,6 +2474,13 @@ func (x *GatewayReport) GetFailedTestReads() []*WorkerFault {
 		return x.FailedTestReads
 	}
 	return nil
+}
+
+func (x *GatewayReport) GetLacksParts() bool {
+	if x != nil {
+		return x.LacksParts
+	}
+	return false
 }
 
 // ServingWorkers have answered a read of the gateway since its previous list. That shows which links work.
@@ -3326,8 +3335,10 @@ type LeaderTimers struct {
 	// The time since the last recovery got its majority of workers, or zero.
 	RestoreMilliseconds int64            `protobuf:"varint,6,opt,name=restore_milliseconds,json=restoreMilliseconds,proto3" json:"restore_milliseconds,omitempty"`
 	Penalties           []*WorkerPenalty `protobuf:"bytes,20,rep,name=penalties,proto3" json:"penalties,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The time since a gateway that cannot read parts may have been in contact, or zero.
+	OldGatewayMilliseconds int64 `protobuf:"varint,190,opt,name=old_gateway_milliseconds,json=oldGatewayMilliseconds,proto3" json:"old_gateway_milliseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LeaderTimers) Reset() {
@@ -3400,6 +3411,13 @@ func (x *LeaderTimers) GetPenalties() []*WorkerPenalty {
 		return x.Penalties
 	}
 	return nil
+}
+
+func (x *LeaderTimers) GetOldGatewayMilliseconds() int64 {
+	if x != nil {
+		return x.OldGatewayMilliseconds
+	}
+	return 0
 }
 
 // WorkerPenalty describes a worker whose last download failed or stalled.
@@ -4002,7 +4020,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulersB\b\n" +
-	"\x06update\"\xcb\x06\n" +
+	"\x06update\"\xed\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -4020,7 +4038,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12F\n" +
 	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12%\n" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
-	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReadsJ\x04\b\n" +
+	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12 \n" +
+	"\vlacks_parts\x18\xbe\x01 \x01(\bR\n" +
+	"lacksPartsJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"*\n" +
 	"\x0eServingWorkers\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
@@ -4103,7 +4123,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12\"\n" +
 	"\finconclusive\x18\x14 \x01(\bR\finconclusive\x12D\n" +
 	"\x0faccepted_schema\x18\x15 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x0eacceptedSchemaJ\x04\b\n" +
-	"\x10\v\"\xf6\x04\n" +
+	"\x10\v\"\xb1\x05\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +
 	"\x1cgateway_silence_milliseconds\x18\x02 \x03(\v2;.chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntryR\x1agatewaySilenceMilliseconds\x12-\n" +
@@ -4112,7 +4132,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x121\n" +
 	"\x14restore_milliseconds\x18\x06 \x01(\x03R\x13restoreMilliseconds\x12:\n" +
-	"\tpenalties\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerPenaltyR\tpenalties\x1aL\n" +
+	"\tpenalties\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerPenaltyR\tpenalties\x129\n" +
+	"\x18old_gateway_milliseconds\x18\xbe\x01 \x01(\x03R\x16oldGatewayMilliseconds\x1aL\n" +
 	"\x1eWorkerSilenceMillisecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aM\n" +
