@@ -113,7 +113,7 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = placement.OpDrop
-	case version.Phase() == catalog.Visible && worker.IsEligible() && needsRelisting(version, worker):
+	case version.Phase() == catalog.Visible && !isJoining(version) && worker.IsEligible() && needsRelisting(version, worker):
 		operation.Kind = placement.OpList
 	default:
 		return

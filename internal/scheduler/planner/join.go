@@ -11,7 +11,7 @@ import (
 // parts' holders, with the priority and the rules of a small change.
 
 func isJoining(version placement.Version) bool {
-	return version.Phase() == catalog.Visible && len(version.Parts()) > 0
+	return version.Phase() == catalog.Visible && version.HasParts()
 }
 
 // reserveWholeCopies continues the reservation of a published change. It reserves nothing unless the version is joining.

@@ -39,7 +39,7 @@ func (p *Planner) findParentTask(version placement.Version) *task {
 
 // awaitsParts reports whether the version gets no further whole copy before it is visible.
 func awaitsParts(version placement.Version) bool {
-	return version.Phase() == catalog.Pending && len(version.Parts()) > 0
+	return version.Phase() == catalog.Pending && version.HasParts()
 }
 
 func (p *Planner) countCompleteParts(version placement.Version) (count int) {

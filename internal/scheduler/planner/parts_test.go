@@ -179,3 +179,13 @@ func TestRevertReusesRetainedPartsWhileDownloadsArePaused(t *testing.T) {
 	h.runUntilJoined(version)
 	h.assertNoPartRemains()
 }
+
+func TestJoinAdoptsARetiredWholeCopy(t *testing.T) {
+	h, workers, _ := newPartsHarness(t)
+	change, version := h.putWithParts(0)
+	h.runUntilVisible(20, change)
+	h.Place(version, workers[0])
+	h.RunCycle(h.NewOperation(placement.OpRetire, version, workers[0]))
+	h.runUntilJoined(version)
+	assert.Contains(t, listWorkers(version, placement.Listed), workers[0])
+}

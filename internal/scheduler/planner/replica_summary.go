@@ -141,7 +141,7 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []placement
 	}
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
-	if len(version.Parts()) > 0 {
+	if version.HasParts() {
 		if isJoining(version) && (count < getTarget(version) || lacksOperators) {
 			return smallChange
 		}

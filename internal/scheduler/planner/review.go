@@ -252,7 +252,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 			continue
 		}
 		counted := task.planned
-		if version.Phase() == catalog.Pending {
+		if version.Phase() == catalog.Pending || isJoining(version) {
 			// An adoption looks like a download until it is confirmed.
 			counted = c.incoming
 		}
@@ -271,7 +271,7 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 			continue
 		case reason == hot && !p.canRelistAsExtra(version, slices.Concat(c.holders, counted), worker):
 			continue
-		case version.Phase() == catalog.Visible:
+		case version.Phase() == catalog.Visible && !isJoining(version):
 			p.emit(task, placement.OpList, worker, noReason)
 			if isDraining && task.unreliableHolder.IsZero() && len(c.holders) > 0 {
 				// The same holders could otherwise restart the drain's retention forever.
