@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -43,7 +44,7 @@ type Catalog struct {
 	datasets btree.Map[uint64, Dataset]
 	// datasetsByName has the newest dataset of each name, which may be deleted.
 	datasetsByName btree.Map[string, Dataset]
-	versions       btree.Map[uint64, Version]
+	versions       idtable.Table[Version]
 	pendingChanges btree.Map[uint64, Change]
 	queueLengths   queueLengths
 	// mergedChanges has the pending changes by their mergedIDs.
@@ -114,13 +115,10 @@ func (c *Catalog) LastChange() uint64 { return c.lastChange }
 func (c *Catalog) ArchiveURL() string { return c.archive.GetUrl() }
 
 // Version returns the unexpired version with this ID, or zero.
-func (c *Catalog) Version(id uint64) Version {
-	version, _ := c.versions.Get(id)
-	return version
-}
+func (c *Catalog) Version(id uint64) Version { return c.versions.Get(id) }
 
 // Versions iterates over the unexpired versions in ID order.
-func (c *Catalog) Versions() iter.Seq[Version] { return iterateValues(c.versions.Scan) }
+func (c *Catalog) Versions() iter.Seq[Version] { return c.versions.Values() }
 
 // PendingChange returns the pending change with this ID, or zero.
 func (c *Catalog) PendingChange(id uint64) Change {

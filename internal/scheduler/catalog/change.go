@@ -204,7 +204,7 @@ func (c *Catalog) publishChange(change Change) {
 	number, dataset := c.takeNumber(), change.dataset
 	if change.deletesDataset {
 		c.preserveChange(change)
-		change.removes = dataset.visible.Values()
+		change.removes = slices.Collect(dataset.visible.Values())
 		change.summarizeVersions()
 	}
 	// An opaque first chunk may have been a mistake, so its correction sets the format again.
@@ -212,12 +212,12 @@ func (c *Catalog) publishChange(change Change) {
 	for _, version := range change.removes {
 		dataset.visible.Delete(version.start)
 		dataset.accountVisible(version, -1)
-		c.updateVersion(version, func() { version.phase, version.replacedAt = Replaced, number })
+		c.updateVersion(version, func() { version.markReplaced(number) })
 		c.replaceParts(version)
 	}
 	for _, version := range change.adds {
 		if !keepsFormat && dataset.visibleBytes == 0 && version.size > 0 {
-			c.setDatasetFormat(dataset, version.format)
+			c.setDatasetFormat(dataset, version.Format())
 		}
 		dataset.addVisible(version)
 		c.updateVersion(version, func() {

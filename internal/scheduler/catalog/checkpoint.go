@@ -8,13 +8,16 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
-	// checkpointBatchSize is the number of versions or changes read for each acquisition of the lock.
+	// checkpointBatchSize limits the versions or changes read for each acquisition of the lock.
 	checkpointBatchSize = 512
-	hashesPerRecord     = 4096
+	// maxDeferredRows are written together, because each run of single records interrupts the parallel decoding of pages.
+	maxDeferredRows = 1 << 14
+	hashesPerRecord = 4096
 )
 
 type checkpointRecord = pb.CatalogCheckpointRecord
@@ -38,14 +41,14 @@ type Checkpoint struct {
 
 // preservedTable is a view of entries that are modified in place.
 type preservedTable[Handle, T any] struct {
-	entries *btree.Map[uint64, Handle]
+	entries idtable.View[Handle]
 	getRow  func(Handle) *T
 	// originals has a copy of each entry that has been modified since the view began.
 	originals map[*T]*T
 }
 
-func newPreservedTable[Handle, T any](entries *btree.Map[uint64, Handle], getRow func(Handle) *T) preservedTable[Handle, T] {
-	return preservedTable[Handle, T]{entries.Copy(), getRow, map[*T]*T{}}
+func newPreservedTable[Handle, T any](entries idtable.View[Handle], getRow func(Handle) *T) preservedTable[Handle, T] {
+	return preservedTable[Handle, T]{entries, getRow, map[*T]*T{}}
 }
 
 func (t preservedTable[Handle, T]) preserveEntry(entry *T) {
@@ -54,25 +57,20 @@ func (t preservedTable[Handle, T]) preserveEntry(entry *T) {
 	}
 }
 
-// scanCopies allocates nothing under the lock, where assisting the garbage collector would delay Apply.
-func (t preservedTable[Handle, T]) scanCopies(lock sync.Locker, visit func(*T) bool) {
-	batch := make([]T, 0, checkpointBatchSize)
-	for next := uint64(0); ; batch = batch[:0] {
-		lock.Lock()
-		t.entries.Ascend(next, func(id uint64, handle Handle) bool {
-			entry := t.getRow(handle)
-			batch, next = append(batch, *cmp.Or(t.originals[entry], entry)), id+1
-			return len(batch) < checkpointBatchSize
-		})
-		lock.Unlock()
-		for index := range batch {
-			if !visit(&batch[index]) {
-				return
+// iterateBatches allocates nothing under the lock, where assisting the garbage collector would delay Apply.
+// A batch is valid until the next is yielded.
+func (t preservedTable[Handle, T]) iterateBatches(lock sync.Locker) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		batch := make([]T, checkpointBatchSize)
+		t.entries(func(handles []Handle) bool {
+			lock.Lock()
+			for index, handle := range handles {
+				entry := t.getRow(handle)
+				batch[index] = *cmp.Or(t.originals[entry], entry)
 			}
-		}
-		if len(batch) < checkpointBatchSize {
-			return
-		}
+			lock.Unlock()
+			return yield(batch[:len(handles)])
+		})
 	}
 }
 
@@ -88,7 +86,7 @@ func (c *Catalog) preserveChange(change Change) {
 	}
 }
 
-// BeginCheckpoint needs the same lock as Apply. Its time does not depend on the number of chunks or changes.
+// BeginCheckpoint needs the same lock as Apply. Its time does not depend on the number of chunks.
 func (c *Catalog) BeginCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{
 		catalog: c,
@@ -98,8 +96,8 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 			RevokedNodes: c.revoked, DrainedWorkers: c.drained.byAge.Values(), Archive: c.archive, EpochStart: c.epochStart, LostHistories: c.lostHistories,
 			Roster: c.roster, RecoveredSequence: c.recoveredSequence, PartsEnabled: c.arePartsEnabled, CreatedWithParts: c.wasCreatedWithParts,
 		},
-		versions:            newPreservedTable(&c.versions, func(version Version) *versionRow { return version.versionRow }),
-		changes:             newPreservedTable(&c.pendingChanges, func(change Change) *changeRow { return change.changeRow }),
+		versions:            newPreservedTable(c.versions.TakeView(), func(version Version) *versionRow { return version.versionRow }),
+		changes:             newPreservedTable(slices.Chunk(c.pendingChanges.Values(), checkpointBatchSize), func(change Change) *changeRow { return change.changeRow }),
 		historyQueues:       [...]*btree.Map[uint64, historyEntry]{c.history.altering.entries.Copy(), c.history.unchanged.entries.Copy()},
 		idempotencyReceipts: c.history.receiptsByChange.Copy(),
 		callReceipts:        c.calls.byAge.Copy(),
@@ -133,15 +131,12 @@ func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRec
 		}
 		emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Header{Header: c.header}})
 		c.emitDatasets(emit)
-		contents := &pb.CatalogVersion{}
-		versionRecord := &checkpointRecord{Record: &pb.CatalogCheckpointRecord_Version{Version: contents}}
-		c.versions.scanCopies(lock, func(row *versionRow) bool {
-			Version{row}.fillRecord(contents)
-			return emit(versionRecord)
-		})
-		c.changes.scanCopies(lock, func(row *changeRow) bool {
-			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_PendingChange{PendingChange: Change{row}.toRecord()}})
-		})
+		c.emitVersions(lock, emit)
+		for rows := range c.changes.iterateBatches(lock) {
+			for index := range rows {
+				emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_PendingChange{PendingChange: Change{&rows[index]}.toRecord()}})
+			}
+		}
 		c.emitHistory(emit)
 		c.uploads.Scan(func(_ string, entry upload) bool {
 			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Upload{Upload: entry.toRecord()}})
@@ -153,6 +148,33 @@ func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRec
 			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_FrozenHashes{FrozenHashes: concatenateHashes(hashes)}})
 		}
 	}
+}
+
+func (c *Checkpoint) emitVersions(lock sync.Locker, emit func(*checkpointRecord) bool) {
+	page, contents := &pb.CatalogCheckpointRecord_VersionPage{}, &pb.CatalogVersion{}
+	pageRecord, versionRecord := &checkpointRecord{Record: page}, &checkpointRecord{Record: &pb.CatalogCheckpointRecord_Version{Version: contents}}
+	var deferredRows []versionRow
+	emitDeferredRows := func() {
+		for index := range deferredRows {
+			Version{&deferredRows[index]}.fillRecord(contents)
+			emit(versionRecord)
+		}
+		deferredRows = deferredRows[:0]
+	}
+	for rows := range c.versions.iterateBatches(lock) {
+		if page.VersionPage = appendVersionPage(page.VersionPage[:0], rows); !emit(pageRecord) {
+			return
+		}
+		for index := range rows {
+			if rows[index].rare != nil {
+				deferredRows = append(deferredRows, rows[index])
+			}
+		}
+		if len(deferredRows) >= maxDeferredRows {
+			emitDeferredRows()
+		}
+	}
+	emitDeferredRows()
 }
 
 func (c *Checkpoint) emitDatasets(emit func(*checkpointRecord) bool) {

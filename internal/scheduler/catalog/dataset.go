@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/base/sortedlist"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -47,7 +48,7 @@ type datasetRow struct {
 	pendingCount int
 
 	// These are by start key.
-	visible       btree.Map[int64, Version]
+	visible       sortedlist.List[Version]
 	deletedRanges btree.Map[int64, stampedRange]
 	pendingRanges btree.Map[int64, pendingRange]
 	// pendingWithSchema holds the pending versions whose schema is accepted, by start key.
@@ -72,7 +73,20 @@ func (d Dataset) IsDeleted() bool { return d.isDeleted }
 
 // IterateVisibleVersions yields the visible versions that overlap [start, end), in key order.
 func (d Dataset) IterateVisibleVersions(start, end int64) iter.Seq[Version] {
-	return iterateOverlapping(&d.visible, keyRange{start, end})
+	return d.iterateVisible(keyRange{start, end})
+}
+
+func (d Dataset) iterateVisible(keys keyRange) iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		if keys.start >= d.writtenEnd {
+			return
+		}
+		first := keys.start
+		if previous, _ := d.visible.FindNeighbors(keys.start); !previous.IsZero() && previous.end > keys.start {
+			first = previous.start
+		}
+		d.visible.Ascend(first)(func(version Version) bool { return version.start < keys.end && yield(version) })
+	}
 }
 
 // IteratePendingChanges yields each pending change that has requested a key in [start, end), once.
@@ -101,12 +115,12 @@ func (d Dataset) findPendingRange(keys keySet, ignoredID uint64) pendingRange {
 }
 
 func (d Dataset) addVisible(version Version) {
-	d.visible.Set(version.start, version)
+	d.visible.Set(version)
 	d.accountVisible(version, +1)
-	d.writtenEnd = max(d.writtenEnd, version.end)
 }
 
 func (d Dataset) accountVisible(version Version, sign int64) {
+	d.writtenEnd = max(d.writtenEnd, version.end)
 	d.visibleChunks += sign
 	d.visibleBytes += sign * version.size
 	if !version.HasRoot() {

@@ -150,7 +150,7 @@ func newDeletion(start, end int64) *pb.ChangeRequest {
 func (f *fixture) describeVisible() string {
 	var chunks []string
 	for version := range f.Dataset(datasetName).IterateVisibleVersions(allKeys.start, allKeys.end) {
-		chunks = append(chunks, fmt.Sprintf("%s@%s", GetObjectName(version.url), version.getKeys()))
+		chunks = append(chunks, fmt.Sprintf("%s@%s", GetObjectName(version.URL()), version.getKeys()))
 	}
 	return strings.Join(chunks, " ")
 }

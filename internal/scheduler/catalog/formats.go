@@ -21,7 +21,7 @@ const (
 // is the format of the first pending one, so that those which follow it are checked against it.
 func (d Dataset) GetExpectedFormat() pb.ChunkFormat {
 	if _, first, found := d.pendingWithFormat.Min(); found {
-		return first.format
+		return first.Format()
 	}
 	return d.format
 }
@@ -29,7 +29,7 @@ func (d Dataset) GetExpectedFormat() pb.ChunkFormat {
 // FindUndetectedFirstVersion returns an earlier version whose detection will set the format of the dataset
 // of a pending version, or zero. Until then, the version must not be recorded as opaque, as any mistaken file is.
 func (v Version) FindUndetectedFirstVersion() Version {
-	if v.phase != Pending || v.format != formatUnknown || v.dataset.GetExpectedFormat() != formatUnknown {
+	if v.phase != Pending || v.Format() != formatUnknown || v.dataset.GetExpectedFormat() != formatUnknown {
 		return Version{}
 	}
 	if _, first, found := v.dataset.pendingWithoutFormat.Min(); found && first.change.id < v.change.id {
@@ -47,7 +47,7 @@ func (c *Catalog) indexPendingFormat(version Version) {
 	dataset.pendingWithoutFormat.Delete(version.id)
 	switch {
 	case version.phase != Pending || version.size == 0:
-	case version.format == formatUnknown:
+	case version.Format() == formatUnknown:
 		dataset.pendingWithoutFormat.Set(version.id, version)
 	default:
 		dataset.pendingWithFormat.Set(version.id, version)
@@ -64,7 +64,7 @@ func (c *Catalog) setDatasetFormat(dataset Dataset, format pb.ChunkFormat) {
 }
 
 func (v Version) getFormatByExtension() pb.ChunkFormat {
-	name, _, _ := strings.Cut(v.url, "?")
+	name, _, _ := strings.Cut(v.URL(), "?")
 	return chunkformat.GetByExtension(name)
 }
 
@@ -77,17 +77,17 @@ func (d Dataset) resolveFormats(adds []Version, areDetected bool) error {
 	inherited := expected
 	for _, version := range adds {
 		if inherited == formatUnknown && version.size > 0 {
-			inherited = cmp.Or(version.format, version.getFormatByExtension())
+			inherited = cmp.Or(version.Format(), version.getFormatByExtension())
 		}
 	}
 	for _, version := range adds {
 		isDetected := areDetected
-		if version.format == formatUnknown && isProvisionallyOpaque {
-			version.format, isDetected = version.getFormatByExtension(), true
-		} else {
-			version.format = cmp.Or(version.format, inherited, version.getFormatByExtension())
+		if version.Format() == formatUnknown && isProvisionallyOpaque {
+			version.format, isDetected = packEnum(version.getFormatByExtension()), true
+		} else if version.Format() == formatUnknown {
+			version.format = packEnum(cmp.Or(inherited, version.getFormatByExtension()))
 		}
-		if isDetected && expected != formatUnknown && version.format != formatUnknown && version.format != expected {
+		if isDetected && expected != formatUnknown && version.Format() != formatUnknown && version.Format() != expected {
 			return Errorf(Conflict, "%s. Nothing was changed; to publish it, state its format (--format)", version.describeFormatMismatch(expected))
 		}
 	}
@@ -96,5 +96,5 @@ func (d Dataset) resolveFormats(adds []Version, areDetected bool) error {
 
 func (v Version) describeFormatMismatch(expected pb.ChunkFormat) string {
 	return fmt.Sprintf("chunk %d:%d has the format %s, and dataset %q has %s",
-		v.start, v.end, chunkformat.GetName(v.format), v.dataset.name, chunkformat.GetName(expected))
+		v.start, v.end, chunkformat.GetName(v.Format()), v.dataset.name, chunkformat.GetName(expected))
 }

@@ -34,19 +34,19 @@ func (v Version) Change() Change { return v.change }
 func (v Version) Phase() Phase { return v.phase }
 
 // Format is unspecified until it is detected.
-func (v Version) Format() pb.ChunkFormat { return v.format }
+func (v Version) Format() pb.ChunkFormat { return pb.ChunkFormat(v.format) }
 
 // Object is what the schedulers know of its object.
-func (v Version) Object() pb.ObjectState { return v.object }
+func (v Version) Object() pb.ObjectState { return pb.ObjectState(v.object) }
 
 // RootSource is who computed Root.
-func (v Version) RootSource() pb.RootSource { return v.rootSource }
+func (v Version) RootSource() pb.RootSource { return pb.RootSource(v.rootSource) }
 
 // SchemaHash identifies its Parquet schema, or is zero.
-func (v Version) SchemaHash() uint64 { return v.schemaHash }
+func (v Version) SchemaHash() uint64 { return v.getCommon().schemaHash }
 
-// URL names its object in the origin.
-func (v Version) URL() string { return v.url }
+// URL names its object in the origin. Each call allocates.
+func (v Version) URL() string { return string(v.appendURL(make([]byte, 0, 256))) }
 
 // SHA256 is the hash of its object.
 func (v Version) SHA256() [sha256.Size]byte { return v.sha256 }
@@ -55,13 +55,13 @@ func (v Version) SHA256() [sha256.Size]byte { return v.sha256 }
 func (v Version) Root() [32]byte { return v.root }
 
 // Patch is nil if the version has none.
-func (v Version) Patch() *Patch { return v.patch }
+func (v Version) Patch() *Patch { return v.getRare().patch }
 
 // VisibleFrom is the first snapshot that shows it, or zero.
 func (v Version) VisibleFrom() uint64 { return v.visibleFrom }
 
 // ReplacedAt is the first snapshot that no longer shows it, or zero.
-func (v Version) ReplacedAt() uint64 { return v.replacedAt }
+func (v Version) ReplacedAt() uint64 { return v.getRare().replacedAt }
 
 // IsZero reports whether the handle names no change.
 func (c Change) IsZero() bool { return c.changeRow == nil }

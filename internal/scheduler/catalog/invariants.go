@@ -52,7 +52,7 @@ func (c *Catalog) checkDataset(dataset Dataset) error {
 		return nil
 	}
 	var expected datasetRow
-	for _, version := range dataset.visible.Scan {
+	for version := range dataset.visible.Values() {
 		if err := checkRange(version.getKeys(), version.stamp); err != nil {
 			return err
 		}

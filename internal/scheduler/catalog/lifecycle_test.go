@@ -259,7 +259,7 @@ func TestRootCompletesAVisibleVersionOfAnEarlierRelease(t *testing.T) {
 	original := newFixture(t)
 	id := original.publishRequest(newAddition(newChunk("A", 0, 10))).GetFirstVersion()
 	f := &fixture{Catalog: original.copyCatalog(), t: t, number: original.number}
-	f.Version(id).root, f.Version(id).format, f.Dataset(datasetName).format = [32]byte{}, formatUnknown, formatUnknown
+	f.Version(id).root, f.Version(id).format, f.Dataset(datasetName).format = [32]byte{}, packEnum(formatUnknown), formatUnknown
 	f.Catalog = f.copyCatalog()
 	require.EqualValues(t, 1, f.Dataset(datasetName).chunksWithoutRoot)
 	f.mustApply(NewRootEffect(id, original.Version(id).root[:], formatLines))

@@ -1,13 +1,18 @@
 package catalog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/base/sortedlist"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -16,24 +21,40 @@ import (
 type Loader struct {
 	catalog   *Catalog
 	hasHeader bool
+	// decoders fill the elements of decodedPages.
+	decoders     errgroup.Group
+	decodedPages []*[]Version
+	// visible is sorted and indexed by Finish.
+	visible map[Dataset][]Version
 }
 
 // NewLoader returns a loader that expects a header.
-func NewLoader() *Loader { return &Loader{catalog: New()} }
+func NewLoader() *Loader {
+	loader := &Loader{catalog: New(), visible: map[Dataset][]Version{}}
+	loader.decoders.SetLimit(runtime.GOMAXPROCS(0))
+	return loader
+}
 
-// AddRecord may keep references into any record but that of a version.
+// AddRecord may keep references into any record but those of versions.
 func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
 	if l.hasHeader == (message.GetHeader() != nil) {
 		return errors.New("the catalog must have exactly one header, as its first record")
 	}
 	l.hasHeader = true
+	if record, isPage := message.GetRecord().(*pb.CatalogCheckpointRecord_VersionPage); isPage {
+		l.startPage(slices.Clone(record.VersionPage))
+		return nil
+	}
+	if err := l.finishPages(); err != nil {
+		return err
+	}
 	switch c, record := l.catalog, message.GetRecord(); record := record.(type) {
 	case *pb.CatalogCheckpointRecord_Header:
 		return c.loadHeader(record.Header)
 	case *pb.CatalogCheckpointRecord_Dataset:
 		return c.loadDataset(record.Dataset)
 	case *pb.CatalogCheckpointRecord_Version:
-		return c.loadVersion(record.Version)
+		return l.loadVersion(record.Version)
 	case *pb.CatalogCheckpointRecord_DeletedRange:
 		return c.loadDeletedRange(record.DeletedRange)
 	case *pb.CatalogCheckpointRecord_PendingChange:
@@ -58,20 +79,44 @@ func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
 	return nil
 }
 
+func (l *Loader) startPage(page []byte) {
+	versions := new([]Version)
+	l.decodedPages = append(l.decodedPages, versions)
+	l.decoders.Go(func() (err error) {
+		*versions, err = l.catalog.decodeVersionPage(page)
+		return err
+	})
+}
+
+func (l *Loader) finishPages() error {
+	if err := l.decoders.Wait(); err != nil {
+		return err
+	}
+	for _, versions := range l.decodedPages {
+		for _, version := range *versions {
+			l.addVersion(version)
+		}
+	}
+	l.decodedPages = nil
+	return nil
+}
+
 // Finish returns the catalog, if it is consistent. The loader must not be used again.
 func (l *Loader) Finish() (*Catalog, error) {
 	if !l.hasHeader {
 		return nil, errors.New("the catalog has no header")
 	}
+	if err := l.finishPages(); err != nil {
+		return nil, err
+	}
 	c := l.catalog
 	slices.SortFunc(c.frozenHashes, compareHashes)
-	for version := range c.Versions() {
-		for _, objectURL := range version.listURLs() {
-			if entry, found := c.getUpload(objectURL); found {
-				entry.referenceCount++
-				c.setUpload(entry)
-			}
-		}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(c.countUploadReferences)
+	for dataset, versions := range l.visible {
+		slices.SortFunc(versions, compareStarts)
+		dataset.visible = sortedlist.NewFromSorted(versions)
 	}
 	if err := c.CheckInvariants(); err != nil {
 		return nil, fmt.Errorf("the catalog is inconsistent: %w", err)
@@ -110,20 +155,54 @@ func (c *Catalog) requireDatasetID(id uint64) (Dataset, error) {
 	return Dataset{}, fmt.Errorf("a record names the unknown dataset %d", id)
 }
 
-func (c *Catalog) loadVersion(record *pb.CatalogVersion) error {
-	dataset, err := c.requireDatasetID(record.GetDataset())
+func (l *Loader) loadVersion(record *pb.CatalogVersion) error {
+	dataset, err := l.catalog.requireDatasetID(record.GetDataset())
 	if err != nil {
 		return err
 	}
 	version, err := DecodeVersion(record, dataset)
-	if err != nil {
-		return err
+	if err == nil {
+		l.addVersion(version)
 	}
-	c.addVersion(version)
-	if version.phase == Visible && !version.IsPart() {
-		dataset.addVisible(version)
+	return err
+}
+
+func (l *Loader) addVersion(version Version) {
+	l.catalog.addVersion(version)
+	if dataset := version.dataset; version.phase == Visible && !version.IsPart() {
+		l.visible[dataset] = append(l.visible[dataset], version)
+		dataset.accountVisible(version, +1)
 	}
-	return nil
+}
+
+// countUploadReferences modifies only the uploads. It allocates no URL for most versions.
+func (c *Catalog) countUploadReferences() {
+	if c.uploads.Len() == 0 {
+		return
+	}
+	entries, indexes := c.uploads.Values(), make(map[string]int, c.uploads.Len())
+	for name := range c.uploads.Scan {
+		indexes[name] = len(indexes)
+	}
+	countReference := func(objectURL []byte) {
+		name := objectURL[bytes.LastIndexByte(objectURL, '/')+1:]
+		if bytes.IndexByte(name, '%') >= 0 {
+			name = []byte(GetObjectName(string(name)))
+		}
+		if index, found := indexes[string(name)]; found {
+			entries[index].referenceCount++
+		}
+	}
+	var buffer []byte
+	for version := range c.Versions() {
+		buffer = version.appendURL(buffer[:0])
+		if countReference(buffer); version.Patch() != nil {
+			countReference([]byte(version.Patch().URL))
+		}
+	}
+	for _, entry := range entries {
+		c.setUpload(entry)
+	}
 }
 
 func (c *Catalog) loadDeletedRange(record *pb.DeletedRange) error {

@@ -34,13 +34,13 @@ func parseAdditions(dataset Dataset, chunks []*pb.ChunkSpec) ([]Version, error) 
 }
 
 func parseChunk(dataset Dataset, chunk *pb.ChunkSpec) (version Version, err error) {
-	version = Version{&versionRow{dataset: dataset, start: chunk.GetStart(), end: chunk.GetEnd(), size: chunk.GetSize(), url: chunk.GetUrl(), format: chunk.GetFormat()}}
+	version = Version{&versionRow{dataset: dataset, start: chunk.GetStart(), end: chunk.GetEnd(), size: chunk.GetSize(), format: packEnum(chunk.GetFormat())}}
 	switch err := parseDigest(&version.sha256, "sha256", chunk.GetSha256()); {
 	case err != nil:
 		return Version{}, err
 	case version.size < 0 || version.size > MaxChunkSize:
 		return Version{}, Errorf(Invalid, "size %d must be from 0 to %d bytes", version.size, MaxChunkSize)
-	case version.url == "" || len(version.url) > maxURLLength:
+	case chunk.GetUrl() == "" || len(chunk.GetUrl()) > maxURLLength:
 		return Version{}, Errorf(Invalid, "url must have 1 to %d characters", maxURLLength)
 	}
 	if chunk.GetRoot() != "" {
@@ -49,12 +49,13 @@ func parseChunk(dataset Dataset, chunk *pb.ChunkSpec) (version Version, err erro
 		}
 	}
 	if version.HasRoot() {
-		version.rootSource = pb.RootSource_ROOT_SOURCE_PUBLISHER
+		version.rootSource = packEnum(pb.RootSource_ROOT_SOURCE_PUBLISHER)
 	}
-	version.schemaHash = chunk.GetSchemaHash()
-	version.patch, err = parsePatch(chunk.GetPatch())
-	if version.patch != nil {
-		version.object = ObjectUnchecked
+	version.setURL(chunk.GetUrl())
+	version.setSchemaHash(chunk.GetSchemaHash())
+	patch, err := parsePatch(chunk.GetPatch())
+	if version.setRare(rareFields{patch: patch}); patch != nil {
+		version.object = packEnum(ObjectUnchecked)
 	}
 	return version, err
 }

@@ -46,9 +46,11 @@ func (d Dataset) AllowsParts(defaultValue bool) bool {
 	return *d.allowsParts
 }
 
-func (v Version) getDetails() *pb.VersionDetails { return v.details }
+func (v Version) getDetails() *pb.VersionDetails { return v.getRare().details }
 
-func (v Version) setDetails(details *pb.VersionDetails) { v.details = details }
+func (v Version) setDetails(details *pb.VersionDetails) {
+	v.updateRare(func(rare *rareFields) { rare.details = details })
+}
 
 // IsPart also holds after the part has expired.
 func (v Version) IsPart() bool { return v.ParentID() != 0 }
@@ -154,7 +156,7 @@ func (c *Catalog) replaceParts(version Version) {
 		return
 	}
 	for _, part := range c.listParts(version) {
-		c.updateVersion(part, func() { part.phase, part.replacedAt = Replaced, c.takeNumber() })
+		c.updateVersion(part, func() { part.markReplaced(c.takeNumber()) })
 	}
 }
 

@@ -150,7 +150,7 @@ func (r *resolver) newPendingConflict(pending pendingRange) error {
 
 // checkExpectedVersions lets the rerun of a job that has succeeded pass, and the repair of a wrong object.
 func (r *resolver) checkExpectedVersions(compared difference) error {
-	movesChunk := slices.ContainsFunc(compared.change.removes, func(version Version) bool { return version.object != ObjectWrong })
+	movesChunk := slices.ContainsFunc(compared.change.removes, func(version Version) bool { return version.Object() != ObjectWrong })
 	if len(r.request.GetExpectedVersions()) == 0 || len(compared.alteredKeys) == 0 && !movesChunk {
 		return nil
 	}

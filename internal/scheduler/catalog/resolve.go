@@ -173,11 +173,11 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 			continue
 		}
 		hasTwin[current] = true
-		if current.object == ObjectWrong || version.url != current.url && current.stamp.number <= r.base {
+		if current.Object() == ObjectWrong || version.URL() != current.URL() && current.stamp.number <= r.base {
 			change.adds = append(change.adds, version.inheritDescription(current))
 		} else {
 			isKept[current] = true
-			if version.url != current.url {
+			if version.URL() != current.URL() {
 				result.keptURLCount++
 			}
 		}
@@ -206,7 +206,7 @@ func (d Dataset) findTwin(version Version) Version {
 // hasContentsOf compares the range, the bytes and, if both are known, the format.
 func (v Version) hasContentsOf(other Version) bool {
 	return v.getKeys() == other.getKeys() && v.sha256 == other.sha256 && v.size == other.size &&
-		(v.format == other.format || v.format == formatUnknown || other.format == formatUnknown)
+		(v.Format() == other.Format() || v.Format() == formatUnknown || other.Format() == formatUnknown)
 }
 
 // inheritDescription returns a copy that has the format and the trusted root of current, unless the request states its own.
@@ -222,7 +222,7 @@ func (v Version) inheritDescription(current Version) Version {
 // matchVisible returns, in key order, the visible versions that lie in a replaced range or have the range of an addition.
 func (r *resolver) matchVisible(requested contents) (matched []Version, err error) {
 	for _, keys := range requested.replace {
-		for version := range iterateOverlapping(&r.dataset.visible, keys) {
+		for version := range r.dataset.iterateVisible(keys) {
 			if r.work++; version.start < keys.start || version.end > keys.end {
 				return nil, r.newBoundaryError(version, fmt.Sprintf("range %s covers only part of chunk %s (version %d) of dataset %q", keys, version.getKeys(), version.id, r.dataset.name))
 			}
@@ -230,7 +230,7 @@ func (r *resolver) matchVisible(requested contents) (matched []Version, err erro
 		}
 	}
 	for _, added := range requested.adds {
-		for version := range iterateOverlapping(&r.dataset.visible, added.getKeys()) {
+		for version := range r.dataset.iterateVisible(added.getKeys()) {
 			if len(selectOverlapping(requested.replace, version.getKeys())) > 0 {
 				continue
 			}
@@ -253,16 +253,16 @@ func (d difference) isIdenticalTo(pending Change) bool {
 }
 
 func (v Version) repeatsAddition(pending Version) bool {
-	omitsStatedRoot := !v.HasRoot() && pending.rootSource == pb.RootSource_ROOT_SOURCE_PUBLISHER
-	return v.hasContentsOf(pending) && trimUploadName(v.url) == trimUploadName(pending.url) && !pending.HasOtherRoot(v.root[:]) && !omitsStatedRoot
+	omitsStatedRoot := !v.HasRoot() && pending.RootSource() == pb.RootSource_ROOT_SOURCE_PUBLISHER
+	return v.hasContentsOf(pending) && trimUploadName(v.URL()) == trimUploadName(pending.URL()) && !pending.HasOtherRoot(v.root[:]) && !omitsStatedRoot
 }
 
 // validateAdditions makes the checks from which identical contents are exempt.
 func (r *resolver) validateAdditions(change Change) error {
 	request := r.request
 	for _, version := range change.adds {
-		if r.catalog.IsCollected(version.url) {
-			return Errorf(Conflict, "chunk %s: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.getKeys(), version.url)
+		if r.catalog.IsCollected(version.URL()) {
+			return Errorf(Conflict, "chunk %s: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.getKeys(), version.URL())
 		}
 		if version.size == 0 && change.needsRows {
 			return Errorf(Invalid, "chunk %s is empty. Nothing was changed; to publish an empty chunk, set allow_empty (--allow-empty)", version.getKeys())

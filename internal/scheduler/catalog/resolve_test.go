@@ -157,11 +157,11 @@ func TestDatasetFormat(t *testing.T) {
 	for name, runCase := range map[string]func(*testing.T, *fixture, Dataset){
 		"pending chunk sets it until it fails": func(t *testing.T, f *fixture, dataset Dataset) {
 			first, second := submitChunk(f, "a", 0, formatParquet), submitChunk(f, "b.jsonl", 10, formatUnknown)
-			assert.Equal(t, formatParquet, second.format)
+			assert.Equal(t, formatParquet, second.Format())
 			assert.Equal(t, formatUnknown, dataset.ToProto().GetFormat())
 			f.mustApply(NewFailEffect(first.change.id, "invalid"))
 			f.mustApply(NewFailEffect(second.change.id, "invalid"))
-			assert.Equal(t, formatLines, submitChunk(f, "b.jsonl", 10, formatUnknown).format)
+			assert.Equal(t, formatLines, submitChunk(f, "b.jsonl", 10, formatUnknown).Format())
 		},
 		"pending opaque chunk exempts no other": func(_ *testing.T, f *fixture, _ Dataset) {
 			submitChunk(f, "a", 0, formatOpaque)
@@ -223,7 +223,7 @@ func TestRevertKeepsARootUnlessItMayComeFromVotes(t *testing.T) {
 		original := newFixture(t)
 		id := original.publishRequest(newAddition(newChunk("A", 0, 10))).GetFirstVersion()
 		f := &fixture{Catalog: original.copyCatalog(), t: t, number: original.number}
-		f.Version(id).rootSource, f.Version(id).object = testCase.source, testCase.object
+		f.Version(id).rootSource, f.Version(id).object = packEnum(testCase.source), packEnum(testCase.object)
 		deletion := f.publishRequest(newDeletion(0, 10))
 		restored := f.Version(f.mustSubmit(&pb.ChangeRequest{Dataset: datasetName, RevertChange: deletion.GetId()}).GetFirstVersion())
 		assert.Equal(t, testCase.keepsRoot, restored.HasRoot(), testCase)
@@ -249,5 +249,5 @@ func TestMoveInheritsTheRootAndTheFormat(t *testing.T) {
 	chunk.Url, chunk.Root, chunk.Format = "s3://other/B", "", formatUnknown
 	moved := f.Version(f.publishRequest(newAddition(chunk)).GetFirstVersion())
 	assert.Equal(t, original.root, moved.root)
-	assert.Equal(t, formatOpaque, moved.format)
+	assert.Equal(t, formatOpaque, moved.Format())
 }

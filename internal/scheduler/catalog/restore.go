@@ -52,7 +52,7 @@ func listDifferingVersions(dataset, other Dataset) []Version {
 	if dataset.IsZero() {
 		return nil
 	}
-	return slices.DeleteFunc(dataset.visible.Values(), func(version Version) bool { return !other.IsZero() && !other.findTwin(version).IsZero() })
+	return slices.DeleteFunc(slices.Collect(dataset.visible.Values()), func(version Version) bool { return !other.IsZero() && !other.findTwin(version).IsZero() })
 }
 
 // ResolveRollbackDataset returns the effect that creates the backup's dataset again, or nil if none is needed.

@@ -34,17 +34,18 @@ func (r *resolver) parseRevert() (former contents, snapshot uint64, err error) {
 
 // HasTrustedRoot reports whether the root of a version that has been visible cannot rest on workers' votes alone.
 func (v Version) HasTrustedRoot() bool {
-	return v.HasRoot() && (v.rootSource != pb.RootSource_ROOT_SOURCE_UNSPECIFIED || v.object == ObjectVerified)
+	return v.HasRoot() && (v.RootSource() != pb.RootSource_ROOT_SOURCE_UNSPECIFIED || v.Object() == ObjectVerified)
 }
 
 // buildRestoredVersion returns an addition with the contents and the object of a version that has been visible.
 func (v Version) buildRestoredVersion(dataset Dataset) Version {
-	restored := Version{&versionRow{dataset: dataset, start: v.start, end: v.end, size: v.size, url: v.url, sha256: v.sha256, format: v.format, object: v.object}}
+	restored := Version{&versionRow{dataset: dataset, start: v.start, end: v.end, size: v.size, sha256: v.sha256, format: v.format, object: v.object}}
+	restored.setURL(v.URL())
 	if v.HasTrustedRoot() {
 		restored.root, restored.rootSource = v.root, v.rootSource
 	}
-	if v.object != ObjectVerified && v.object != ObjectPresent {
-		restored.object = ObjectUnchecked
+	if v.Object() != ObjectVerified && v.Object() != ObjectPresent {
+		restored.object = packEnum(ObjectUnchecked)
 	}
 	return restored
 }
@@ -85,9 +86,10 @@ func (c Change) encodeRevertContents() []byte {
 	}
 	for _, version := range c.removes {
 		record := EncodeVersion(Version{&versionRow{
-			start: version.start, end: version.end, size: version.size, url: version.url, sha256: version.sha256,
+			start: version.start, end: version.end, size: version.size, sha256: version.sha256,
 			root: version.root, rootSource: version.rootSource, format: version.format, object: version.object,
 		}})
+		record.Url = version.URL()
 		if version.HasParts() {
 			record.Id = version.ID()
 		}

@@ -119,8 +119,8 @@ func TestInconsistentCheckpointIsRefused(t *testing.T) {
 	correction.Force = true
 	f.mustSubmit(correction)
 	encoded := encodeCatalog(f.Catalog)
-	// The header, the dataset, two versions and the pending change.
-	for index := range 5 {
+	// The header, the dataset, the page of two versions and the pending change.
+	for index := range 4 {
 		_, err := decodeCatalog(slices.Delete(slices.Clone(encoded), index, index+1), f.limits)
 		assert.Error(t, err, "without record %d", index)
 	}

@@ -3,8 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -15,36 +13,41 @@ const formatParquet = pb.ChunkFormat_CHUNK_FORMAT_PARQUET
 
 // AwaitsSchemaCheck reports whether the version cannot become visible before a pb.AcceptSchema.
 func (v Version) AwaitsSchemaCheck() bool {
-	return v.phase == Pending && v.needsSchemaCheck && v.format == formatParquet
+	return v.phase == Pending && v.needsSchemaCheck && v.Format() == formatParquet
 }
 
-func (v Version) mayBeParquet() bool { return v.format == formatParquet || v.format == formatUnknown }
+func (v Version) mayBeParquet() bool {
+	return v.Format() == formatParquet || v.Format() == formatUnknown
+}
 
 // ListSchemaReferences returns the chunks of which an addition of [start, end) must match one: of the visible
 // chunks and of the accepted pending ones, the first inside the range, and the nearest on each side.
 func (d Dataset) ListSchemaReferences(start, end int64) (references []Version) {
 	add := func(_ int64, version Version) bool {
-		if version.mayBeParquet() && !slices.Contains(references, version) {
+		if !version.IsZero() && version.mayBeParquet() && !slices.Contains(references, version) {
 			references = append(references, version)
 		}
 		return false
 	}
-	for _, index := range [...]*btree.Map[int64, Version]{&d.visible, &d.pendingWithSchema} {
-		index.Ascend(start, add)
-		index.Descend(start, func(key int64, version Version) bool { return key == start || add(key, version) })
-		index.Ascend(end, add)
+	previous, first := d.visible.FindNeighbors(start)
+	_, next := d.visible.FindNeighbors(end)
+	for _, version := range [...]Version{first, previous, next} {
+		add(0, version)
 	}
+	d.pendingWithSchema.Ascend(start, add)
+	d.pendingWithSchema.Descend(start, func(key int64, version Version) bool { return key == start || add(key, version) })
+	d.pendingWithSchema.Ascend(end, add)
 	return references
 }
 
 // IsKnownSchema reports whether the hashes show that an addition with schemaHash matches references.
 func IsKnownSchema(schemaHash uint64, references []Version) bool {
-	return len(references) == 0 || schemaHash != 0 && slices.ContainsFunc(references, func(reference Version) bool { return reference.schemaHash == schemaHash })
+	return len(references) == 0 || schemaHash != 0 && slices.ContainsFunc(references, func(reference Version) bool { return reference.SchemaHash() == schemaHash })
 }
 
 // acceptKnownSchema precedes the insertion of a submitted version.
 func (v Version) acceptKnownSchema() {
-	v.needsSchemaCheck = v.needsSchemaCheck && v.mayBeParquet() && !IsKnownSchema(v.schemaHash, v.dataset.ListSchemaReferences(v.start, v.end))
+	v.needsSchemaCheck = v.needsSchemaCheck && v.mayBeParquet() && !IsKnownSchema(v.SchemaHash(), v.dataset.ListSchemaReferences(v.start, v.end))
 }
 
 // indexPendingSchema follows every change of a version.
@@ -67,6 +70,9 @@ func (c *Catalog) applyAcceptSchema(effect *pb.AcceptSchema) error {
 	if version.IsZero() || !version.CanAcceptSchema(effect) {
 		return Errorf(Conflict, "version %d awaits no check of its schema, or another one", effect.GetVersion())
 	}
-	c.updateVersion(version, func() { version.schemaHash, version.needsSchemaCheck = effect.GetSchemaHash(), false })
+	c.updateVersion(version, func() {
+		version.setSchemaHash(effect.GetSchemaHash())
+		version.needsSchemaCheck = false
+	})
 	return nil
 }

@@ -25,7 +25,7 @@ type stampedRange struct {
 func (d Dataset) iterateSegments(keys keyRange) iter.Seq2[keyRange, Version] {
 	return func(yield func(keyRange, Version) bool) {
 		start := keys.start
-		for version := range iterateOverlapping(&d.visible, keys) {
+		for version := range d.iterateVisible(keys) {
 			if start < version.start && !yield(keyRange{start, version.start}, Version{}) || !yield(keys.intersectWith(version.getKeys()), version) {
 				return
 			}

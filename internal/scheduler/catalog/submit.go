@@ -88,7 +88,7 @@ func (c *Catalog) addChange(change Change, effect *pb.SubmitChange) error {
 }
 
 func (c *Catalog) addVersion(version Version) {
-	c.versions.Load(version.id, version)
+	c.versions.Set(version.id, version)
 	c.indexPendingVersion(version)
 	c.partSpecCount += len(version.PartSpecs())
 }
@@ -124,9 +124,9 @@ func (c *Catalog) decodeVersions(change Change, effect *pb.SubmitChange) (err er
 		switch {
 		case err != nil:
 			return err
-		case expectedFormat != effect.GetResolvedFormat() && version.format != expectedFormat:
+		case expectedFormat != effect.GetResolvedFormat() && version.Format() != expectedFormat:
 			return newStaleError("the format of its dataset has changed")
-		case c.IsCollected(version.url):
+		case c.IsCollected(version.URL()):
 			return newStaleError("an object has been collected")
 		}
 		change.adds = append(change.adds, version)

@@ -56,10 +56,10 @@ func trimUploadName(objectURL string) string {
 }
 
 func (v Version) listURLs() []string {
-	if v.patch != nil {
-		return []string{v.url, v.patch.URL}
+	if v.Patch() != nil {
+		return []string{v.URL(), v.Patch().URL}
 	}
-	return []string{v.url}
+	return []string{v.URL()}
 }
 
 func (c *Catalog) getUpload(objectURL string) (upload, bool) {

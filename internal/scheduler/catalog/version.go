@@ -49,35 +49,6 @@ const (
 // Version is one immutable chunk version.
 type Version struct{ *versionRow }
 
-type versionRow struct {
-	id         uint64
-	start, end int64
-	size       int64
-	// dataset is zero for a copy of a version that the catalog no longer has.
-	dataset Dataset
-	// change adds this version. It is zero unless the version is pending.
-	change     Change
-	phase      Phase
-	format     pb.ChunkFormat
-	object     pb.ObjectState
-	rootSource pb.RootSource
-	// needsSchemaCheck and schemaHash are described in pb.CatalogVersion.
-	needsSchemaCheck bool
-	schemaHash       uint64
-	url              string
-	sha256           [sha256.Size]byte
-	// root is that of the Merkle tree, or zero if it is not yet known.
-	root [32]byte
-	// patch is nil if the version has none.
-	patch *Patch
-	// The version is visible in snapshots [visibleFrom, replacedAt).
-	visibleFrom, replacedAt uint64
-
-	stamp stamp
-	// details is nil for most versions. It is replaced rather than modified.
-	details *pb.VersionDetails
-}
-
 // Patch is the decoded pb.Patch. It is never modified.
 type Patch struct {
 	Bases [][sha256.Size]byte
@@ -104,11 +75,11 @@ func (v Version) HasOtherRoot(root []byte) bool {
 
 // NeedsRoot reports whether the version awaits a pb.SetRoot, for its root or its format.
 func (v Version) NeedsRoot() bool {
-	return v.phase != Expired && (!v.HasRoot() || v.format == formatUnknown)
+	return v.phase != Expired && (!v.HasRoot() || v.Format() == formatUnknown)
 }
 
 // AwaitsObjectCheck reports whether the version cannot become visible before a scheduler's check.
-func (v Version) AwaitsObjectCheck() bool { return awaitsCheck(v.object) }
+func (v Version) AwaitsObjectCheck() bool { return awaitsCheck(v.Object()) }
 
 func awaitsCheck(state pb.ObjectState) bool {
 	return state != ObjectVerified && state != ObjectPresent && state != ObjectWrong
@@ -137,7 +108,7 @@ func listIDs(versions []Version) []uint64 {
 // ToSpec describes the version's object and range.
 func (v Version) ToSpec() *pb.ChunkSpec {
 	spec := &pb.ChunkSpec{
-		Start: v.start, End: v.end, Url: v.url, Size: v.size, Sha256: hex.EncodeToString(v.sha256[:]), Format: v.format, Patch: v.patch.ToProto(),
+		Start: v.start, End: v.end, Url: v.URL(), Size: v.size, Sha256: hex.EncodeToString(v.sha256[:]), Format: v.Format(), Patch: v.Patch().ToProto(),
 	}
 	if v.HasRoot() {
 		spec.Root = hex.EncodeToString(v.root[:])
@@ -169,10 +140,10 @@ func EncodeVersion(version Version) *pb.CatalogVersion {
 // fillRecord reads only immutable fields of the dataset, so on a copy of a version it needs no lock.
 func (v Version) fillRecord(record *pb.CatalogVersion) {
 	*record = pb.CatalogVersion{
-		Id: v.id, Start: v.start, End: v.end, Size: v.size, Url: v.url, Sha256: v.sha256[:], Format: v.format,
-		RootSource: v.rootSource, Patch: v.patch.ToProto(), ObjectState: v.object, SchemaHash: v.schemaHash, NeedsSchemaCheck: v.needsSchemaCheck,
-		Phase: uint32(v.phase), VisibleFrom: v.visibleFrom, ReplacedAt: v.replacedAt, Stamp: v.stamp.number, StampChange: v.stamp.change,
-		Details: v.details,
+		Id: v.id, Start: v.start, End: v.end, Size: v.size, Url: v.URL(), Sha256: v.sha256[:], Format: v.Format(),
+		RootSource: v.RootSource(), Patch: v.Patch().ToProto(), ObjectState: v.Object(), SchemaHash: v.SchemaHash(), NeedsSchemaCheck: v.needsSchemaCheck,
+		Phase: uint32(v.phase), VisibleFrom: v.visibleFrom, ReplacedAt: v.ReplacedAt(), Stamp: v.stamp.number, StampChange: v.stamp.change,
+		Details: v.getDetails(),
 	}
 	if v.HasRoot() {
 		record.Root = v.root[:]
@@ -185,11 +156,9 @@ func (v Version) fillRecord(record *pb.CatalogVersion) {
 // DecodeVersion is the inverse of EncodeVersion. dataset may be zero.
 func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version, err error) {
 	version = Version{&versionRow{
-		id: record.GetId(), start: record.GetStart(), end: record.GetEnd(), size: record.GetSize(), url: record.GetUrl(), dataset: dataset,
-		format: record.GetFormat(), rootSource: record.GetRootSource(), object: record.GetObjectState(), phase: Phase(record.GetPhase()),
-		schemaHash: record.GetSchemaHash(), needsSchemaCheck: record.GetNeedsSchemaCheck(),
-		visibleFrom: record.GetVisibleFrom(), replacedAt: record.GetReplacedAt(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
-		details: proto.CloneOf(record.GetDetails()),
+		id: record.GetId(), start: record.GetStart(), end: record.GetEnd(), size: record.GetSize(), dataset: dataset, phase: Phase(record.GetPhase()),
+		format: packEnum(record.GetFormat()), rootSource: packEnum(record.GetRootSource()), object: packEnum(record.GetObjectState()),
+		needsSchemaCheck: record.GetNeedsSchemaCheck(), visibleFrom: record.GetVisibleFrom(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
 	}}
 	digest, root := record.GetSha256(), record.GetRoot()
 	if len(digest) != len(version.sha256) || len(root) != 0 && len(root) != len(version.root) || record.GetPhase() > uint32(Expired) {
@@ -197,7 +166,10 @@ func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version,
 	}
 	copy(version.sha256[:], digest)
 	copy(version.root[:], root)
-	version.patch, err = parsePatch(record.GetPatch())
+	version.setURL(record.GetUrl())
+	version.setSchemaHash(record.GetSchemaHash())
+	patch, err := parsePatch(record.GetPatch())
+	version.setRare(rareFields{patch, proto.CloneOf(record.GetDetails()), record.GetReplacedAt()})
 	return version, err
 }
 
@@ -243,23 +215,23 @@ func (c *Catalog) applyExpireVersion(id uint64) error {
 
 func (c *Catalog) applySetRoot(effect *pb.SetRoot) error {
 	version, root := c.Version(effect.GetVersion()), effect.GetRoot()
-	if version.IsZero() || version.IsPart() || len(root) != len(version.root) || cmp.Or(version.format, effect.GetFormat()) == formatUnknown {
+	if version.IsZero() || version.IsPart() || len(root) != len(version.root) || cmp.Or(version.Format(), effect.GetFormat()) == formatUnknown {
 		return Errorf(Conflict, "version %d does not exist, or its root or format is missing", effect.GetVersion())
 	}
 	expectedFormat := version.dataset.GetExpectedFormat()
-	isMismatch := version.format == formatUnknown && expectedFormat != formatUnknown && effect.GetFormat() != expectedFormat
+	isMismatch := version.Format() == formatUnknown && expectedFormat != formatUnknown && effect.GetFormat() != expectedFormat
 	if version.phase == Visible && !version.HasRoot() {
 		version.dataset.chunksWithoutRoot--
 	}
 	c.updateVersion(version, func() {
 		// An effect that only sets the format repeats the root, which nobody has then hashed.
 		if !slices.Equal(root, version.root[:]) {
-			version.root, version.rootSource = [len(version.root)]byte(root), pb.RootSource_ROOT_SOURCE_ORIGIN
+			version.root, version.rootSource = [len(version.root)]byte(root), packEnum(pb.RootSource_ROOT_SOURCE_ORIGIN)
 		}
-		version.format = cmp.Or(version.format, effect.GetFormat())
+		version.format = packEnum(cmp.Or(version.Format(), effect.GetFormat()))
 	})
-	if version.phase == Visible && version.dataset.format == formatUnknown && version.format != formatOpaque {
-		c.setDatasetFormat(version.dataset, version.format)
+	if version.phase == Visible && version.dataset.format == formatUnknown && version.Format() != formatOpaque {
+		c.setDatasetFormat(version.dataset, version.Format())
 	}
 	if isMismatch && version.isUndecided() {
 		return c.applyFailChange(version.change.id, version.describeFormatMismatch(expectedFormat))
@@ -269,10 +241,10 @@ func (c *Catalog) applySetRoot(effect *pb.SetRoot) error {
 
 func (c *Catalog) applySetObjectState(effect *pb.SetObjectState) error {
 	version, state := c.Version(effect.GetVersion()), effect.GetState()
-	if version.IsZero() || version.IsPart() || !version.IsLive() || version.object == state || awaitsCheck(state) && !version.isUndecided() {
+	if version.IsZero() || version.IsPart() || !version.IsLive() || version.Object() == state || awaitsCheck(state) && !version.isUndecided() {
 		return Errorf(Conflict, "version %d cannot enter the state %s", effect.GetVersion(), state)
 	}
-	c.updateVersion(version, func() { version.object = state })
+	c.updateVersion(version, func() { version.object = packEnum(state) })
 	if state == ObjectWrong && version.isUndecided() {
 		return c.applyFailChange(version.change.id, version.describeWrongObject())
 	}

@@ -71,3 +71,17 @@ func TestEncodingAllocatesNothingForEachVersion(t *testing.T) {
 	f.Put(chunks...)
 	assert.Less(t, testing.AllocsPerRun(1, func() { encodeCheckpoint(t, f.BeginCheckpoint()) }), versionCount/5.0)
 }
+
+func TestNoFlippedBitAltersABackup(t *testing.T) {
+	backup := encodeBackup(t, newPopulatedFixture(t).State)
+	for index := range backup {
+		for _, bit := range []byte{1, 0x80} {
+			damaged := bytes.Clone(backup)
+			damaged[index] ^= bit
+			// Two compressed forms can have the same content.
+			if decoded, err := checkpoint.DecodeCatalog(bytes.NewReader(damaged)); err == nil {
+				require.Equal(t, backup, encodeBackup(t, placement.NewFromCatalog(decoded)), "byte %d", index)
+			}
+		}
+	}
+}

@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash"
+	"hash/crc32"
 	"io"
 	"math"
 	"strings"
 
-	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -90,11 +92,7 @@ func decodeFormat(reader io.Reader, expectedFormat string, load func(*recordRead
 }
 
 func readRecords(compressed io.Reader, load func(*recordReader) error) error {
-	decompressor, err := gzip.NewReader(compressed)
-	if err != nil {
-		return err
-	}
-	records := &recordReader{reader: bufio.NewReaderSize(decompressor, 1<<16)}
+	records := &recordReader{checksum: crc32.NewIEEE(), reader: bufio.NewReader(s2.NewReader(compressed, s2.ReaderMaxBlockSize(blockBytes)))}
 	records.advance()
 	if err := load(records); err != nil {
 		return err
@@ -102,23 +100,28 @@ func readRecords(compressed io.Reader, load func(*recordReader) error) error {
 	if !records.current.GetEnd() {
 		return fmt.Errorf("unexpected record type %T", records.current.GetRecord())
 	}
-	// Reading to the end verifies the gzip checksum.
-	_, err = io.Copy(io.Discard, records.reader)
+	// The source reports an interrupted transfer at its end.
+	trailer, err := io.ReadAll(io.LimitReader(records.reader, crc32.Size+1))
+	if expected := records.checksum.Sum(nil); err == nil && !bytes.Equal(trailer, expected) {
+		return fmt.Errorf("its checksum is %x, expected %x", trailer, expected)
+	}
 	return err
 }
 
 // recordReader has either a current record or an error.
 type recordReader struct {
-	reader  *bufio.Reader
-	buffer  bytes.Buffer
-	current *pb.CheckpointRecord
-	err     error
+	reader   *bufio.Reader
+	buffer   bytes.Buffer
+	checksum hash.Hash32
+	current  *pb.CheckpointRecord
+	err      error
 }
 
 func (r *recordReader) advance() {
 	if r.current, r.err = readRecord(r.reader, &r.buffer); r.err != nil {
 		r.current = nil
 	}
+	r.checksum.Write(r.buffer.Bytes())
 }
 
 func (r *recordReader) readCatalog() (*catalog.Catalog, error) {

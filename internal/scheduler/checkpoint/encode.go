@@ -1,19 +1,21 @@
 // Package checkpoint holds the stored formats of the state: a checkpoint has all of it, and a backup
 // only the catalog. The archive's checkpoints are backups.
 //
-// Each is a line that names the format and its version, followed by a gzip stream of length-delimited
-// pb.CheckpointRecord. The format version is the command version.
+// Each is a line that names the format and its version, followed by an S2 stream of length-delimited
+// pb.CheckpointRecord. Each block has a checksum, which is verified before its use. A CRC-32 of all
+// records ends the stream, and reveals a missing block. The format version is the command version.
 package checkpoint
 
 import (
 	"bufio"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"iter"
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -25,12 +27,13 @@ const (
 	formatLine       = "chunksched %s %d\n"
 	checkpointFormat = "checkpoint"
 	backupFormat     = "backup"
+	blockBytes       = 1 << 16
 )
 
 // Encode writes the whole state, for Decode. The caller does not hold lock, which
 // excludes Apply; Encode takes it briefly, many times.
 func Encode(writer io.Writer, view *placement.Checkpoint, lock sync.Locker) error {
-	return EncodeRecords(writer, view.CatalogRecords(lock), view.Records(lock))
+	return encodeFormat(writer, checkpointFormat, joinRecords(view.CatalogRecords(lock), view.Records(lock)))
 }
 
 // EncodeCatalog is like Encode, but writes only the catalog, for DecodeCatalog.
@@ -38,9 +41,19 @@ func EncodeCatalog(writer io.Writer, view *placement.Checkpoint, lock sync.Locke
 	return encodeFormat(writer, backupFormat, joinRecords(view.CatalogRecords(lock), slices.Values([]*pb.CheckpointRecord{})))
 }
 
-// EncodeRecords writes a checkpoint that has the given records, for Decode.
+// EncodeRecords is Encode for the state that the given records describe.
 func EncodeRecords(writer io.Writer, catalogRecords iter.Seq[*pb.CatalogCheckpointRecord], otherRecords iter.Seq[*pb.CheckpointRecord]) error {
-	return encodeFormat(writer, checkpointFormat, joinRecords(catalogRecords, otherRecords))
+	pipeReader, pipeWriter := io.Pipe()
+	var group sync.WaitGroup
+	group.Go(func() {
+		pipeWriter.CloseWithError(encodeFormat(pipeWriter, checkpointFormat, joinRecords(catalogRecords, otherRecords)))
+	})
+	state, err := Decode(pipeReader)
+	pipeReader.Close()
+	if group.Wait(); err != nil {
+		return err
+	}
+	return Encode(writer, state.BeginCheckpoint(), new(sync.Mutex))
 }
 
 func joinRecords(catalogRecords iter.Seq[*pb.CatalogCheckpointRecord], otherRecords iter.Seq[*pb.CheckpointRecord]) iter.Seq[*pb.CheckpointRecord] {
@@ -65,21 +78,22 @@ func encodeFormat(writer io.Writer, format string, records iter.Seq[*pb.Checkpoi
 	if _, err := fmt.Fprintf(writer, formatLine, format, placement.CommandVersion); err != nil {
 		return err
 	}
-	compressor, err := gzip.NewWriterLevel(writer, gzip.BestSpeed)
-	if err != nil {
-		return err
-	}
-	buffer := bufio.NewWriterSize(compressor, 1<<16)
+	compressor := s2.NewWriter(writer, s2.WriterConcurrency(1), s2.WriterBlockSize(blockBytes))
+	buffer := bufio.NewWriterSize(compressor, blockBytes)
+	checksum := crc32.NewIEEE()
 	for record := range records {
 		// Unlike protodelim.MarshalTo, this allocates nothing for a record that fits the buffer.
-		data, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(buffer.AvailableBuffer(), uint64(proto.Size(record))), record)
+		size := proto.Size(record)
+		data, err := proto.MarshalOptions{UseCachedSize: true, Deterministic: true}.MarshalAppend(protowire.AppendVarint(buffer.AvailableBuffer(), uint64(size)), record)
 		if err == nil {
+			checksum.Write(data[len(data)-size:])
 			_, err = buffer.Write(data)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	_, _ = buffer.Write(checksum.Sum(nil)) // Flush returns its error.
 	if err := buffer.Flush(); err != nil {
 		return err
 	}

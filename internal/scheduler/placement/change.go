@@ -27,9 +27,9 @@ func (s *State) linkChange(stored catalog.Change) Change {
 	change := Change{&changeRow{catalogChange: stored, adds: s.getVersions(stored.Adds()), removes: s.getVersions(stored.Removes())}}
 	s.pendingChanges.Set(change.ID(), change)
 	for _, version := range change.adds {
-		version.change = change
+		version.setChange(change)
 		for _, part := range version.Parts() {
-			part.change = change
+			part.setChange(change)
 		}
 	}
 	for _, version := range change.removes {

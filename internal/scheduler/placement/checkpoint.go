@@ -5,14 +5,13 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidwall/btree"
-
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// encodeBatchSize is the number of versions read for each acquisition of the lock.
-const encodeBatchSize = 512
+// expiredBatchSize is the number of expired versions read for each acquisition of the lock.
+const expiredBatchSize = 256
 
 // Checkpoint is a copy-on-write view of the state at one moment. It is read
 // while the state goes on applying commands. Package checkpoint has its stored formats.
@@ -22,7 +21,9 @@ type Checkpoint struct {
 	sequence uint64
 	header   *pb.CheckpointHeader
 	workers  []*pb.WorkerRecord
-	versions *btree.Map[uint64, Version]
+	// Of workersBySlot, only the IDs are read.
+	workersBySlot []Worker
+	versions      idtable.View[Version]
 	// preserved holds the original of each version that has changed since.
 	preserved  map[Version]versionCopy
 	unarchived []*pb.CatalogRecord
@@ -44,7 +45,8 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring,
 			Gateways: s.gateways, SilentGateways: s.silentGateways, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
 		},
-		versions: s.versions.ordered.Copy(), preserved: map[Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),
+		versions: s.versions.TakeView(), workersBySlot: slices.Clone(s.context.workers),
+		preserved: map[Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),
 	}
 	if s.routedSettings != s.Settings() {
 		checkpoint.header.RoutedSettings = s.routedSettings.ToProto()
@@ -116,12 +118,12 @@ type versionBatch struct {
 	replicas []replicaRow
 }
 
-// readVersions replaces the batch by the next versions with IDs from first on.
-func (c *Checkpoint) readVersions(lock sync.Locker, first uint64, batch *versionBatch) {
+// readVersions replaces the batch by the checkpoint's contents of versions.
+func (c *Checkpoint) readVersions(lock sync.Locker, versions []Version, batch *versionBatch) {
 	batch.versions, batch.replicas = batch.versions[:0], batch.replicas[:0]
 	lock.Lock()
 	defer lock.Unlock()
-	c.versions.Ascend(first, func(_ uint64, version Version) bool {
+	for _, version := range versions {
 		copied, isPreserved := c.preserved[version]
 		if !isPreserved {
 			copied = versionCopy{*version.versionRow, version.Phase() == catalog.Expired}
@@ -130,46 +132,46 @@ func (c *Checkpoint) readVersions(lock sync.Locker, first uint64, batch *version
 			copied.replicas = batch.replicas[offset:]
 		}
 		batch.versions = append(batch.versions, copied)
-		return len(batch.versions) < encodeBatchSize
-	})
+	}
 }
 
-// emitPlacements passes one record repeatedly, with the contents of each version.
+// emitPlacements writes the expired versions last, because a single record interrupts the parallel decoding of pages.
 func (c *Checkpoint) emitPlacements(lock sync.Locker, emit func(*pb.CheckpointRecord) bool) {
 	var batch versionBatch
-	contents := &pb.PlacementRecord{}
-	record := &pb.CheckpointRecord{Record: &pb.CheckpointRecord_Placement{Placement: contents}}
-	for c.readVersions(lock, 0, &batch); len(batch.versions) > 0; c.readVersions(lock, batch.versions[len(batch.versions)-1].ID()+1, &batch) {
-		for i := range batch.versions {
-			if batch.versions[i].fillRecord(contents); !emit(record) {
-				return
+	var expired []Version
+	page := &pb.CheckpointRecord_PlacementPage{}
+	pageRecord := &pb.CheckpointRecord{Record: page}
+	for versions := range c.versions {
+		c.readVersions(lock, versions, &batch)
+		if page.PlacementPage = appendPlacementPage(page.PlacementPage[:0], batch.versions, c.workersBySlot); !emit(pageRecord) {
+			return
+		}
+		for index, version := range versions {
+			if batch.versions[index].isExpired {
+				expired = append(expired, version)
 			}
 		}
 	}
+	for versions := range slices.Chunk(expired, expiredBatchSize) {
+		c.readVersions(lock, versions, &batch)
+		for index := range versions {
+			emit(&pb.CheckpointRecord{Record: &pb.CheckpointRecord_Placement{Placement: Version{&batch.versions[index].versionRow}.toExpiredRecord(c.workersBySlot)}})
+		}
+	}
 }
 
-// fillRecord reuses the record's replicas.
-func (v *versionCopy) fillRecord(record *pb.PlacementRecord) {
-	*record = pb.PlacementRecord{
-		Version: v.ID(), ExtraReplicas: uint32(v.extraReplicas), SchedulerChecksObject: v.hasSchedulerCheck,
-		Replicas: slices.Grow(record.Replicas[:0], len(v.replicas))[:len(v.replicas)],
-	}
-	switch {
-	case !v.isExpired:
-	case v.Dataset().IsZero():
-		record.Expired = &pb.CatalogVersion{Size: v.Size()}
-	default:
+func (v Version) toExpiredRecord(workers []Worker) *pb.PlacementRecord {
+	record := &pb.PlacementRecord{Version: v.ID(), ExtraReplicas: uint32(v.extraReplicas), SchedulerChecksObject: v.hasSchedulerCheck, Expired: &pb.CatalogVersion{Size: v.Size()}}
+	if !v.Dataset().IsZero() {
 		record.Expired = catalog.EncodeVersion(v.catalogVersion)
 	}
-	for i, replica := range v.replicas {
-		if record.Replicas[i] == nil {
-			record.Replicas[i] = &pb.ReplicaRecord{}
-		}
-		*record.Replicas[i] = pb.ReplicaRecord{
-			Worker: replica.worker.id, State: replica.state, Reason: replica.reason, Since: replica.since, SourceWorker: replica.source,
-			SizeDifference: replica.sizeDifference,
-		}
+	for replica := range v.Replicas() {
+		decoded := replica.decodeRecord(workers)
+		record.Replicas = append(record.Replicas, &pb.ReplicaRecord{
+			Worker: decoded.worker.id, State: decoded.state, Reason: decoded.reason, Since: decoded.since, SourceWorker: decoded.source, SizeDifference: decoded.sizeDifference,
+		})
 	}
+	return record
 }
 
 func (w Worker) toRecord() *pb.WorkerRecord {
@@ -178,6 +180,6 @@ func (w Worker) toRecord() *pb.WorkerRecord {
 		SuspectSince: w.suspectSince, SuspectNanoseconds: int64(w.suspectDuration),
 		QuarantineCount: w.quarantineCount, QuarantineChangedAtNanoseconds: int64(w.quarantineChangedAt),
 		DrainStartedAtNanoseconds: int64(w.drainStartedAt),
-		Registration:              &pb.Registration{Name: w.name, Operator: w.operator, Session: w.session, Spec: w.spec},
+		Registration:              &pb.Registration{Name: w.name, Operator: w.Operator(), Session: w.session, Spec: w.spec},
 	}
 }

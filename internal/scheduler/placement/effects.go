@@ -79,8 +79,8 @@ func (s catalogObserver) OnVersionUpdated(stored, previous catalog.Version) {
 	if version.Root() != previous.Root() || version.Format() != previous.Format() {
 		// The routing entry and the download orders describe the version.
 		s.transaction.numbered = true
-		for _, replica := range version.replicas {
-			s.touchEntry(version, replica.worker)
+		for replica := range version.Replicas() {
+			s.touchEntry(version, replica.Worker())
 		}
 	}
 	s.indexSplitVersion(version)

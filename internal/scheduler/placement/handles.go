@@ -2,9 +2,9 @@ package placement
 
 import (
 	"iter"
-	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -25,7 +25,7 @@ func (v Version) IsZero() bool { return v.versionRow == nil }
 func (v Version) CatalogVersion() catalog.Version { return v.catalogVersion }
 
 // Change adds the version. It is zero unless the version is pending.
-func (v Version) Change() Change { return v.change }
+func (v Version) Change() Change { return v.links.change }
 
 // ExtraReplicas is the target number above the floor, for query load.
 func (v Version) ExtraReplicas() uint16 { return v.extraReplicas }
@@ -49,19 +49,19 @@ func (c Change) Removes() []Version { return c.removes }
 func (r Replica) IsZero() bool { return r.replicaRow == nil }
 
 // Worker is its holder.
-func (r Replica) Worker() Worker { return r.worker }
+func (r Replica) Worker() Worker { return r.version.links.context.workers[r.getSlot()] }
 
 // Since is the commit that set State.
-func (r Replica) Since() uint64 { return r.since }
+func (r Replica) Since() uint64 { return r.getRecord().since }
 
 // State is never Gone.
-func (r Replica) State() pb.ReplicaState { return r.state }
+func (r Replica) State() pb.ReplicaState { return pb.ReplicaState(r.bits & stateMask) }
 
 // Reason is that of its last assignment.
-func (r Replica) Reason() pb.Reason { return r.reason }
+func (r Replica) Reason() pb.Reason { return r.getRecord().reason }
 
 // Source is the ID of the peer that an assigned replica is downloaded from, or zero for the origin.
-func (r Replica) Source() uint32 { return r.source }
+func (r Replica) Source() uint32 { return r.getRecord().source }
 
 // IsZero reports whether the handle names no worker.
 func (w Worker) IsZero() bool { return w.workerRow == nil }
@@ -73,7 +73,7 @@ func (w Worker) ID() uint32 { return w.id }
 func (w Worker) Name() string { return w.name }
 
 // Operator names who runs it.
-func (w Worker) Operator() string { return w.operator }
+func (w Worker) Operator() string { return w.operator.Value() }
 
 // Session identifies the process that commit Incarnation registered.
 func (w Worker) Session() uint64 { return w.session }
@@ -124,19 +124,23 @@ func (w Worker) Usage() *Usage { return &w.usage }
 func (w Worker) LastRemoval() uint64 { return w.lastRemoval }
 
 // VersionCount is the number of its records.
-func (w Worker) VersionCount() int { return len(w.versions) }
+func (w Worker) VersionCount() int { return w.versions.Len() }
 
 // VersionAt takes an index below VersionCount. The order can differ between schedulers.
-func (w Worker) VersionAt(index int) Version { return w.versions[index] }
+func (w Worker) VersionAt(index int) Version { return w.table.Resolve(w.versions.At(index)) }
 
 // Versions yields each version that has a record on the worker, in the order of VersionAt.
-func (w Worker) Versions() iter.Seq[Version] { return slices.Values(w.versions) }
+func (w Worker) Versions() iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		w.versions.Values()(func(reference idtable.Reference) bool { return yield(w.table.Resolve(reference)) })
+	}
+}
 
 // ReplicaCount is the number of its records, in any state.
 func (v Version) ReplicaCount() int { return len(v.replicas) }
 
 // ReplicaAt takes an index below ReplicaCount.
-func (v Version) ReplicaAt(index int) Replica { return Replica{&v.replicas[index]} }
+func (v Version) ReplicaAt(index int) Replica { return Replica{&v.replicas[index], v} }
 
 // Replicas yields at most one record for each worker, in the order of ReplicaAt.
 func (v Version) Replicas() iter.Seq[Replica] {

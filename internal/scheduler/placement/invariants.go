@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,22 +14,15 @@ func (s *State) CheckInvariants() error {
 	return errors.Join(s.checkWorkers(), s.checkVersions(), s.checkIrregular(), s.checkChanges(), s.catalog.CheckInvariants())
 }
 
-type contentKey struct {
-	digest [sha256.Size]byte
-	size   int64
-}
-
-func (v Version) getContentKey() contentKey { return contentKey{v.SHA256(), v.Size()} }
-
 func (s *State) checkWorkers() error {
 	var totals Usage
 	for worker := range s.Workers() {
 		var usage Usage
 		var checksum uint64
 		isCharged := map[contentKey]bool{}
-		for index, version := range worker.versions {
+		for version := range worker.Versions() {
 			replica := version.FindReplica(worker)
-			if replica.IsZero() || int(replica.index) != index || s.Version(version.ID()) != version {
+			if replica.IsZero() || s.Version(version.ID()) != version {
 				return fmt.Errorf("worker %s has a wrong index entry for version %d", worker.name, version.ID())
 			}
 			if version.Dataset().IsZero() || !isCharged[version.getContentKey()] {
@@ -40,7 +32,7 @@ func (s *State) checkWorkers() error {
 			}
 			usage.addRecord(version, replica, +1)
 			totals.addRecord(version, replica, +1)
-			checksum += version.hashEntry(replica.state)
+			checksum += version.hashEntry(replica.State())
 		}
 		if usage != worker.usage || checksum != worker.checksum || s.workersByName[worker.name] != worker {
 			return fmt.Errorf("worker %s has usage %v and checksum %x, expected %v and %x", worker.name, worker.usage, worker.checksum, usage, checksum)
@@ -54,9 +46,9 @@ func (s *State) checkWorkers() error {
 
 func (s *State) checkVersions() error {
 	for version := range s.Versions() {
-		_, isRetained := s.replaced.Get(version.ID())
+		isRetained := !s.replaced.Get(version.ID()).IsZero()
 		switch {
-		case (version.Phase() == catalog.Pending) != (!version.change.IsZero()), !version.change.IsZero() && !version.change.IsPending():
+		case (version.Phase() == catalog.Pending) != (!version.links.change.IsZero()), !version.links.change.IsZero() && !version.links.change.IsPending():
 			return fmt.Errorf("%s version %d has a wrong change", version.Phase(), version.ID())
 		case (version.Phase() != catalog.Expired) != (s.catalog.Version(version.ID()) == version.catalogVersion):
 			return fmt.Errorf("%s version %d differs from the catalog's", version.Phase(), version.ID())
@@ -65,11 +57,14 @@ func (s *State) checkVersions() error {
 		case version.Phase() == catalog.Expired && len(version.replicas) == 0, (version.Phase() == catalog.Replaced) != isRetained:
 			return fmt.Errorf("%s version %d is in a wrong index", version.Phase(), version.ID())
 		}
-		for _, replica := range version.replicas {
-			isActive := replica.state == Assigned || replica.state == Confirmed || replica.state == Listed
-			isStarted := version.Phase() == catalog.Visible || (version.Phase() == catalog.Pending && version.change.started) || (version.Phase() == catalog.Replaced && replica.state == Assigned)
-			if (isActive && !isStarted) || (replica.state == Listed && version.Phase() != catalog.Visible) || s.Worker(replica.worker.id) != replica.worker {
-				return fmt.Errorf("%s version %d has a %s replica on worker %s", version.Phase(), version.ID(), replica.state, replica.worker.name)
+		for replica := range version.Replicas() {
+			if _, isIndexed := replica.Worker().versions.Get(version.reference.Key()); !isIndexed {
+				return fmt.Errorf("worker %s has no index entry for version %d", replica.Worker().name, version.ID())
+			}
+			isActive := replica.State() == Assigned || replica.State() == Confirmed || replica.State() == Listed
+			isStarted := version.Phase() == catalog.Visible || (version.Phase() == catalog.Pending && version.links.change.started) || (version.Phase() == catalog.Replaced && replica.State() == Assigned)
+			if (isActive && !isStarted) || (replica.State() == Listed && version.Phase() != catalog.Visible) || s.Worker(replica.Worker().id) != replica.Worker() {
+				return fmt.Errorf("%s version %d has a %s replica on worker %s", version.Phase(), version.ID(), replica.State(), replica.Worker().name)
 			}
 		}
 	}
@@ -77,8 +72,8 @@ func (s *State) checkVersions() error {
 }
 
 func (s *State) checkIrregular() error {
-	expected := slices.DeleteFunc(s.versions.ordered.Values(), func(version Version) bool { return !version.isIrregular() })
-	if !slices.Equal(s.irregular.Values(), expected) {
+	expected := slices.DeleteFunc(slices.Collect(s.Versions()), func(version Version) bool { return !version.isIrregular() })
+	if !slices.Equal(slices.Collect(s.irregular.Values()), expected) {
 		return fmt.Errorf("the index of irregular versions has %d entries, which are not the expected %d", s.irregular.Len(), len(expected))
 	}
 	return nil

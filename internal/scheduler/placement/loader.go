@@ -2,8 +2,14 @@ package placement
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"time"
+	"unique"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -13,19 +19,20 @@ import (
 func NewFromCatalog(stored *catalog.Catalog) *State {
 	s := &State{}
 	s.loadCatalog(stored)
-	s.indexIrregular(s.Versions())
+	s.buildIndexes()
 	return s
 }
 
-// loadCatalog replaces the whole state. It leaves the index of irregular versions empty.
+// loadCatalog replaces the whole state. buildIndexes must follow.
 func (s *State) loadCatalog(stored *catalog.Catalog) {
 	*s = State{
 		catalog: stored, number: stored.LastNumber(), routedSettings: stored.Settings(),
-		suspects: map[Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(), workersByName: map[string]Worker{},
+		suspects: map[Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(&s.versions), workersByName: map[string]Worker{},
+		context: newReplicaContext(stored.Epoch() << nodeprotocol.EpochShift),
 	}
 	stored.SetObserver(catalogObserver{State: s})
 	for version := range stored.Versions() {
-		s.addVersion(version)
+		s.addRow(version)
 	}
 	for change := range stored.PendingChanges() {
 		s.linkChange(change)
@@ -33,18 +40,31 @@ func (s *State) loadCatalog(stored *catalog.Catalog) {
 }
 
 // Loader builds a state from a catalog and the records of Checkpoint.Records, in their order.
-type Loader struct{ state *State }
+type Loader struct {
+	state *State
+	// decoders load pages. They finish before any other record is loaded.
+	decoders errgroup.Group
+}
 
 // NewLoader takes ownership of the catalog.
 func NewLoader(stored *catalog.Catalog) *Loader {
-	loader := &Loader{&State{}}
+	loader := &Loader{state: &State{}}
+	loader.decoders.SetLimit(runtime.GOMAXPROCS(0))
 	loader.state.loadCatalog(stored)
 	return loader
 }
 
-// Add takes ownership of the record, unless it is a pb.PlacementRecord.
+// Add takes ownership of the record, unless it has placements.
 func (l *Loader) Add(record *pb.CheckpointRecord) error {
 	s := l.state
+	if record, isPage := record.GetRecord().(*pb.CheckpointRecord_PlacementPage); isPage {
+		page := slices.Clone(record.PlacementPage)
+		l.decoders.Go(func() error { return s.loadPlacementPage(page) })
+		return nil
+	}
+	if err := l.decoders.Wait(); err != nil {
+		return err
+	}
 	switch record := record.GetRecord().(type) {
 	case *pb.CheckpointRecord_Header:
 		return s.loadHeader(record.Header)
@@ -65,6 +85,9 @@ func (l *Loader) Add(record *pb.CheckpointRecord) error {
 // Finish returns the state.
 func (l *Loader) Finish() (*State, error) {
 	s := l.state
+	if err := l.decoders.Wait(); err != nil {
+		return nil, err
+	}
 	if s.number < s.catalog.LastNumber() {
 		return nil, fmt.Errorf("the number %d is below the catalog's %d", s.number, s.catalog.LastNumber())
 	}
@@ -73,7 +96,7 @@ func (l *Loader) Finish() (*State, error) {
 			return nil, fmt.Errorf("an unarchived record has the sequence %d, expected %d", record.GetSequence(), expected)
 		}
 	}
-	s.indexIrregular(s.Versions())
+	s.buildIndexes()
 	return s, nil
 }
 
@@ -105,19 +128,23 @@ func (s *State) loadPlacement(record *pb.PlacementRecord) error {
 		if err != nil {
 			return err
 		}
-		version = s.addVersion(expired)
+		version = s.addRow(expired)
 	}
 	version.extraReplicas, version.hasSchedulerCheck = uint16(record.GetExtraReplicas()), record.GetSchedulerChecksObject()
 	for _, replica := range record.GetReplicas() {
-		worker := s.Worker(replica.GetWorker())
-		if worker.IsZero() || replica.GetState() <= Gone || replica.GetState() > Dropping {
-			return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID(), replica.GetWorker())
+		decoded := replicaRecord{state: replica.GetState(), reason: replica.GetReason(), since: replica.GetSince(), source: replica.GetSourceWorker(), sizeDifference: replica.GetSizeDifference()}
+		if err := s.loadReplica(version, replica.GetWorker(), decoded); err != nil {
+			return err
 		}
-		s.addRecord(version, replicaRow{
-			worker: worker, state: replica.GetState(), reason: replica.GetReason(), since: replica.GetSince(), source: replica.GetSourceWorker(),
-			sizeDifference: replica.GetSizeDifference(),
-		})
 	}
+	return nil
+}
+
+func (s *State) loadReplica(version Version, workerID uint32, record replicaRecord) error {
+	if record.worker = s.Worker(workerID); record.worker.IsZero() || record.state <= Gone || record.state > Dropping {
+		return fmt.Errorf("version %d has an invalid replica on worker %d", version.ID(), workerID)
+	}
+	version.appendRecord(record)
 	return nil
 }
 
@@ -136,7 +163,7 @@ func (s *State) decodeExpiredVersion(id uint64, record *pb.CatalogVersion) (cata
 func (s *State) loadWorker(record *pb.WorkerRecord) error {
 	registration, status := record.GetRegistration(), record.GetStatus()
 	worker := Worker{&workerRow{
-		id: record.GetId(), name: registration.GetName(), operator: registration.GetOperator(), spec: registration.GetSpec(),
+		id: record.GetId(), name: registration.GetName(), operator: unique.Make(registration.GetOperator()), spec: registration.GetSpec(),
 		session: registration.GetSession(), incarnation: record.GetIncarnation(), lastRemoval: record.GetLastRemoval(),
 		liveness: status.GetLiveness(), reconciled: status.GetReconciled(), reachable: status.GetReachable(),
 		draining: status.GetDraining(), drainIsVoluntary: status.GetDrainIsVoluntary(), probeError: status.GetProbeError(),
@@ -147,8 +174,10 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 	if worker.liveness == Suspect {
 		s.suspects[worker] = true
 	}
-	s.workers.Set(worker.id, worker)
-	s.workersByName[worker.name] = worker
+	if !s.Worker(worker.id).IsZero() {
+		return fmt.Errorf("two workers have the ID %d", worker.id)
+	}
+	s.addWorker(worker)
 	s.countEngineWorker(worker, +1)
 	return ValidateWorkerSpec(worker.spec)
 }

@@ -59,8 +59,8 @@ func (s *State) listFormerVersions(digest [sha256.Size]byte) []Version {
 func (s *State) iterateHolders(digest [sha256.Size]byte) iter.Seq[Worker] {
 	return func(yield func(Worker) bool) {
 		for _, version := range s.listFormerVersions(digest) {
-			for _, replica := range version.replicas {
-				if (Replica{&replica}).isComplete() && !yield(replica.worker) {
+			for replica := range version.Replicas() {
+				if replica.isComplete() && !yield(replica.Worker()) {
 					return
 				}
 			}

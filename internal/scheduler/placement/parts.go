@@ -23,18 +23,18 @@ type partFamily struct {
 
 // Parts returns the parts in the order of their offsets if HasParts, and otherwise nil. The slice is never modified.
 func (v Version) Parts() []Version {
-	if !v.HasParts() || v.family == nil {
+	if !v.HasParts() || v.links.family == nil {
 		return nil
 	}
-	return slices.Clip(v.family.parts)
+	return slices.Clip(v.links.family.parts)
 }
 
 // Parent is zero unless the version is an unexpired part.
 func (v Version) Parent() Version {
-	if v.family == nil || v.family.parent == v {
+	if v.links.family == nil || v.links.family.parent == v {
 		return Version{}
 	}
-	return v.family.parent
+	return v.links.family.parent
 }
 
 // GetWhole returns the parent of an unexpired part, and any other version itself.
@@ -84,17 +84,19 @@ func (s *State) linkPart(version Version) {
 		return
 	}
 	parent := s.Version(version.ParentID())
-	if parent.family == nil {
-		parent.family = &partFamily{parent: parent}
+	if parent.links.family == nil {
+		parent.setFamily(&partFamily{parent: parent})
 	}
-	parent.family.parts = append(parent.family.parts, version)
-	version.family, version.change = parent.family, parent.Change()
+	parent.links.family.parts = append(parent.links.family.parts, version)
+	version.setFamily(parent.links.family)
+	version.setChange(parent.Change())
 }
 
 // unlinkExpiredPart relies on the catalog, which expires all parts of a version in one effect.
 func (v Version) unlinkExpiredPart() {
 	if parent := v.Parent(); !parent.IsZero() && v.Phase() == catalog.Expired {
-		v.family, parent.family = nil, nil
+		v.setFamily(nil)
+		parent.setFamily(nil)
 	}
 }
 

@@ -26,7 +26,7 @@ func (s *State) BeginRecovery(epoch, lastKnownNumber uint64) error {
 	}
 	former := *s
 	s.loadCatalog(former.catalog)
-	s.indexIrregular(s.Versions())
+	s.buildIndexes()
 	s.unarchived, s.elapsed, s.lastWorker = former.unarchived, former.elapsed, former.lastWorker
 	s.number, s.historyStart, s.restoring = former.transaction.number, former.transaction.number, true
 	for worker := range former.Workers() {

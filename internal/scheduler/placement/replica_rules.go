@@ -19,10 +19,10 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version Version, 
 	}
 	namesIncarnation := operation.GetIncarnation() == worker.incarnation
 	// A report describes a record only if the worker had seen its current state.
-	isCurrentReport := namesIncarnation && operation.GetApplied() >= replica.since
+	isCurrentReport := namesIncarnation && operation.GetApplied() >= replica.Since()
 
 	var next pb.ReplicaState
-	switch kind, current := operation.GetKind(), replica.state; {
+	switch kind, current := operation.GetKind(), replica.State(); {
 	case kind == OpRecordComplete && isCurrentReport && current == Assigned && version.IsLive():
 		next = Confirmed
 	case kind == OpRecordComplete && isCurrentReport && (current == Assigned || current == Cancelling):
@@ -52,20 +52,22 @@ func (s *State) applyReplicaOperation(operation *pb.Operation, version Version, 
 }
 
 func (s *State) assignReplica(version Version, worker Worker, replica Replica, reason pb.Reason, source uint32) bool {
-	isPlaceable := version.Phase() == catalog.Visible || (version.Phase() == catalog.Pending && version.change.started) || version.Phase() == catalog.Replaced
+	isPlaceable := version.Phase() == catalog.Visible || (version.Phase() == catalog.Pending && version.links.change.started) || version.Phase() == catalog.Replaced
 	if !isPlaceable || !worker.IsEligible() || version.IsPart() && !worker.SupportsParts() {
 		return false
 	}
 	switch {
-	case replica.IsZero() && s.hasSpace(worker, version), !replica.IsZero() && replica.state == Retired:
+	case replica.IsZero() && s.hasSpace(worker, version), !replica.IsZero() && replica.State() == Retired:
 		s.setReplica(version, worker, Assigned)
-	case !replica.IsZero() && replica.state == Assigned && (replica.reason != reason || replica.source != source):
+	case !replica.IsZero() && replica.State() == Assigned && (replica.Reason() != reason || replica.Source() != source):
 		s.touchEntry(version, worker)
 	default:
 		return false
 	}
 	replica = version.FindReplica(worker)
-	replica.reason, replica.source = reason, source
+	record := replica.getRecord()
+	record.reason, record.source = reason, source
+	replica.setRecord(record)
 	return true
 }
 
@@ -78,12 +80,12 @@ func CanUnlist(version Version, worker Worker) bool {
 // span as many operators as before, or enough: the floor. A drain may go down to two,
 // because no further operator may have space.
 func keepsOperators(version Version, worker Worker) bool {
-	isServing := func(replica Replica) bool { return replica.state == Listed && replica.worker.IsEligible() }
+	isServing := func(replica Replica) bool { return replica.State() == Listed && replica.Worker().IsEligible() }
 	required := min(version.Floor(), version.CountOperators(isServing))
 	if worker.draining {
 		required = min(required, 2)
 	}
-	return version.CountOperators(func(replica Replica) bool { return replica.worker != worker && isServing(replica) }) >= required
+	return version.CountOperators(func(replica Replica) bool { return replica.Worker() != worker && isServing(replica) }) >= required
 }
 
 // isSurplus reports whether the floor stays listed without the worker's replica. An
@@ -92,7 +94,7 @@ func isSurplus(version Version, worker Worker) bool {
 	if worker.IsEligible() {
 		return version.CountEligible(Listed) > version.Floor()
 	}
-	return version.count(func(replica Replica) bool { return replica.state == Listed }) > version.Floor()
+	return version.count(func(replica Replica) bool { return replica.State() == Listed }) > version.Floor()
 }
 
 // CanDrop checks the three conditions of a delete order. Commits up to
@@ -100,11 +102,11 @@ func isSurplus(version Version, worker Worker) bool {
 func (s *State) CanDrop(version Version, replica Replica, expiredNumber uint64) bool {
 	// A worker can have more copies outside the catalog than are recorded at once, and so
 	// completes its inventory only after deletions.
-	isInventorySufficient := replica.worker.reconciled || version.Dataset().IsZero()
-	isSurplusCopy := replica.state == Retired && (version.Phase() != catalog.Visible || version.CountEligible(Listed) >= version.Floor())
+	isInventorySufficient := replica.Worker().reconciled || version.Dataset().IsZero()
+	isSurplusCopy := replica.State() == Retired && (version.Phase() != catalog.Visible || version.CountEligible(Listed) >= version.Floor())
 	return isSurplusCopy && isInventorySufficient && !s.Settings().AreDeletionsPaused() && !s.IsFormerHistoryRetained(expiredNumber) &&
-		replica.since <= expiredNumber &&
-		replica.since <= s.watermark
+		replica.Since() <= expiredNumber &&
+		replica.Since() <= s.watermark
 }
 
 // recordUnknownCopy retires a copy that the records lack.
@@ -121,7 +123,7 @@ func (s *State) recordUnknownCopy(operation *pb.Operation, worker Worker) bool {
 		return false
 	}
 	s.recordAdoption(version)
-	record := replicaRow{worker: worker, state: Retired, since: s.transaction.number}
+	record := replicaRecord{worker: worker, state: Retired, since: s.transaction.number}
 	if version.Dataset().IsZero() {
 		record.sizeDifference = size - version.Size()
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -40,19 +41,20 @@ type State struct {
 	commitTimes []*pb.CommitTime
 	suspects    map[Worker]bool
 
-	versions      idMap[uint64, Version]
-	replaced      btree.Map[uint64, Version]
-	irregular     btree.Map[uint64, Version] // see unsettled.go
+	versions      idtable.Table[Version]
+	replaced      idtable.Table[Version]
+	irregular     idtable.Table[Version]     // see unsettled.go
 	splitVersions btree.Map[uint64, Version] // see parts.go
 	former        formerIndex                // see local_sources.go
-	contents      contentIndex               // see charge.go
+	contents      contentIndex               // see content_index.go
 	historyStart  uint64
 
 	pendingChanges btree.Map[uint64, Change]
 	decidedChanges btree.Map[uint64, Change]
 	staged         btree.Map[uint64, *pb.StagedEffect]
 
-	workers       idMap[uint32, Worker]
+	workers       idtable.Table[Worker]
+	context       *replicaContext
 	workersByName map[string]Worker
 	lastWorker    uint32
 	totals        Usage
@@ -113,16 +115,10 @@ func (s *State) Dataset(name string) Dataset { return s.catalog.Dataset(name) }
 func (s *State) Datasets() iter.Seq[Dataset] { return s.catalog.Datasets() }
 
 // Version returns the version with this ID, or zero.
-func (s *State) Version(id uint64) Version {
-	version, _ := s.versions.Get(id)
-	return version
-}
+func (s *State) Version(id uint64) Version { return s.versions.Get(id) }
 
 // Worker returns the worker with this ID, or zero.
-func (s *State) Worker(id uint32) Worker {
-	worker, _ := s.workers.Get(id)
-	return worker
-}
+func (s *State) Worker(id uint32) Worker { return s.workers.Get(uint64(id)) }
 
 // WorkerByName returns the named worker, or zero.
 func (s *State) WorkerByName(name string) Worker { return s.workersByName[name] }
@@ -137,13 +133,13 @@ func (s *State) PendingChange(id uint64) Change {
 func (s *State) PendingChangeCount() int { return s.pendingChanges.Len() }
 
 // Versions iterates in ID order.
-func (s *State) Versions() iter.Seq[Version] { return iterateValues(s.versions.ordered.Scan) }
+func (s *State) Versions() iter.Seq[Version] { return s.versions.Values() }
 
 // ReplacedVersions iterates over the retained replaced versions in ID order.
-func (s *State) ReplacedVersions() iter.Seq[Version] { return iterateValues(s.replaced.Scan) }
+func (s *State) ReplacedVersions() iter.Seq[Version] { return s.replaced.Values() }
 
 // Workers iterates in ID order.
-func (s *State) Workers() iter.Seq[Worker] { return iterateValues(s.workers.ordered.Scan) }
+func (s *State) Workers() iter.Seq[Worker] { return s.workers.Values() }
 
 // PendingChanges iterates in submission order.
 func (s *State) PendingChanges() iter.Seq[Change] { return iterateValues(s.pendingChanges.Scan) }

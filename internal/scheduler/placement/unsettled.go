@@ -16,7 +16,7 @@ func (v Version) isIrregular() bool {
 		return v.Phase() == catalog.Replaced || v.Phase() == catalog.Expired && len(v.replicas) > 0
 	}
 	return v.IsPart() || v.extraReplicas > 0 || v.Object() != catalog.ObjectVerified || v.NeedsRoot() || len(v.replicas) != v.Floor() ||
-		v.CountOperators(func(replica Replica) bool { return replica.state == Listed }) != v.Floor()
+		v.CountOperators(func(replica Replica) bool { return replica.State() == Listed }) != v.Floor()
 }
 
 // indexIrregular follows every change to an input of isIrregular.
@@ -36,6 +36,7 @@ func (s *State) indexIrregular(versions iter.Seq[Version]) {
 // operators. The cost is proportional to the result, not to the catalog.
 func (s *State) UnsettledVersions() iter.Seq[Version] {
 	var lists [][]Version
+	var workers []Worker
 	count := s.irregular.Len()
 	for change := range s.PendingChanges() {
 		lists, count = append(lists, change.adds), count+len(change.adds)
@@ -47,15 +48,18 @@ func (s *State) UnsettledVersions() iter.Seq[Version] {
 	}
 	for worker := range s.Workers() {
 		if !worker.IsEligible() || worker.draining {
-			lists, count = append(lists, worker.versions), count+len(worker.versions)
+			workers, count = append(workers, worker), count+worker.VersionCount()
 		}
 	}
 	// Above this share of the catalog, sorting costs more than a scan.
 	const maxShare = 8
-	if count > s.versions.ordered.Len()/maxShare {
+	if count > s.versions.Len()/maxShare {
 		return s.Versions()
 	}
-	versions := slices.Concat(append(lists, s.irregular.Values())...)
+	versions := slices.Concat(append(lists, slices.Collect(s.irregular.Values()))...)
+	for _, worker := range workers {
+		versions = slices.AppendSeq(versions, worker.Versions())
+	}
 	slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(a.ID(), b.ID()) })
 	return slices.Values(slices.Compact(versions))
 }

@@ -14,7 +14,7 @@ import (
 // ExplainUnverified returns what a pending version lacks for its change's decision apart from replicas, or "".
 func (s *State) ExplainUnverified(version Version) string {
 	switch {
-	case !version.change.IsZero() && version.change.IsDecided():
+	case !version.links.change.IsZero() && version.links.change.IsDecided():
 	case version.HasRoot() && version.NeedsRoot():
 		return "its format is not yet detected"
 	case version.NeedsRoot():
@@ -50,7 +50,7 @@ func (s *State) needsObjectRead(version Version) bool {
 	version = version.GetWhole()
 	// A revert inherits its root.
 	wasHashed := version.RootSource() == pb.RootSource_ROOT_SOURCE_ORIGIN && !version.HasPublishedBytes()
-	return version.Phase() == catalog.Pending && !version.change.IsDecided() && version.Object() == catalog.ObjectVerified &&
+	return version.Phase() == catalog.Pending && !version.links.change.IsDecided() && version.Object() == catalog.ObjectVerified &&
 		!version.hasSchedulerCheck && !wasHashed && !s.wasObjectVerified(version)
 }
 
@@ -80,7 +80,7 @@ func (s *State) wasObjectFoundWrong(version Version) bool {
 // recordAdoption precedes the record of a copy that may not come from the origin. An
 // earlier confirmed copy has either shown that the object is right, or been recorded too.
 func (s *State) recordAdoption(version Version) {
-	isConfirmed := func(replica Replica) bool { return replica.state == Confirmed }
+	isConfirmed := func(replica Replica) bool { return replica.State() == Confirmed }
 	if s.needsObjectRead(version) && version.count(isConfirmed) == 0 {
 		s.applyEffect(catalog.NewObjectStateEffect(version.GetWhole().ID(), catalog.ObjectAdopted))
 	}

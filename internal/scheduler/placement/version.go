@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -22,53 +23,25 @@ const (
 // Version is one immutable chunk version and its replicas.
 type Version struct{ *versionRow }
 
-type versionRow struct {
-	// Its Dataset is zero for a copy of a version that the catalog no longer had when a worker reported it.
-	catalogVersion
-	// change adds this version. It is zero unless the version is pending.
-	change Change
-	// replicas holds at most one record for each worker.
-	replicas []replicaRow
-	// shared is described in charge.go.
-	shared *sharedContents
-	// family is set for a version with unexpired parts, and for those parts.
-	family *partFamily
-	// extraReplicas is the target number above the floor, for query load.
-	extraReplicas uint16
-	// hasSchedulerCheck means that the schedulers check or have checked its object, so that no worker has to read it.
-	hasSchedulerCheck bool
-
-	touched bool
-}
-
 // Replica is the record of one version on one worker.
-type Replica struct{ *replicaRow }
-
-type replicaRow struct {
-	worker Worker
-	// since is the commit that set state.
-	since  uint64
-	state  pb.ReplicaState
-	reason pb.Reason
-	// index is the position of the version in workerRow.versions.
-	index int32
-	// source is the ID of the peer that an assigned replica is downloaded from, or zero for the origin.
-	source uint32
-	// sizeDifference is the size that the worker reported, minus Version.Size. It is zero
-	// unless the version has no dataset, and so has the size that its first holder reported.
-	sizeDifference int64
+type Replica struct {
+	*replicaRow
+	version Version
 }
 
 func (r Replica) isComplete() bool {
-	return r.state == Confirmed || r.state == Listed || r.state == Retired
+	return r.State() == Confirmed || r.State() == Listed || r.State() == Retired
 }
 
 // FindReplica returns the record of the worker, or zero. The handle is valid
 // until the next Apply.
 func (v Version) FindReplica(worker Worker) Replica {
+	if worker.IsZero() {
+		return Replica{}
+	}
 	for i := range v.replicas {
-		if v.replicas[i].worker == worker {
-			return Replica{&v.replicas[i]}
+		if v.replicas[i].getSlot() == worker.slot {
+			return v.ReplicaAt(i)
 		}
 	}
 	return Replica{}
@@ -76,13 +49,13 @@ func (v Version) FindReplica(worker Worker) Replica {
 
 // CountEligible counts the replicas in the given state on eligible workers.
 func (v Version) CountEligible(replicaState pb.ReplicaState) int {
-	return v.count(func(replica Replica) bool { return replica.state == replicaState && replica.worker.IsEligible() })
+	return v.count(func(replica Replica) bool { return replica.State() == replicaState && replica.Worker().IsEligible() })
 }
 
 func (v Version) count(matches func(Replica) bool) int {
 	count := 0
 	for i := range v.replicas {
-		if matches(Replica{&v.replicas[i]}) {
+		if matches(v.ReplicaAt(i)) {
 			count++
 		}
 	}
@@ -91,10 +64,10 @@ func (v Version) count(matches func(Replica) bool) int {
 
 // CountOperators counts the distinct operators among the matching replicas.
 func (v Version) CountOperators(matches func(Replica) bool) int {
-	operators := make([]string, 0, 8)
+	operators := make([]unique.Handle[string], 0, 16)
 	for i := range v.replicas {
-		if replica := (Replica{&v.replicas[i]}); matches(replica) && !slices.Contains(operators, replica.worker.operator) {
-			operators = append(operators, replica.worker.operator)
+		if replica := v.ReplicaAt(i); matches(replica) && !slices.Contains(operators, replica.Worker().operator) {
+			operators = append(operators, replica.Worker().operator)
 		}
 	}
 	return len(operators)
@@ -114,45 +87,35 @@ func (v Version) hashEntry(replicaState pb.ReplicaState) uint64 {
 // addRecord, updateRecord and removeRecord keep the indexes, the usage and the
 // assignment checksum in step with versionRow.replicas.
 
-func (s *State) addRecord(version Version, replica replicaRow) {
-	worker := replica.worker
-	replica.index = int32(len(worker.versions))
-	worker.versions = append(worker.versions, version)
-	if version.replicas == nil && !version.Dataset().IsZero() {
-		version.replicas = make([]replicaRow, 0, version.Floor())
-	} else if count := len(version.replicas); count == cap(version.replicas) {
-		// A move needs one more record. Doubling the capacity would cost memory for every chunk that ever moved.
-		version.replicas = append(make([]replicaRow, 0, count+1), version.replicas...)
-	}
-	version.replicas = append(version.replicas, replica)
-	s.accountRecord(version, Replica{&replica}, +1)
-	s.addReference(version, Replica{&replica}, +1)
+func (s *State) addRecord(version Version, record replicaRecord) {
+	record.worker.versions.Set(version.reference)
+	replica := version.appendRecord(record)
+	s.accountRecord(version, replica, +1)
+	s.addReference(version, replica, +1)
 }
 
 func (s *State) updateRecord(version Version, replica Replica, replicaState pb.ReplicaState) {
 	s.accountRecord(version, replica, -1)
-	replica.state, replica.since, replica.source = replicaState, s.transaction.number, 0
+	record := replica.getRecord()
+	record.state, record.since, record.source = replicaState, s.transaction.number, 0
+	replica.setRecord(record)
 	s.accountRecord(version, replica, +1)
 }
 
 func (s *State) removeRecord(version Version, replica Replica) {
-	worker := replica.worker
+	worker := replica.Worker()
 	s.addReference(version, replica, -1)
 	s.accountRecord(version, replica, -1)
-	last := len(worker.versions) - 1
-	moved := worker.versions[last]
-	worker.versions[replica.index] = moved
-	moved.FindReplica(worker).index = replica.index
-	worker.versions[last] = Version{}
-	worker.versions = worker.versions[:last]
+	worker.versions.Delete(version.reference.Key())
+	replica.setRecord(replicaRecord{worker: worker, since: s.context.epochStart}) // This removes a wide record.
 	worker.lastRemoval = s.transaction.number
-	version.replicas = slices.DeleteFunc(version.replicas, func(other replicaRow) bool { return other.worker == worker })
+	version.replicas = slices.DeleteFunc(version.replicas, func(other replicaRow) bool { return other.getSlot() == worker.slot })
 }
 
 func (s *State) accountRecord(version Version, replica Replica, sign int64) {
-	replica.worker.usage.addRecord(version, replica, sign)
+	replica.Worker().usage.addRecord(version, replica, sign)
 	s.totals.addRecord(version, replica, sign)
-	replica.worker.checksum += uint64(sign) * version.hashEntry(replica.state)
+	replica.Worker().checksum += uint64(sign) * version.hashEntry(replica.State())
 }
 
 // setReplica moves the worker's replica of version to replicaState, creating or
@@ -161,7 +124,7 @@ func (s *State) setReplica(version Version, worker Worker, replicaState pb.Repli
 	s.touchEntry(version, worker)
 	switch replica := version.FindReplica(worker); {
 	case replica.IsZero():
-		s.addRecord(version, replicaRow{worker: worker, state: replicaState, since: s.transaction.number})
+		s.addRecord(version, replicaRecord{worker: worker, state: replicaState, since: s.transaction.number})
 	case replicaState == Gone:
 		s.removeRecord(version, replica)
 	default:
@@ -171,12 +134,12 @@ func (s *State) setReplica(version Version, worker Worker, replicaState pb.Repli
 
 // releaseReplicas cancels the downloads of version and retires its copies.
 func (s *State) releaseReplicas(version Version) {
-	for _, replica := range version.replicas {
-		switch replica.state {
+	for replica := range version.Replicas() {
+		switch replica.State() {
 		case Assigned:
-			s.setReplica(version, replica.worker, Cancelling)
+			s.setReplica(version, replica.Worker(), Cancelling)
 		case Confirmed, Listed:
-			s.setReplica(version, replica.worker, Retired)
+			s.setReplica(version, replica.Worker(), Retired)
 		}
 	}
 }
@@ -192,9 +155,15 @@ func (s *State) listConfirmed(version Version) {
 
 // addVersion enters a version without records into the indexes.
 func (s *State) addVersion(stored catalog.Version) Version {
-	version := Version{&versionRow{catalogVersion: stored}}
-	s.versions.Set(version.ID(), version)
+	version := s.addRow(stored)
 	s.contents.addVersion(version)
+	return version
+}
+
+// addRow omits the indexes of buildIndexes.
+func (s *State) addRow(stored catalog.Version) Version {
+	version := Version{&versionRow{catalogVersion: stored, links: &s.context.emptyLinks}}
+	version.reference = s.versions.Set(version.ID(), version)
 	s.linkPart(version)
 	s.indexSplitVersion(version)
 	s.indexPhase(version)
@@ -218,7 +187,7 @@ func (s *State) indexPhase(version Version) {
 
 // enterPhase follows the catalog's change of the version's phase, and tells its holders.
 func (s *State) enterPhase(version Version, previous catalog.Phase) {
-	version.change = Change{}
+	version.setChange(Change{})
 	version.unlinkExpiredPart()
 	s.indexPhase(version)
 	switch {
@@ -231,9 +200,9 @@ func (s *State) enterPhase(version Version, previous catalog.Phase) {
 		s.replaced.Delete(version.ID())
 		s.historyStart = max(s.historyStart, version.ReplacedAt())
 	default:
-		for _, replica := range version.replicas {
-			s.touchEntry(version, replica.worker)
-			replica.worker.checksum += version.hashEntry(replica.state) - nodeprotocol.HashEntry(version.ID(), replica.state, false)
+		for replica := range version.Replicas() {
+			s.touchEntry(version, replica.Worker())
+			replica.Worker().checksum += version.hashEntry(replica.State()) - nodeprotocol.HashEntry(version.ID(), replica.State(), false)
 		}
 		s.releaseReplicas(version)
 	}

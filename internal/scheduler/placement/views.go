@@ -32,9 +32,9 @@ func (v Version) listRoutingReplicas() []uint32 {
 		served = Retired
 	}
 	workerIDs := make([]uint32, 0, len(v.replicas))
-	for _, replica := range v.replicas {
-		if replica.state == served {
-			workerIDs = append(workerIDs, replica.worker.id)
+	for replica := range v.Replicas() {
+		if replica.State() == served {
+			workerIDs = append(workerIDs, replica.Worker().id)
 		}
 	}
 	slices.Sort(workerIDs)
@@ -146,12 +146,12 @@ func (s *State) BuildAssignment(worker Worker, versions []Version) *pb.Assignmen
 	for i, version := range versions {
 		entry := &pb.AssignmentEntry{Version: version.ID()}
 		if replica := version.FindReplica(worker); !replica.IsZero() {
-			entry.State, entry.Replaced = replica.state, !version.IsLive()
-			if replica.state == Assigned {
-				entry.Download = version.ToDownloadOrder(replica.reason, replica.since)
+			entry.State, entry.Replaced = replica.State(), !version.IsLive()
+			if replica.State() == Assigned {
+				entry.Download = version.ToDownloadOrder(replica.Reason(), replica.Since())
 				entry.Download.NeedsObjectRead = s.needsObjectRead(version)
 				entry.Download.NeedsRows = version.NeedsRows()
-				if source := s.Worker(replica.source); !source.IsZero() {
+				if source := s.Worker(replica.Source()); !source.IsZero() {
 					entry.Download.Source = source.ToRouting()
 				}
 			}
@@ -168,7 +168,7 @@ func (s *State) BuildAssignment(worker Worker, versions []Version) *pb.Assignmen
 func (s *State) BuildFullAssignment(worker Worker) []*pb.Assignment {
 	var pages []*pb.Assignment
 	encodedSettings := s.Settings().ToProto()
-	for rest := worker.versions; len(rest) > 0 || len(pages) == 0; {
+	for rest := slices.Collect(worker.Versions()); len(rest) > 0 || len(pages) == 0; {
 		count := min(len(rest), assignmentPageEntries)
 		page := s.BuildAssignment(worker, rest[:count])
 		rest = rest[count:]

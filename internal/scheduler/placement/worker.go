@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unique"
 
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
+	"github.com/fathom-archive/chunksched/internal/base/sortedlist"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -20,8 +23,11 @@ const (
 type Worker struct{ *workerRow }
 
 type workerRow struct {
-	id             uint32
-	name, operator string
+	id uint32
+	// slot is its index in replicaContext.workers.
+	slot     uint32
+	name     string
+	operator unique.Handle[string]
 	// session identifies the process that commit incarnation registered.
 	session, incarnation uint64
 	// spec is replaced rather than modified.
@@ -48,7 +54,8 @@ type workerRow struct {
 
 	// versions holds each version that has a record on this worker. Its order can
 	// differ between schedulers, so Apply must not depend on it.
-	versions []Version
+	versions sortedlist.List[idtable.Reference]
+	table    *idtable.Table[Version]
 	usage    Usage
 	// lastRemoval is the last commit that removed one of the records. An earlier
 	// report cannot tell which copies the records lack.
@@ -84,7 +91,7 @@ func (w Worker) ToStatus() *pb.WorkerStatus {
 func (w Worker) ToRouting() *pb.RoutingWorker {
 	return &pb.RoutingWorker{
 		Id: w.id, Name: w.name, Address: w.spec.GetAddress(), Liveness: w.liveness,
-		Operator: w.operator, Site: w.spec.GetSite(), Quarantined: w.IsQuarantined(), FeatureLevel: w.spec.GetFeatureLevel(),
+		Operator: w.Operator(), Site: w.spec.GetSite(), Quarantined: w.IsQuarantined(), FeatureLevel: w.spec.GetFeatureLevel(),
 	}
 }
 
@@ -114,22 +121,21 @@ func ValidateWorkerSpec(spec *pb.WorkerSpec) error {
 
 func (s *State) registerWorker(registration *pb.Registration) bool {
 	name := registration.GetName()
-	if name == "" || registration.GetSession() == 0 || s.IsRevoked(name) || ValidateWorkerSpec(registration.GetSpec()) != nil {
+	if name == "" || registration.GetSession() == 0 || s.IsRevoked(name) || s.workers.Len() == maxWorkerCount || ValidateWorkerSpec(registration.GetSpec()) != nil {
 		return false
 	}
 	worker := s.workersByName[name]
 	if worker.IsZero() {
 		s.lastWorker++
 		worker = Worker{&workerRow{id: s.lastWorker, name: name, liveness: Alive, draining: s.catalog.IsDrained(name)}}
-		s.workers.Set(worker.id, worker)
-		s.workersByName[name] = worker
+		s.addWorker(worker)
 	} else if worker.session == registration.GetSession() {
 		return false
 	}
 	s.touchStatus(worker)
-	if worker.operator != registration.GetOperator() {
-		worker.operator = registration.GetOperator()
-		s.indexIrregular(slices.Values(worker.versions))
+	if operator := unique.Make(registration.GetOperator()); worker.operator != operator {
+		worker.operator = operator
+		s.indexIrregular(worker.Versions())
 	}
 	if registration.GetSpec().GetAdopts() && !worker.spec.GetAdopts() {
 		s.beginFirstMigration()
@@ -140,12 +146,18 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	worker.session, worker.incarnation = registration.GetSession(), s.transaction.number
 	worker.reconciled, worker.reachable, worker.probeError = false, false, ""
 	// A delete order names an incarnation, and the disk may have been swapped.
-	for _, version := range worker.versions {
-		if version.FindReplica(worker).state == Dropping {
+	for version := range worker.Versions() {
+		if version.FindReplica(worker).State() == Dropping {
 			s.setReplica(version, worker, Retired)
 		}
 	}
 	return true
+}
+
+func (s *State) addWorker(worker Worker) {
+	worker.table, s.workersByName[worker.name] = &s.versions, worker
+	s.workers.Set(uint64(worker.id), worker)
+	s.context.addWorker(worker)
 }
 
 func (s *State) setLiveness(worker Worker, liveness pb.Liveness) bool {
@@ -176,11 +188,12 @@ func (s *State) setDraining(worker Worker, draining, isVoluntary bool) {
 }
 
 func (s *State) removeWorker(worker Worker) bool {
-	if worker.liveness != Dead || len(worker.versions) > 0 {
+	if worker.liveness != Dead || worker.VersionCount() > 0 {
 		return false
 	}
 	s.touchStatus(worker)
-	s.workers.Delete(worker.id)
+	s.workers.Delete(uint64(worker.id))
+	s.context.removeWorker(worker)
 	s.countEngineWorker(worker, -1)
 	delete(s.workersByName, worker.name)
 	return true

@@ -1671,6 +1671,7 @@ type CatalogCheckpointRecord struct {
 	//	*CatalogCheckpointRecord_Header
 	//	*CatalogCheckpointRecord_Dataset
 	//	*CatalogCheckpointRecord_Version
+	//	*CatalogCheckpointRecord_VersionPage
 	//	*CatalogCheckpointRecord_DeletedRange
 	//	*CatalogCheckpointRecord_PendingChange
 	//	*CatalogCheckpointRecord_EndedChange
@@ -1743,6 +1744,15 @@ func (x *CatalogCheckpointRecord) GetVersion() *CatalogVersion {
 	if x != nil {
 		if x, ok := x.Record.(*CatalogCheckpointRecord_Version); ok {
 			return x.Version
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCheckpointRecord) GetVersionPage() []byte {
+	if x != nil {
+		if x, ok := x.Record.(*CatalogCheckpointRecord_VersionPage); ok {
+			return x.VersionPage
 		}
 	}
 	return nil
@@ -1837,6 +1847,11 @@ type CatalogCheckpointRecord_Version struct {
 	Version *CatalogVersion `protobuf:"bytes,3,opt,name=version,proto3,oneof"`
 }
 
+type CatalogCheckpointRecord_VersionPage struct {
+	// Many versions; see catalog/version_page.go.
+	VersionPage []byte `protobuf:"bytes,12,opt,name=version_page,json=versionPage,proto3,oneof"`
+}
+
 type CatalogCheckpointRecord_DeletedRange struct {
 	DeletedRange *DeletedRange `protobuf:"bytes,4,opt,name=deleted_range,json=deletedRange,proto3,oneof"`
 }
@@ -1878,6 +1893,8 @@ func (*CatalogCheckpointRecord_Header) isCatalogCheckpointRecord_Record() {}
 func (*CatalogCheckpointRecord_Dataset) isCatalogCheckpointRecord_Record() {}
 
 func (*CatalogCheckpointRecord_Version) isCatalogCheckpointRecord_Record() {}
+
+func (*CatalogCheckpointRecord_VersionPage) isCatalogCheckpointRecord_Record() {}
 
 func (*CatalogCheckpointRecord_DeletedRange) isCatalogCheckpointRecord_Record() {}
 
@@ -3408,11 +3425,12 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"8\n" +
 	"\n" +
 	"BeginEpoch\x12*\n" +
-	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"\xa6\x05\n" +
+	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"\xcb\x05\n" +
 	"\x17CatalogCheckpointRecord\x126\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogHeaderH\x00R\x06header\x129\n" +
 	"\adataset\x18\x02 \x01(\v2\x1d.chunksched.v1.CatalogDatasetH\x00R\adataset\x129\n" +
-	"\aversion\x18\x03 \x01(\v2\x1d.chunksched.v1.CatalogVersionH\x00R\aversion\x12B\n" +
+	"\aversion\x18\x03 \x01(\v2\x1d.chunksched.v1.CatalogVersionH\x00R\aversion\x12#\n" +
+	"\fversion_page\x18\f \x01(\fH\x00R\vversionPage\x12B\n" +
 	"\rdeleted_range\x18\x04 \x01(\v2\x1b.chunksched.v1.DeletedRangeH\x00R\fdeletedRange\x12E\n" +
 	"\x0epending_change\x18\x05 \x01(\v2\x1c.chunksched.v1.CatalogChangeH\x00R\rpendingChange\x12#\n" +
 	"\fended_change\x18\x06 \x01(\fH\x00R\vendedChange\x12T\n" +
@@ -3751,6 +3769,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_Header)(nil),
 		(*CatalogCheckpointRecord_Dataset)(nil),
 		(*CatalogCheckpointRecord_Version)(nil),
+		(*CatalogCheckpointRecord_VersionPage)(nil),
 		(*CatalogCheckpointRecord_DeletedRange)(nil),
 		(*CatalogCheckpointRecord_PendingChange)(nil),
 		(*CatalogCheckpointRecord_EndedChange)(nil),

@@ -31,6 +31,7 @@ type CheckpointRecord struct {
 	//	*CheckpointRecord_Header
 	//	*CheckpointRecord_Worker
 	//	*CheckpointRecord_Placement
+	//	*CheckpointRecord_PlacementPage
 	//	*CheckpointRecord_Unarchived
 	//	*CheckpointRecord_Staged
 	//	*CheckpointRecord_End
@@ -112,6 +113,15 @@ func (x *CheckpointRecord) GetPlacement() *PlacementRecord {
 	return nil
 }
 
+func (x *CheckpointRecord) GetPlacementPage() []byte {
+	if x != nil {
+		if x, ok := x.Record.(*CheckpointRecord_PlacementPage); ok {
+			return x.PlacementPage
+		}
+	}
+	return nil
+}
+
 func (x *CheckpointRecord) GetUnarchived() *CatalogRecord {
 	if x != nil {
 		if x, ok := x.Record.(*CheckpointRecord_Unarchived); ok {
@@ -159,6 +169,11 @@ type CheckpointRecord_Placement struct {
 	Placement *PlacementRecord `protobuf:"bytes,16,opt,name=placement,proto3,oneof"`
 }
 
+type CheckpointRecord_PlacementPage struct {
+	// Many placements; see placement/placement_page.go.
+	PlacementPage []byte `protobuf:"bytes,19,opt,name=placement_page,json=placementPage,proto3,oneof"`
+}
+
 type CheckpointRecord_Unarchived struct {
 	// The catalog's last records, which the archive may lack.
 	Unarchived *CatalogRecord `protobuf:"bytes,17,opt,name=unarchived,proto3,oneof"`
@@ -180,6 +195,8 @@ func (*CheckpointRecord_Header) isCheckpointRecord_Record() {}
 func (*CheckpointRecord_Worker) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Placement) isCheckpointRecord_Record() {}
+
+func (*CheckpointRecord_PlacementPage) isCheckpointRecord_Record() {}
 
 func (*CheckpointRecord_Unarchived) isCheckpointRecord_Record() {}
 
@@ -720,12 +737,13 @@ var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xaf\x03\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xd8\x03\n" +
 	"\x10CheckpointRecord\x12B\n" +
 	"\acatalog\x18\x0e \x01(\v2&.chunksched.v1.CatalogCheckpointRecordH\x00R\acatalog\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
 	"\x06worker\x18\x02 \x01(\v2\x1b.chunksched.v1.WorkerRecordH\x00R\x06worker\x12>\n" +
-	"\tplacement\x18\x10 \x01(\v2\x1e.chunksched.v1.PlacementRecordH\x00R\tplacement\x12>\n" +
+	"\tplacement\x18\x10 \x01(\v2\x1e.chunksched.v1.PlacementRecordH\x00R\tplacement\x12'\n" +
+	"\x0eplacement_page\x18\x13 \x01(\fH\x00R\rplacementPage\x12>\n" +
 	"\n" +
 	"unarchived\x18\x11 \x01(\v2\x1c.chunksched.v1.CatalogRecordH\x00R\n" +
 	"unarchived\x125\n" +
@@ -846,6 +864,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 		(*CheckpointRecord_Header)(nil),
 		(*CheckpointRecord_Worker)(nil),
 		(*CheckpointRecord_Placement)(nil),
+		(*CheckpointRecord_PlacementPage)(nil),
 		(*CheckpointRecord_Unarchived)(nil),
 		(*CheckpointRecord_Staged)(nil),
 		(*CheckpointRecord_End)(nil),

@@ -671,7 +671,7 @@ type Dataset struct {
 	Deleted bool `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Whether new chunks may be placed in parts. If not set, they may unless most workers have an engine.
 	Parts *bool `protobuf:"varint,100,opt,name=parts,proto3,oneof" json:"parts,omitempty"`
-	// Output of GetDataset only: the bytes of a part that publishers should describe, or zero for none.
+	// Output of ListDatasets only: the bytes of a part that publishers should describe, or zero for none.
 	PartSize      int64 `protobuf:"varint,101,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
+	"strings"
+	"unique"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file holds the layout of a version. Rows are allocated one by one, so that a handle
+// can outlive its version, and an expired version keeps no other's memory (journal/compact-state.md).
+
+// versionRow fills the allocator's size class of 176 bytes.
+type versionRow struct {
+	// dataset is zero for a copy of a version that the catalog no longer has.
+	dataset Dataset
+	// change adds this version. It is zero unless the version is pending.
+	change Change
+	// rare is nil if all its fields are zero. It is replaced rather than modified.
+	rare   *rareFields
+	common unique.Handle[commonFields]
+	// The URL is common.urlPrefix and urlSuffix. Unless urlHashIndex is zero, sha256
+	// is inserted in hexadecimal before byte urlHashIndex-1 of urlSuffix.
+	urlSuffix    string
+	urlHashIndex uint16
+	phase        Phase
+	// These are a pb.ChunkFormat, a pb.ObjectState and a pb.RootSource.
+	format, object, rootSource uint8
+	// needsSchemaCheck is described in pb.CatalogVersion.
+	needsSchemaCheck bool
+
+	id         uint64
+	size       int64
+	start, end int64
+	// The version is visible in snapshots [visibleFrom, rare.replacedAt).
+	visibleFrom uint64
+	stamp       stamp
+	// root is that of the Merkle tree, or zero if it is not yet known.
+	root   [32]byte
+	sha256 [sha256.Size]byte
+}
+
+// commonFields are equal for many versions.
+type commonFields struct {
+	urlPrefix  string
+	schemaHash uint64
+}
+
+// rareFields are zero for most versions.
+type rareFields struct {
+	patch *Patch
+	// details is replaced rather than modified.
+	details    *pb.VersionDetails
+	replacedAt uint64
+}
+
+func (v Version) getCommon() commonFields {
+	if v.common == (unique.Handle[commonFields]{}) {
+		return commonFields{}
+	}
+	return v.common.Value()
+}
+
+func (v Version) getRare() rareFields {
+	if v.rare == nil {
+		return rareFields{}
+	}
+	return *v.rare
+}
+
+func (v Version) updateRare(update func(*rareFields)) {
+	rare := v.getRare()
+	update(&rare)
+	v.setRare(rare)
+}
+
+func (v Version) setRare(rare rareFields) {
+	if v.rare = nil; rare != (rareFields{}) {
+		v.rare = new(rare)
+	}
+}
+
+func (v Version) markReplaced(number uint64) {
+	v.phase = Replaced
+	v.updateRare(func(rare *rareFields) { rare.replacedAt = number })
+}
+
+// packEnum keeps an unknown value unknown.
+func packEnum[T ~int32](value T) uint8 { return uint8(min(uint32(value), math.MaxUint8)) }
+
+// Key is the start, which orders the versions of a sortedlist.List.
+func (v Version) Key() int64 { return v.start }
+
+// setURL must follow the assignment of sha256.
+func (v Version) setURL(objectURL string) {
+	prefixLength := findCommonPrefixLength(objectURL)
+	v.common = unique.Make(commonFields{objectURL[:prefixLength], v.SchemaHash()})
+	var hash [2 * sha256.Size]byte
+	hex.Encode(hash[:], v.sha256[:])
+	v.urlSuffix, v.urlHashIndex = objectURL[prefixLength:], 0
+	if before, after, found := strings.Cut(v.urlSuffix, string(hash[:])); found && len(before) < math.MaxUint16 {
+		v.urlSuffix, v.urlHashIndex = before+after, uint16(len(before)+1)
+	}
+	v.urlSuffix = strings.Clone(v.urlSuffix)
+}
+
+func (v Version) setSchemaHash(schemaHash uint64) {
+	if schemaHash != v.SchemaHash() {
+		v.common = unique.Make(commonFields{v.getCommon().urlPrefix, schemaHash})
+	}
+}
+
+// findCommonPrefixLength includes the host, and the directories before the first that has three
+// digits, which probably names a range or a date. A wrong guess costs only memory.
+func findCommonPrefixLength(objectURL string) (length int) {
+	const slashesBeforePath, minDigitCount = 3, 3
+	slashCount, digitCount := 0, 0
+	for index := 0; index < len(objectURL) && digitCount < minDigitCount; index++ {
+		if character := objectURL[index]; character == '/' {
+			length, slashCount, digitCount = index+1, slashCount+1, 0
+		} else if slashCount >= slashesBeforePath && '0' <= character && character <= '9' {
+			digitCount++
+		}
+	}
+	return length
+}
+
+func (v Version) appendURL(buffer []byte) []byte {
+	buffer = append(buffer, v.getCommon().urlPrefix...)
+	if v.urlHashIndex == 0 {
+		return append(buffer, v.urlSuffix...)
+	}
+	buffer = hex.AppendEncode(append(buffer, v.urlSuffix[:v.urlHashIndex-1]...), v.sha256[:])
+	return append(buffer, v.urlSuffix[v.urlHashIndex-1:]...)
+}

@@ -1,0 +1,100 @@
+package placement
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
+	"github.com/fathom-archive/chunksched/internal/base/sortedlist"
+)
+
+// This file derives, on several cores, what Apply maintains one record at a time.
+
+const (
+	maxShardCount       = 8
+	minVersionsPerShard = 1000
+)
+
+// shardIndex covers a part of the versions.
+type shardIndex struct {
+	// workers is by slot.
+	workers   []workerIndex
+	irregular []Version
+}
+
+type workerIndex struct {
+	references []idtable.Reference
+	checksum   uint64
+	usage      Usage
+}
+
+// buildIndexes takes a state that has only its rows.
+func (s *State) buildIndexes() {
+	var group sync.WaitGroup
+	var duplicates []Version
+	group.Go(func() { duplicates = s.contents.addDistinctVersions(s.Versions(), s.versions.Len()) })
+	shards := make([]shardIndex, min(runtime.GOMAXPROCS(0), maxShardCount, s.versions.Len()/minVersionsPerShard+1))
+	var shardGroup sync.WaitGroup
+	for index := range shards {
+		shardGroup.Go(func() { shards[index] = s.indexShard(index, len(shards)) })
+	}
+	shardGroup.Wait()
+	s.mergeShards(shards)
+	group.Wait()
+	for _, version := range duplicates {
+		// The shards have charged each record by itself.
+		for replica := range version.Replicas() {
+			s.addReference(version, replica, -1)
+		}
+		s.contents.addVersion(version)
+		for replica := range version.Replicas() {
+			s.addReference(version, replica, +1)
+		}
+	}
+}
+
+func (s *State) indexShard(shard, shardCount int) shardIndex {
+	// Counting first avoids the garbage of growing slices.
+	recordCounts := make([]int32, len(s.context.workers))
+	for version := range s.versions.IterateShard(shard, shardCount) {
+		for _, row := range version.replicas {
+			recordCounts[row.getSlot()]++
+		}
+	}
+	result := shardIndex{workers: make([]workerIndex, len(recordCounts))}
+	for slot, count := range recordCounts {
+		result.workers[slot].references = make([]idtable.Reference, 0, count)
+	}
+	for version := range s.versions.IterateShard(shard, shardCount) {
+		for replica := range version.Replicas() {
+			index := &result.workers[replica.getSlot()]
+			index.references = append(index.references, version.reference)
+			index.checksum += version.hashEntry(replica.State())
+			charge := index.usage.addRecord(version, replica, +1)
+			index.usage.UsedBytes += charge
+		}
+		if version.isIrregular() {
+			result.irregular = append(result.irregular, version)
+		}
+	}
+	return result
+}
+
+func (s *State) mergeShards(shards []shardIndex) {
+	var references []idtable.Reference
+	for worker := range s.Workers() {
+		references = references[:0]
+		for _, shard := range shards {
+			index := &shard.workers[worker.slot]
+			references, index.references = append(references, index.references...), nil
+			worker.checksum += index.checksum
+			worker.usage.addUsage(&index.usage)
+		}
+		worker.versions = sortedlist.NewFromSorted(references)
+		s.totals.addUsage(&worker.usage)
+	}
+	for _, shard := range shards {
+		s.indexIrregular(slices.Values(shard.irregular))
+	}
+}
