@@ -96,7 +96,7 @@ func (e *exchange) pinVersion() (*router.Chunk, error) {
 	}
 	pinned := e.query.Snapshot()
 	chunk := pinned.Version(version)
-	if chunk != nil && chunk.Dataset() == e.request.PathValue("dataset") {
+	if chunk != nil && !chunk.IsPart() && chunk.Dataset() == e.request.PathValue("dataset") {
 		return chunk, e.checkSHA256(chunk)
 	}
 	if pinned.IsExpired(version) {

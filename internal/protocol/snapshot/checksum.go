@@ -71,6 +71,9 @@ func hashValues(hash uint64, values ...uint64) uint64 {
 func hashChunk(chunk *Chunk) checksums {
 	base := hashValues(chunkSeed, chunk.Version, xxhash.Sum64String(chunk.Dataset()), uint64(chunk.Start),
 		uint64(chunk.End), uint64(chunk.Size), chunk.VisibleFrom, chunk.ReplacedAt)
+	if chunk.IsPart() {
+		base = hashValues(base, chunk.parent, uint64(chunk.offset))
+	}
 	for _, id := range chunk.Replicas {
 		base = hashValues(base, uint64(id))
 	}

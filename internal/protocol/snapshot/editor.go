@@ -71,6 +71,9 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 		e.workers.putValue(int64(worker.ID), worker, e.owner)
 		e.entrySum.add(hashWorker(worker))
 	}
+	if err := e.updateParts(delta); err != nil {
+		return err
+	}
 	if err := e.updateChunks(delta); err != nil {
 		return err
 	}

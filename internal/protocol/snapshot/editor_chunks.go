@@ -13,10 +13,10 @@ import (
 var errRepeatedVersion = errors.New("version ID is repeated")
 
 func (e *editor) updateChunks(delta *pb.SnapshotDelta) error {
-	insertions := delta.Chunks
+	insertions := slices.DeleteFunc(slices.Clone(delta.Chunks), isPartMessage)
 	if !e.isFull {
 		var err error
-		if insertions, err = e.updateExistingChunks(delta.Chunks); err != nil {
+		if insertions, err = e.updateExistingChunks(insertions); err != nil {
 			return err
 		}
 	}

@@ -80,7 +80,9 @@ func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
 				return
 			}
 		}
-		s.writeChecksums(p.page)
-		yield(p.page)
+		if p.addParts(s) {
+			s.writeChecksums(p.page)
+			yield(p.page)
+		}
 	}
 }

@@ -40,6 +40,9 @@ type Chunk struct {
 	// Root is that of the Merkle tree over the chunk's bytes, or zero; see HasRoot.
 	Root   [digestSize]byte
 	Format pb.ChunkFormat
+	// parent and offset are those of pb.RoutingChunk.
+	parent uint64
+	offset int64
 }
 
 const digestSize = 32
@@ -156,6 +159,9 @@ type content struct {
 	versions       tree[versionLocation]
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts tree[int]
+	// parts is keyed by the part's ID, and partLists by that of its version.
+	parts     tree[*Chunk]
+	partLists tree[[]uint64]
 }
 
 // versionLocation locates a version in its dataset's indexes. It is not a pointer,
@@ -244,14 +250,15 @@ func (s *Snapshot) Workers() iter.Seq[*Worker] {
 	}
 }
 
-// Version returns the visible or retained chunk version with the ID, or nil.
+// Version returns the visible or retained chunk version or part with the ID, or nil.
 func (s *Snapshot) Version(id uint64) *Chunk { return s.findVersion(id) }
 
 func (c *content) findVersion(id uint64) *Chunk {
 	if location, found := c.versions.getValue(int64(id)); found {
 		return c.resolveLocation(id, location)
 	}
-	return nil
+	part, _ := c.parts.getValue(int64(id))
+	return part
 }
 
 func (c *content) resolveLocation(id uint64, location versionLocation) *Chunk {

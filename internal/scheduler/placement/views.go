@@ -47,6 +47,9 @@ func (v Version) toRouting() *pb.RoutingChunk {
 		Replicas: v.listRoutingReplicas(), VisibleFrom: v.VisibleFrom(), ReplacedAt: v.ReplacedAt(),
 		Sha256: v.SHA256Bytes(), Format: v.Format(),
 	}
+	if v.IsPart() {
+		chunk.Parent, chunk.Offset = v.ParentID(), v.Offset()
+	}
 	if v.HasRoot() {
 		chunk.Root = v.RootBytes()
 	}
@@ -121,6 +124,13 @@ func (s *State) iterateRouted(yield func(Version) bool) {
 	for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
 		for version := range dataset.IterateVisibleVersions(math.MinInt64, math.MaxInt64) {
 			if !yield(s.Version(version.ID())) {
+				return
+			}
+		}
+	}
+	for version := range s.SplitVersions() {
+		for _, part := range version.Parts() {
+			if part.Phase() == catalog.Visible && !yield(part) {
 				return
 			}
 		}

@@ -3020,8 +3020,12 @@ type RoutingChunk struct {
 	ReplacedAt uint64 `protobuf:"varint,8,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
 	Sha256     []byte `protobuf:"bytes,9,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	// Empty for a version of an earlier release, until its holders have reported.
-	Root          []byte      `protobuf:"bytes,10,opt,name=root,proto3" json:"root,omitempty"`
-	Format        ChunkFormat `protobuf:"varint,11,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	Root   []byte      `protobuf:"bytes,10,opt,name=root,proto3" json:"root,omitempty"`
+	Format ChunkFormat `protobuf:"varint,11,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	// Set for a part: the version whose bytes from `offset` on it holds. A version's parts have
+	// ascending IDs, and it is read from them while their replaced_at equals its own.
+	Parent        uint64 `protobuf:"varint,12,opt,name=parent,proto3" json:"parent,omitempty"`
+	Offset        int64  `protobuf:"varint,13,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3131,6 +3135,20 @@ func (x *RoutingChunk) GetFormat() ChunkFormat {
 		return x.Format
 	}
 	return ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+}
+
+func (x *RoutingChunk) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *RoutingChunk) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
 }
 
 // ReportBatch carries the reports that one scheduler received to the leader.
@@ -4091,7 +4109,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x12\n" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12 \n" +
 	"\vquarantined\x18\a \x01(\bR\vquarantined\x12#\n" +
-	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"\xbe\x02\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"\xee\x02\n" +
 	"\fRoutingChunk\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +
@@ -4105,7 +4123,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06sha256\x18\t \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04root\x18\n" +
 	" \x01(\fR\x04root\x122\n" +
-	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\"\xfd\x01\n" +
+	"\x06format\x18\v \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x16\n" +
+	"\x06parent\x18\f \x01(\x04R\x06parent\x12\x16\n" +
+	"\x06offset\x18\r \x01(\x03R\x06offset\"\xfd\x01\n" +
 	"\vReportBatch\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.chunksched.v1.BatchIDR\x02id\x125\n" +
 	"\aworkers\x18\x02 \x03(\v2\x1b.chunksched.v1.WorkerReportR\aworkers\x128\n" +
