@@ -7,11 +7,14 @@ import (
 	"io"
 	"path"
 	"strings"
+	"sync"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -47,13 +50,26 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
 	}
-	if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
-		return nil, err
-	}
+	var baseError error
+	var group sync.WaitGroup
+	group.Go(func() { baseError = c.prepareBase(ctx, &options.ChangeOptions) })
 	definition, err := c.GetDataset(ctx, dataset)
-	if err != nil {
+	group.Wait()
+	if err := cmp.Or(baseError, err); err != nil {
 		return nil, err
 	}
+	for uploadCount := 1; ; uploadCount++ {
+		change, err := c.putOnce(ctx, definition, object, options)
+		// A recovery from the archive can lose the registration of an upload that no change has named yet.
+		isUploadLost := hasRefusalCode(err, connect.CodeFailedPrecondition) && strings.HasSuffix(err.Error(), nodeprotocol.ForeignUploadRemedy)
+		if !isUploadLost || uploadCount == maxUploadCount {
+			return change, err
+		}
+	}
+}
+
+func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Object, options PutOptions) (*pb.Change, error) {
+	dataset := definition.Name
 	content, contentFormat, err := object.openContent(ctx, definition)
 	if err != nil {
 		return nil, object.annotateError(err)
@@ -105,7 +121,7 @@ func (c *Client) Put(ctx context.Context, dataset string, object Object, options
 		}
 	}
 	if addsVersion && preview.RemovedCount > 0 && !options.AllowShrink {
-		if err := c.refuseSmallerObject(ctx, dataset, chunk); err != nil {
+		if err := refuseSmallerObject(replaced, chunk); err != nil {
 			return nil, err
 		}
 	}

@@ -17,8 +17,13 @@ var ErrShrink = replacement.ErrShrink
 
 // refuseSmallerObject detects the output of a producer that failed after a whole row, and
 // a file that has only the new or corrected rows of its range.
-func (c *Client) refuseSmallerObject(ctx context.Context, dataset string, chunk *pb.ChunkSpec) error {
-	shrinkages, err := c.findShrinkages(ctx, dataset, []*pb.ChunkSpec{chunk}, nil)
+func refuseSmallerObject(replaced replacedChunks, chunk *pb.ChunkSpec) error {
+	listed, err := replaced.listChunks()
+	visible := make([]*pb.ChunkSpec, len(listed))
+	for index, info := range listed {
+		visible[index] = info.Chunk
+	}
+	shrinkages := replacement.New([]*pb.ChunkSpec{chunk}, nil).CompareWith(visible)
 	if len(shrinkages) > 0 {
 		return shrinkages[0].BuildError()
 	}

@@ -92,6 +92,7 @@ func hashParts(ctx context.Context, parts []*pb.UploadPart, content io.ReaderAt)
 // that object, so it is neither reused nor replaced.
 func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	request = proto.CloneOf(request)
+	request.SkipArchiveWait = true
 	for {
 		upload, err := callScheduler(ctx, c, schedulerService.CreateUpload, request)
 		if err != nil || upload.ExistingUrl == "" {

@@ -176,8 +176,12 @@ func (b *s3Backend) probeWrites(ctx context.Context, object location) error {
 		uploadID, err = b.core.NewMultipartUpload(ctx, object.host, object.key, minio.PutObjectOptions{})
 	}
 	if err == nil {
-		// An upload without parts occupies no space.
-		_ = b.core.AbortMultipartUpload(ctx, object.host, object.key, uploadID)
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), controlTimeout)
+			defer cancel()
+			// An upload without parts occupies no space.
+			_ = b.core.AbortMultipartUpload(ctx, object.host, object.key, uploadID)
+		}()
 	}
 	switch {
 	case minio.ToErrorResponse(err).Code == minio.AccessDenied:

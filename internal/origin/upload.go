@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect/v2"
 
@@ -128,9 +129,11 @@ func (o configuredOrigin) selectTarget(ctx context.Context, content location, re
 	return object, target, err
 }
 
-// inspectWritableTarget is inspectTarget after a check of the permission to write.
+// inspectWritableTarget is inspectTarget beside a check of the permission to write.
 func (o configuredOrigin) inspectWritableTarget(ctx context.Context, object location) (uploadTarget, error) {
+	inspect := sync.OnceValues(func() (uploadTarget, error) { return o.inspectTarget(ctx, object) })
 	if s3, isS3 := o.backend.(*s3Backend); isS3 {
+		go inspect() //nolint:errcheck // The call below returns the same result.
 		err := s3.probeWrites(ctx, object)
 		if err == nil {
 			err = s3.probeConditionalWrites(ctx, o.prefix)
@@ -141,7 +144,7 @@ func (o configuredOrigin) inspectWritableTarget(ctx context.Context, object loca
 			return uploadTarget{}, convertError(object, err)
 		}
 	}
-	return o.inspectTarget(ctx, object)
+	return inspect()
 }
 
 func (o configuredOrigin) inspectTarget(ctx context.Context, object location) (uploadTarget, error) {

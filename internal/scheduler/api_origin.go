@@ -35,6 +35,12 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	if err != nil {
 		return nil, s.handleUploadFailure(err)
 	}
+	s.mutex.Lock()
+	isArchiveWorking := s.core.GetArchiveFailure() == nil
+	s.mutex.Unlock()
+	if request.GetSkipArchiveWait() && isArchiveWorking {
+		return response, nil
+	}
 	// After a recovery without the registration, the URL would count as another cluster's.
 	return response, s.waitForArchive(ctx)
 }

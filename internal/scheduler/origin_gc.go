@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -67,7 +68,7 @@ func (s *server) checkForeignUploads(ctx context.Context, request *pb.ChangeRequ
 				return nil, nil
 			}
 			return nil, catalog.Errorf(catalog.Conflict, "chunk %d:%d: %s is an upload of another cluster, whose `origin gc` may delete it, or one that a restore has discarded: "+
-				"copy it to another name, upload it again, or use --force", chunk.GetStart(), chunk.GetEnd(), chunk.GetUrl())
+				nodeprotocol.ForeignUploadRemedy, chunk.GetStart(), chunk.GetEnd(), chunk.GetUrl())
 		}
 		// This scheduler may not have applied the registration yet.
 		if _, err := readLocal(s, checkOwner); err != nil {

@@ -27,12 +27,13 @@ func newHasher() *hasher { return &hasher{sha256: sha256.New()} }
 
 func (h *hasher) consumeBytes(data []byte) {
 	var group sync.WaitGroup
+	addToTree := func() { _, _ = h.tree.Write(data) } // It never fails.
 	if len(data) < minConcurrentSize {
-		h.sha256.Write(data)
+		addToTree()
 	} else {
-		group.Go(func() { h.sha256.Write(data) })
+		group.Go(addToTree)
 	}
-	_, _ = h.tree.Write(data) // It never fails.
+	h.sha256.Write(data)
 	group.Wait()
 	h.size += int64(len(data))
 }

@@ -889,9 +889,12 @@ type CreateUploadRequest struct {
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The MD5 of each part of an earlier response, for a bucket that refuses parts without
 	// a checksum, as with Object Lock.
-	PartMd5       [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartMd5 [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
+	// Answers before a working archive has the upload's registration. If a recovery loses
+	// that, the submission is refused, and the caller must upload again.
+	SkipArchiveWait bool `protobuf:"varint,20,opt,name=skip_archive_wait,json=skipArchiveWait,proto3" json:"skip_archive_wait,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateUploadRequest) Reset() {
@@ -957,6 +960,13 @@ func (x *CreateUploadRequest) GetPartMd5() [][]byte {
 		return x.PartMd5
 	}
 	return nil
+}
+
+func (x *CreateUploadRequest) GetSkipArchiveWait() bool {
+	if x != nil {
+		return x.SkipArchiveWait
+	}
+	return false
 }
 
 type CreateUploadResponse struct {
@@ -4778,7 +4788,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x03 \x01(\rR\x0einheritedCount\"4\n" +
 	"\fOriginObject\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"\x9c\x01\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\xc8\x01\n" +
 	"\x13CreateUploadRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4786,7 +4796,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x19\n" +
-	"\bpart_md5\x18\x05 \x03(\fR\apartMd5J\x04\b\x06\x10\r\"\xc5\x01\n" +
+	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\x12*\n" +
+	"\x11skip_archive_wait\x18\x14 \x01(\bR\x0fskipArchiveWaitJ\x04\b\x06\x10\r\"\xc5\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/client"
+)
+
+func TestPutOutlastsARecoveryThatLosesItsUpload(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "1", "--gateways", "1", "--set", "heartbeat_interval=300ms")
+	w.runCommand("dataset create events --replicas 1")
+	base := w.putRows(100, 1)
+	publisher, err := client.Open(w.getPath("cluster", "client.yaml"))
+	require.NoError(t, err)
+	defer publisher.Close()
+
+	recovered := make(chan struct{})
+	var isUploading atomic.Bool
+	options := client.PutOptions{ChangeOptions: client.ChangeOptions{BasedOn: base}, OnProgress: func(int64) {
+		isUploading.Store(true)
+		<-recovered
+	}}
+	var group errgroup.Group
+	group.Go(func() error {
+		rows := strings.NewReader(buildRows(0, 100, 2))
+		change, err := publisher.Put(t.Context(), "events", client.Object{End: 100, Content: rows, Size: rows.Size()}, options)
+		if err == nil {
+			_, err = publisher.Wait(t.Context(), change.Id, nil)
+		}
+		return err
+	})
+	waitUntil(t, "the upload starts", isUploading.Load)
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitForEpoch(1)
+	close(recovered)
+	require.NoError(t, group.Wait())
+	requireRevision(t, dev.getNode("gateway-1"), 2)
+}
