@@ -22,7 +22,7 @@ func (q *Query) OpenBytes(ctx context.Context, chunk *Chunk, offset, length int6
 	if err := CheckRoot(chunk); err != nil {
 		return nil, err
 	}
-	stream, err := q.openStream(ctx, chunk, readTarget{kind: kindBytes, from: offset, to: offset + length})
+	stream, err := q.openProven(ctx, chunk, readTarget{kind: kindBytes, from: offset, to: offset + length})
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (q *Query) OpenRows(ctx context.Context, chunk *Chunk, from, to int64) (*Re
 		return nil, err
 	}
 	keyField := q.snapshot.Dataset(chunk.Dataset()).KeyField
-	stream, err := q.openStream(ctx, chunk, readTarget{kind: kindRows, from: from, to: to, keyField: keyField})
+	stream, err := q.openProven(ctx, chunk, readTarget{kind: kindRows, from: from, to: to, keyField: keyField})
 	if err != nil {
 		return nil, err
 	}
@@ -75,9 +75,12 @@ type EngineRequest struct {
 // That answer cannot be proven, so the Reader returns only bytes that the engines of two operators have
 // sent, and otherwise fails with ErrNoAgreement. The request may run on several replicas, so it must have
 // no side effects. With SkipAgreement, the read fails over only before its first byte: if the
-// answer breaks later, Read fails with ErrEngineFailed.
+// answer breaks later, Read fails with ErrEngineFailed. It first waits for the whole copies of a chunk that is in parts.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
+		return nil, err
+	}
+	if err := q.awaitWholeCopies(ctx, chunk); err != nil {
 		return nil, err
 	}
 	target := readTarget{kind: kindEngine, from: from, to: to, keyField: q.snapshot.Dataset(chunk.Dataset()).KeyField, engine: &request}

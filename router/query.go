@@ -94,9 +94,13 @@ func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {
 
 // RankReplicas returns the workers that hold a chunk of the pinned snapshot, in
 // the order in which to try them: healthy ones first, drawn by load and latency.
-// It is for callers that reach workers by a protocol of their own.
+// It is for callers that reach workers by a protocol of their own. For a chunk that is in parts,
+// it waits for the whole copies, at most until Deadline.
 func (q *Query) RankReplicas(chunk *Chunk) ([]*Worker, error) {
 	if err := q.checkChunk(chunk); err != nil {
+		return nil, err
+	}
+	if err := q.awaitWholeCopies(context.Background(), chunk); err != nil {
 		return nil, err
 	}
 	q.router.reads.countRead(chunk.Version)

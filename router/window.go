@@ -73,10 +73,10 @@ func (c *windowController) stayBelow(size int) {
 const (
 	// maxReadAheadBytes limits the memory of all windows' chunks beyond their first minWindowSize.
 	maxReadAheadBytes = 128 << 20
-	// streamOverheadBytes covers the goroutines and the state of one stream.
-	streamOverheadBytes = 32 << 10
-	// unreadStreamBytes is how much of its answer a stream buffers before its first Read.
-	unreadStreamBytes = 64 << 10
+	// streamOverheadBytes covers the goroutines, the state and the connection of one stream.
+	streamOverheadBytes = 64 << 10
+	// unreadStreamBytes is how much of its answer a stream or its socket buffers before its first Read.
+	unreadStreamBytes = 128 << 10
 )
 
 // readAheadBytes belongs to the process, like the memory that it counts. It is apart from the

@@ -133,7 +133,7 @@ func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk],
 func (e *exchange) newChunkEntry(chunk *router.Chunk, datasetURL string) chunkEntry {
 	entry := chunkEntry{
 		Start: chunk.Start, End: chunk.End, Version: chunk.Version, Size: chunk.Size,
-		URL: e.formatVersionURL(datasetURL, chunk), Replicas: make([]string, len(chunk.Replicas)),
+		URL: e.formatVersionURL(datasetURL, chunk), Replicas: []string{},
 	}
 	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
 		entry.Format = format.GetName(chunk.Format)
@@ -141,8 +141,12 @@ func (e *exchange) newChunkEntry(chunk *router.Chunk, datasetURL string) chunkEn
 	if chunk.HasSHA256() {
 		entry.SHA256 = hex.EncodeToString(chunk.SHA256[:])
 	}
-	for index, id := range chunk.Replicas {
-		entry.Replicas[index] = e.query.Snapshot().Worker(id).Name
+	holders := chunk.Replicas
+	if parts := e.query.Snapshot().Parts(chunk); parts != nil {
+		holders = parts[0].Replicas
+	}
+	for _, id := range holders {
+		entry.Replicas = append(entry.Replicas, e.query.Snapshot().Worker(id).Name)
 	}
 	return entry
 }

@@ -107,20 +107,30 @@ func (c *Cluster) PutChunks(bounds ...int64) uint64 {
 	number := current.Number() + 1
 	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion()}
 	for old := range current.Chunks(Dataset, bounds[0], bounds[len(bounds)-1]) {
-		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
-			Version: old.Version, Dataset: Dataset, Start: old.Start, End: old.End, Size: old.Size,
-			Replicas: old.Replicas, VisibleFrom: old.VisibleFrom, ReplacedAt: number, Sha256: old.SHA256[:], Root: old.Root[:], Format: old.Format,
-		})
+		delta.Chunks = append(delta.Chunks, encodeChunk(old, number))
 	}
 	for index, end := range bounds[1:] {
-		delta.LastVersion++
-		stored := c.getContent(delta.LastVersion, bounds[index], end)
-		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{
-			Version: delta.LastVersion, Dataset: Dataset, Start: bounds[index], End: end, Size: int64(len(stored.data)),
-			Replicas: c.Replicas, VisibleFrom: number, Sha256: stored.sha256[:], Root: stored.root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
-		})
+		delta.Chunks = append(delta.Chunks, c.addVersion(delta, bounds[index], end, delta.LastVersion+1))
 	}
 	return c.Publish(delta)
+}
+
+func encodeChunk(chunk *snapshot.Chunk, replacedAt uint64) *pb.RoutingChunk {
+	return &pb.RoutingChunk{
+		Version: chunk.Version, Dataset: Dataset, Start: chunk.Start, End: chunk.End, Size: chunk.Size,
+		Replicas: chunk.Replicas, VisibleFrom: chunk.VisibleFrom, ReplacedAt: replacedAt, Sha256: chunk.SHA256[:], Root: chunk.Root[:], Format: chunk.Format,
+	}
+}
+
+// addVersion takes the next version ID of delta for the rows [start, end) of rowVersion.
+func (c *Cluster) addVersion(delta *pb.SnapshotDelta, start, end int64, rowVersion uint64) *pb.RoutingChunk {
+	delta.LastVersion++
+	entry, _ := c.contents.LoadOrStore(delta.LastVersion, newContent(FormatRows(rowVersion, start, end)))
+	stored := entry.(*content)
+	return &pb.RoutingChunk{
+		Version: delta.LastVersion, Dataset: Dataset, Start: start, End: end, Size: int64(len(stored.data)),
+		Replicas: c.Replicas, VisibleFrom: c.Snapshot().Number() + 1, Sha256: stored.sha256[:], Root: stored.root[:], Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
+	}
 }
 
 // PutLargeRow publishes the chunk [0, 1), whose only row has size bytes.

@@ -1,0 +1,35 @@
+package fakecluster
+
+import (
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// PutChunkInParts publishes one chunk, which must overlap no other, with a part between
+// each pair of adjacent bounds and no whole copy. The parts have the next version IDs.
+func (c *Cluster) PutChunkInParts(bounds ...int64) (version uint64) {
+	delta := &pb.SnapshotDelta{LastVersion: c.Snapshot().LastVersion()}
+	whole := c.addVersion(delta, bounds[0], bounds[len(bounds)-1], delta.LastVersion+1)
+	whole.Replicas = nil
+	delta.Chunks = []*pb.RoutingChunk{whole}
+	for index, end := range bounds[1:] {
+		part := c.addVersion(delta, bounds[index], end, whole.Version)
+		part.Parent, part.Offset = whole.Version, (part.Start-whole.Start)*RowSize
+		delta.Chunks = append(delta.Chunks, part)
+	}
+	c.Publish(delta)
+	return whole.Version
+}
+
+// JoinParts lists the whole copies of a version, and retires its parts.
+func (c *Cluster) JoinParts(version uint64) {
+	current := c.Snapshot()
+	whole := encodeChunk(current.Version(version), 0)
+	whole.Replicas = c.Replicas
+	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion(), Chunks: []*pb.RoutingChunk{whole}}
+	for _, part := range current.Parts(current.Version(version)) {
+		retired := encodeChunk(part, current.Number()+1)
+		retired.Parent, retired.Offset = version, (part.Start-whole.Start)*RowSize
+		delta.Chunks = append(delta.Chunks, retired)
+	}
+	c.Publish(delta)
+}
