@@ -27,15 +27,19 @@ const (
 // attempt is one request to one worker. It runs on the stream's goroutine or
 // in a backgroundRun, which sets the result fields and then passes it to the stream.
 type attempt struct {
-	worker  *Worker
-	index   int
+	worker *Worker
+	index  int
+	// request is sent unless proof has a Kind.
 	request httpcodec.Request
+	proof   workerapi.ProofRequest
+	// isShort means that the proof is expected to fit one frame.
+	isShort bool
 	// run is nil while the attempt is on the stream's goroutine, to which it and cancelled belong.
 	run       *backgroundRun
 	cancelled bool
 
 	// request has been sent on connection, unless that is nil. response is valid until its release.
-	connection *workerclient.Connection
+	connection workerclient.Exchange
 	response   *httpcodec.Response
 
 	outcome gatewaycore.Outcome
@@ -45,12 +49,17 @@ type attempt struct {
 	detail string
 }
 
-func (a *attempt) sendRequest(connection *workerclient.Connection) error {
+func (a *attempt) getTarget() workerclient.Target { return getTarget(a.worker, a.isShort) }
+
+func (a *attempt) sendRequest(connection workerclient.Exchange) error {
 	a.connection = connection
-	return connection.Send(&a.request)
+	if a.proof.Kind != 0 {
+		return connection.SendProofRequest(a.proof)
+	}
+	return connection.(*workerclient.Connection).Send(&a.request)
 }
 
-func (a *attempt) receiveResponse(awaitHeader func(*workerclient.Connection) error) (err error) {
+func (a *attempt) receiveResponse(awaitHeader func(workerclient.Exchange) error) (err error) {
 	if a.response != nil {
 		return nil
 	}
@@ -64,14 +73,14 @@ func (a *attempt) receiveResponse(awaitHeader func(*workerclient.Connection) err
 // tryExchange runs the attempt on an idle connection, and reports whether it
 // succeeded before deadline. Otherwise a backgroundRun continues from where it stopped.
 func (a *attempt) tryExchange(pool *workerclient.Pool, deadline time.Time) bool {
-	connection := pool.TakeIdle(getTarget(a.worker))
+	connection := pool.TakeIdle(a.getTarget())
 	if connection == nil {
 		return false
 	}
 	err := a.sendRequest(connection)
 	if err == nil {
 		connection.SetDeadline(deadline)
-		err = a.receiveResponse((*workerclient.Connection).AwaitHeader)
+		err = a.receiveResponse(workerclient.Exchange.AwaitHeader)
 		connection.SetDeadline(time.Time{})
 	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 )
 
 // attemptGroup is what the background attempts of one read share.
@@ -56,12 +57,14 @@ func (g *attemptGroup) startRun(started *attempt) *backgroundRun {
 
 func (b *backgroundRun) requestConnection() {
 	if b.needed.Err() == nil {
-		b.pool.AddWaiter(getTarget(b.attempt.worker), &b.waiter)
+		b.pool.AddWaiter(b.attempt.getTarget(), &b.waiter)
+	} else {
+		b.abort()
 	}
 }
 
 // TakeConnection implements workerclient.Receiver.
-func (b *backgroundRun) TakeConnection(connection *workerclient.Connection) bool {
+func (b *backgroundRun) TakeConnection(connection workerclient.Exchange) bool {
 	if b.needed.Err() != nil {
 		return false
 	}
@@ -79,15 +82,20 @@ func (b *backgroundRun) HandleDialError(err error) {
 
 // finishExchange takes the result of sending the request.
 func (b *backgroundRun) finishExchange(err error) {
-	a, awaitHeader := b.attempt, (*workerclient.Connection).AwaitHeaderOrLoss
+	a, awaitHeader := b.attempt, workerclient.Exchange.AwaitHeaderOrLoss
 	if b.isRepeat {
-		awaitHeader = (*workerclient.Connection).AwaitHeader
+		awaitHeader = workerclient.Exchange.AwaitHeader
 	}
 	if err == nil {
 		a.connection.AbortOnCancel(b.ctx)
 		err = a.receiveResponse(awaitHeader)
 	}
 	switch {
+	case err == nil && a.isShort && a.response.StatusCode == frames.StatusTooLong:
+		a.releaseConnection()
+		a.isShort = false
+		b.requestConnection()
+		return
 	case err == nil:
 		if !a.checkResponse() {
 			a.readErrorMessage()
@@ -96,8 +104,10 @@ func (b *backgroundRun) finishExchange(err error) {
 	case !b.isRepeat && a.connection.MayBeStale() && b.needed.Err() == nil:
 		a.releaseConnection()
 		// The worker has probably restarted, which closed its other connections too.
-		b.pool.CloseIdle(getTarget(a.worker), b.startedAt)
-		b.isRepeat, b.startedAt = true, time.Now()
+		b.pool.CloseIdle(getTarget(a.worker, true), b.startedAt)
+		b.pool.CloseIdle(getTarget(a.worker, false), b.startedAt)
+		// The repeat avoids frames, whose acknowledgement timeout a slow link may never meet.
+		b.isRepeat, b.startedAt, a.isShort = true, time.Now(), false
 		b.requestConnection()
 		return
 	default:

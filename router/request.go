@@ -2,12 +2,13 @@ package router
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 )
 
@@ -34,17 +35,31 @@ type readTarget struct {
 // getResumeOffset exceeds s.offset only during findReplacement.
 func (s *replicaStream) getResumeOffset() int64 { return s.offset + s.transfer.pendingSize }
 
-// newAttempt asks for the answer from the stream's offset on.
-func (s *replicaStream) newAttempt(index int, worker *Worker) *attempt {
-	a := &attempt{worker: worker, index: index, request: httpcodec.Request{Method: http.MethodGet}}
+// isShort predicts whether the whole answer fits one frame. It assumes that a chunk's bytes are spread evenly over its keys.
+func (s *replicaStream) isShort() bool {
+	// The rest of a frame is for hashes and whole leaves.
+	const maxShortSize, neighborRowCount = frames.MaxBodySize * 7 / 8, 2
 	switch s.target.kind {
 	case kindBytes:
-		a.request.URI = workerapi.GetProofPath(s.chunk.Version, s.target.from+s.getResumeOffset(), s.target.to)
+		return s.target.to-s.target.from <= maxShortSize
 	case kindRows:
-		a.request.URI = workerapi.GetRowsProofPath(s.chunk.Version, s.target.from, s.target.to)
-		if s.rowsResumeOffset > 0 {
-			a.request.URI += fmt.Sprintf("&%s=%d", workerapi.StartParameter, s.rowsResumeOffset)
-		}
+		// The unsigned differences cannot overflow.
+		fraction := (float64(uint64(s.target.to-s.target.from)) + neighborRowCount) / float64(uint64(s.chunk.End-s.chunk.Start))
+		return min(fraction, 1)*float64(s.chunk.Size) <= maxShortSize
+	}
+	return false
+}
+
+// newAttempt asks for the answer from the stream's offset on.
+func (s *replicaStream) newAttempt(index int, worker *Worker) *attempt {
+	// A frame delivers all bytes or none, so a worker that was too slow for one gets a stream, which can be resumed.
+	wasTooSlow := slices.ContainsFunc(s.attempts, func(earlier *attempt) bool { return earlier.cancelled && earlier.worker.Name == worker.Name })
+	a := &attempt{worker: worker, index: index, isShort: s.isShort() && !wasTooSlow}
+	switch s.target.kind {
+	case kindBytes:
+		a.proof = workerapi.ProofRequest{Kind: workerapi.BytesProof, Version: s.chunk.Version, From: s.target.from + s.getResumeOffset(), To: s.target.to}
+	case kindRows:
+		a.proof = workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: s.chunk.Version, From: s.target.from, To: s.target.to, ResumeOffset: s.rowsResumeOffset}
 	case kindEngine:
 		s.buildEngineRequest(a)
 	}

@@ -52,7 +52,7 @@ func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget)
 		request.HasRefused = func(worker *Worker) bool { return !errors.Is(s.failures[worker.Name].cause, ErrEngineFailed) }
 	}
 	if q.router.pool.IsDialBudgetLow() {
-		request.IsConnected = q.router.isConnected
+		request.IsConnected = s.isConnected
 	}
 	s.read = q.router.selector.StartRead(request, s, q.router.getTime())
 	s.awaitFirstAnswer()

@@ -12,7 +12,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
-	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -31,9 +30,9 @@ func (s *subscription) StartTestRead(test gatewaycore.TestRead) {
 func (r *Router) runTestRead(ctx context.Context, test gatewaycore.TestRead) gatewaycore.TestResult {
 	ctx, cancel := context.WithTimeout(ctx, test.Timeout)
 	defer cancel()
-	isInsideShare := !r.pool.IsInUse(getTarget(test.Worker))
-	uri, newVerifier := drawTestRequest(test)
-	a := &attempt{worker: test.Worker, request: httpcodec.Request{Method: http.MethodGet, URI: uri}}
+	isInsideShare := !r.pool.IsInUse(getTarget(test.Worker, true)) && !r.pool.IsInUse(getTarget(test.Worker, false))
+	request, newVerifier := drawTestRequest(test)
+	a := &attempt{worker: test.Worker, proof: request, isShort: true}
 	if hasFinished := a.runExchange(ctx, r.pool); !hasFinished {
 		return gatewaycore.TestFailed
 	}
@@ -53,16 +52,16 @@ func (r *Router) runTestRead(ctx context.Context, test gatewaycore.TestRead) gat
 }
 
 // drawTestRequest selects a random byte or, in every second read of JSON Lines, a random key. Clients' queries send the same requests.
-func drawTestRequest(test gatewaycore.TestRead) (uri string, newVerifier func(body io.Reader) io.Reader) {
+func drawTestRequest(test gatewaycore.TestRead) (request workerapi.ProofRequest, newVerifier func(body io.Reader) io.Reader) {
 	chunk := test.Chunk
 	if chunk.Format == pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES && rand.IntN(2) == 0 {
 		key := chunk.Start + int64(rand.Uint64N(uint64(chunk.End-chunk.Start)))
-		return workerapi.GetRowsProofPath(chunk.Version, key, key+1), func(body io.Reader) io.Reader {
+		return workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: chunk.Version, From: key, To: key + 1}, func(body io.Reader) io.Reader {
 			return rows.NewVerifier(body, rows.Query{Root: chunk.Root, Size: chunk.Size, KeyField: test.KeyField, From: key, To: key + 1})
 		}
 	}
 	offset := rand.Int64N(chunk.Size)
-	return workerapi.GetProofPath(chunk.Version, offset, offset+1), func(body io.Reader) io.Reader {
+	return workerapi.ProofRequest{Kind: workerapi.BytesProof, Version: chunk.Version, From: offset, To: offset + 1}, func(body io.Reader) io.Reader {
 		return proof.NewVerifier(body, chunk.Root, chunk.Size, offset, offset+1)
 	}
 }

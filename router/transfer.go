@@ -51,8 +51,14 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 		s.workerName = winner.worker.Name
 	}
 	s.latestWorker = winner.worker
-	t, target := &s.transfer, &s.target
-	*t = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner, readAt: s.query.router.getTime()}}
+	s.transfer = transfer{stream: s, attempt: winner, startOffset: s.offset, body: responseBody{stream: s, attempt: winner, readAt: s.query.router.getTime()}}
+}
+
+// startReading takes a verifier only at the first read, because a query keeps many streams open ahead.
+func (t *transfer) startReading() {
+	s, target := t.stream, &t.stream.target
+	s.read.StartTransfer(s.query.router.getTime())
+	t.isStarted = true
 	switch target.kind {
 	case kindEngine:
 		t.answer = &t.body
@@ -74,8 +80,7 @@ func (s *replicaStream) startTransfer(winner *attempt) {
 // caller writes in large units and gets io.EOF together with the last bytes.
 func (t *transfer) readAnswer(buffer []byte) (byteCount int, err error) {
 	if !t.isStarted {
-		t.stream.read.StartTransfer(t.stream.query.router.getTime())
-		t.isStarted = true
+		t.startReading()
 	}
 	for t.err == nil && byteCount < len(buffer) {
 		var count int

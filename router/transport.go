@@ -20,11 +20,13 @@ const (
 	dialSilenceTimeouts = 2
 )
 
-func getTarget(worker *Worker) workerclient.Target {
-	return workerclient.Target{Name: worker.Name, Address: worker.Address}
+func getTarget(worker *Worker, isShort bool) workerclient.Target {
+	return workerclient.Target{Name: worker.Name, Address: worker.Address, IsShort: isShort}
 }
 
-func (r *Router) isConnected(worker *Worker) bool { return r.pool.IsConnected(getTarget(worker)) }
+func (s *replicaStream) isConnected(worker *Worker) bool {
+	return s.query.router.pool.IsConnected(getTarget(worker, s.isShort()))
+}
 
 // IsVersionBlocked predicts that a read of the version would wait, because none of its replicas is answering.
 func (r *Router) IsVersionBlocked(version uint64) bool {

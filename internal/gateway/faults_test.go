@@ -23,8 +23,14 @@ import (
 // A retry, a hedge or a resumed read must never repeat or omit a byte.
 func TestEachChunkAppearsOnceUnderFaults(t *testing.T) {
 	t.Parallel()
+	// A broken frame is retried whole, and a broken stream is resumed.
+	t.Run("frames", func(t *testing.T) { checkChunksUnderFaults(t, 20, 400, `read_attempts_total{kind="retry"}`) })
+	t.Run("streams", func(t *testing.T) { checkChunksUnderFaults(t, 8, 1000, "read_resumes_total") })
+}
+
+func checkChunksUnderFaults(t *testing.T, chunkCount int, rowCount int64, recoveryMetric string) {
 	cluster := fakecluster.New(t, map[string]string{"heartbeat_interval": "500ms"})
-	cluster.PutChunks(buildBounds(20, 400)...)
+	cluster.PutChunks(buildBounds(chunkCount, rowCount)...)
 	g := startGateway(t, cluster)
 	cluster.SetFaults(func(worker *fakecluster.Worker, version uint64) fakecluster.Fault {
 		// One replica of each version fails only in ways that a retry overcomes.
@@ -54,7 +60,7 @@ func TestEachChunkAppearsOnceUnderFaults(t *testing.T) {
 	for index, rows := range answers {
 		requireBody(t, rows, http.StatusOK, cluster.FormatAnswer(int64(37*index), 7990))
 	}
-	assert.False(t, g.hasMetric("read_resumes_total 0"))
+	assert.False(t, g.hasMetric(recoveryMetric+" 0"))
 	assert.False(t, g.hasMetric(`read_attempts_total{kind="hedge"} 0`))
 }
 

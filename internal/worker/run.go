@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math"
 	"net"
-	"net/http"
 	"net/url"
 	"path/filepath"
 	"strconv"
@@ -173,8 +172,7 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	group.Go(func() error {
 		return httpserver.Serve(ctx, listener, httpserver.Config{
 			Handler: credentials.Require(w.queryServer, roles...), TLS: credentials.ServerTLS(roles...), FastPath: true, Logger: w.logger,
-			// No node uses HTTP/2 here. Its streams would evade the limit on connections.
-			Configure: func(server *http.Server) { server.HTTP2.MaxConcurrentStreams = 1 },
+			Configure: w.configureProtocols,
 		})
 	})
 	group.Go(func() error {

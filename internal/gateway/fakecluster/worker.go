@@ -14,6 +14,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 )
@@ -56,7 +57,7 @@ func (c *Cluster) startWorker(name string) *Worker {
 	mux := http.NewServeMux()
 	mux.HandleFunc(workerapi.ProbePath, func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
-	worker.Address = pkitest.Serve(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux)
+	worker.Address = pkitest.ServeConfigured(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux, func(server *http.Server) { frames.Register(server, nil) })
 	return worker
 }
 

@@ -13,7 +13,8 @@ type acquireResult struct {
 // channelReceiver has room for its one result.
 type channelReceiver chan acquireResult
 
-func (c channelReceiver) TakeConnection(connection *Connection) bool {
+func (c channelReceiver) TakeConnection(exchange Exchange) bool {
+	connection := exchange.(*Connection)
 	c <- acquireResult{connection: connection}
 	return true
 }

@@ -5,10 +5,13 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
 	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
@@ -31,6 +34,8 @@ type Connection struct {
 	socket  *socket.Conn
 	secured *tls.Conn
 	plain   *net.TCPConn
+	// multiplexer, if not nil, replaces the methods for an exchange.
+	multiplexer *multiplexer
 	// Both are measured by Dial.
 	handshakeDuration, roundTrip time.Duration
 
@@ -53,11 +58,15 @@ type Connection struct {
 
 // Dial connects and completes the handshake.
 func Dial(ctx context.Context, target Target, config *tls.Config) (*Connection, error) {
-	plain, err := workerdial.Dial(ctx, target)
+	plain, err := workerdial.Dial(ctx, workerdial.Target{Name: target.Name, Address: target.Address})
 	if err != nil {
 		return nil, err
 	}
 	c, connectedAt := &Connection{socket: socket.Wrap(plain), plain: plain.(*net.TCPConn)}, time.Now()
+	if target.IsShort {
+		config = config.Clone()
+		config.NextProtos = []string{frames.Protocol, "http/1.1"}
+	}
 	c.secured = tls.Client(c.socket, config)
 	if err := c.secured.HandshakeContext(ctx); err != nil {
 		c.Abort()
@@ -65,6 +74,10 @@ func Dial(ctx context.Context, target Target, config *tls.Config) (*Connection, 
 	}
 	c.handshakeDuration = time.Since(connectedAt)
 	c.roundTrip = c.getRoundTrip()
+	if c.secured.ConnectionState().NegotiatedProtocol == frames.Protocol {
+		c.multiplexer = newMultiplexer(c.secured)
+		setAcknowledgementTimeout(c.plain, acknowledgementTimeout)
+	}
 	return c, nil
 }
 
@@ -95,6 +108,11 @@ func (c *Connection) Send(request *httpcodec.Request) error {
 		bodySent <- err
 	}()
 	return nil
+}
+
+// SendProofRequest is Send for a proven read.
+func (c *Connection) SendProofRequest(request workerapi.ProofRequest) error {
+	return c.Send(&httpcodec.Request{Method: http.MethodGet, URI: request.GetPath()})
 }
 
 // extendWriteDeadline leaves at least acknowledgementTimeout, without a timer update for each request.

@@ -39,6 +39,8 @@ type dialState struct {
 	// isUnreachable is true from a failed dial until a successful one.
 	isUnreachable bool
 	hasTimer      bool
+	// lacksFrames is true if the last handshake selected HTTP/1.1.
+	lacksFrames bool
 	// onDialTimeout is the latest Waiter.OnDialTimeout that may still run, or nil.
 	onDialTimeout func()
 }
@@ -68,12 +70,15 @@ func (p *Pool) startDials(worker *workerPool) {
 
 func (p *Pool) mayDial(worker *workerPool, now time.Time) bool {
 	switch {
-	case p.dialCounts[worker.target.Address] == maxDialsPerAddress:
+	case worker.shared != nil, p.dialCounts[worker.target.Address] == maxDialsPerAddress:
 		return false
 	case worker.isUnreachable:
 		return now.Sub(worker.dialedAt) >= redialInterval
 	case !worker.isConnected():
 		return true
+	case worker.target.IsShort && !worker.lacksFrames:
+		// One connection will serve all waiters, unless its dial is stalled.
+		return now.Sub(worker.dialedAt) >= initialHandshakeDuration
 	case time.Duration(len(worker.waiters))*worker.roundTrip > time.Duration(worker.busyCount+worker.dialCount)*maxNetworkWait:
 		return true
 	}
@@ -120,7 +125,11 @@ func (p *Pool) runDial(worker *workerPool, startedAt time.Time) {
 		connection.pool, connection.worker = p, worker
 		p.handshakeDuration = connection.handshakeDuration
 		worker.recordHandshake(connection, now)
-		p.putLocked(connection, now)
+		if worker.lacksFrames = connection.multiplexer == nil; worker.lacksFrames {
+			p.putLocked(connection, now)
+		} else {
+			p.addShared(connection, now)
+		}
 	}
 	p.startDials(worker)
 }

@@ -1,4 +1,5 @@
-// Package workerclient keeps a gateway's HTTP/1.1 connections to workers.
+// Package workerclient keeps a gateway's connections to workers: one of package frames for
+// short proofs, and a pool of HTTP/1.1 connections for all other requests.
 //
 // Package httpcodec encodes the messages. An http.Transport would pass each
 // request through two more goroutines, and close the connection of a cancelled
@@ -11,15 +12,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
 const maxIdlePerWorker = 128
 
 // Target identifies a worker. The handshake verifies Name, so no connection is
 // reused for another worker that takes over Address.
-type Target = workerdial.Target
+type Target struct {
+	Name, Address string
+	// IsShort selects the connections for proofs that are expected to fit one frame. They
+	// use HTTP/1.1 too if the worker's release has no frames.
+	IsShort bool
+}
 
 // Pool is safe for concurrent use.
 type Pool struct {
@@ -45,6 +49,8 @@ type workerPool struct {
 	target Target
 	// idle is a stack, so that the load stays on few connections.
 	idle []*Connection
+	// shared is nil unless the worker has accepted frames.Protocol.
+	shared *Connection
 	// busyCount is the number of connections that callers hold.
 	busyCount int
 	// unreplaced holds those for which no replacement has been dialed, the oldest first.
@@ -60,14 +66,19 @@ func NewPool(maxIdle int, dial func(Target) (*Connection, error)) *Pool {
 	return &Pool{dial: dial, maxIdle: maxIdle, workers: map[Target]*workerPool{}, dialCounts: map[string]int{}}
 }
 
-// TakeIdle returns an idle connection, or nil.
-func (p *Pool) TakeIdle(target Target) *Connection {
+// TakeIdle returns a free slot or an idle connection, or nil.
+func (p *Pool) TakeIdle(target Target) Exchange {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	connection := p.popIdle(p.workers[target])
-	if connection != nil {
-		connection.worker.markBusy(connection)
+	worker := p.workers[target]
+	if reserved := p.reserveCall(worker); reserved != nil {
+		return reserved
 	}
+	connection := p.popIdle(worker)
+	if connection == nil {
+		return nil
+	}
+	worker.markBusy(connection)
 	return connection
 }
 
@@ -104,10 +115,12 @@ func (p *Pool) IsInUse(target Target) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	worker := p.workers[target]
-	return worker != nil && worker.busyCount+len(worker.waiters) > 0
+	return worker != nil && (worker.busyCount+len(worker.waiters) > 0 || worker.shared != nil && worker.shared.multiplexer.hasCalls())
 }
 
-func (w *workerPool) isConnected() bool { return len(w.idle)+w.busyCount+w.dialCount > 0 }
+func (w *workerPool) isConnected() bool {
+	return w.shared != nil || len(w.idle)+w.busyCount+w.dialCount > 0
+}
 
 func (p *Pool) getWorker(target Target) *workerPool {
 	worker := p.workers[target]
@@ -135,7 +148,8 @@ func (p *Pool) releaseConnection(connection *Connection, isReusable bool) {
 
 func (p *Pool) putLocked(connection *Connection, now time.Time) {
 	worker := connection.worker
-	if worker.offerConnection(connection) {
+	if worker.offerExchange(connection) {
+		worker.markBusy(connection)
 		return
 	}
 	connection.idleSince, connection.idleElement = now, p.idle.PushFront(connection)
@@ -143,8 +157,19 @@ func (p *Pool) putLocked(connection *Connection, now time.Time) {
 	worker.idle = append(worker.idle, connection)
 	if len(worker.idle) > maxIdlePerWorker {
 		p.closeOldest(worker)
-	} else if p.idle.Len() > p.maxIdle {
-		p.closeOldest(p.idle.Back().Value.(*Connection).worker)
+	}
+	p.evictExcess()
+}
+
+// evictExcess follows the addition of one connection to p.idle.
+func (p *Pool) evictExcess() {
+	if p.idle.Len() <= p.maxIdle {
+		return
+	}
+	if oldest := p.idle.Back().Value.(*Connection); oldest.multiplexer != nil {
+		p.closeShared(oldest.worker)
+	} else {
+		p.closeOldest(oldest.worker)
 	}
 }
 
@@ -172,6 +197,9 @@ func (p *Pool) CloseExpired(idleTimeout time.Duration) {
 	for target, worker := range p.workers {
 		for len(worker.idle) > 0 && time.Since(worker.idle[0].idleSince) >= idleTimeout {
 			p.closeOldest(worker)
+		}
+		if worker.shared != nil && time.Since(worker.shared.idleSince) >= idleTimeout {
+			p.closeShared(worker)
 		}
 		if !worker.isConnected() && len(worker.waiters) == 0 && time.Since(worker.failedAt) >= idleTimeout {
 			delete(p.workers, target)

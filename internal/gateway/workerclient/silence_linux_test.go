@@ -40,7 +40,7 @@ func TestConnectDoesNotWaitForARetransmission(t *testing.T) {
 	setFilter(t, listener, dropPacket)
 	// Linux sends no SYN from 7 s until 11 s or later.
 	time.AfterFunc(8*time.Second, func() { setFilter(t, listener, acceptPacket) })
-	connection, err := workerdial.Dial(t.Context(), Target{Name: "worker", Address: listener.Addr().String()})
+	connection, err := workerdial.Dial(t.Context(), workerdial.Target{Name: "worker", Address: listener.Addr().String()})
 	require.NoError(t, err)
 	defer connection.Close()
 	raw, err := connection.(*net.TCPConn).SyscallConn()

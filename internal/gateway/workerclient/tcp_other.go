@@ -12,3 +12,5 @@ func startAcknowledgementTimeout(*net.TCPConn) (clearTimeout func()) { return fu
 
 // getRoundTrip returns an upper bound.
 func (c *Connection) getRoundTrip() time.Duration { return c.handshakeDuration }
+
+func setAcknowledgementTimeout(*net.TCPConn, time.Duration) {}

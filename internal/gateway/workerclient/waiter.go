@@ -12,7 +12,7 @@ import (
 // they must not block or call the pool.
 type Receiver interface {
 	// TakeConnection may return false to leave the connection to the next waiter.
-	TakeConnection(*Connection) bool
+	TakeConnection(Exchange) bool
 	HandleDialError(error)
 }
 
@@ -62,6 +62,7 @@ func (p *Pool) AddWaiter(target Target, waiter *Waiter) {
 	defer p.mutex.Unlock()
 	worker := p.getWorker(target)
 	worker.pushWaiter(waiter)
+	p.offerCalls(worker)
 	connection := p.popIdle(worker)
 	if connection != nil {
 		p.putLocked(connection, connection.idleSince)
@@ -99,11 +100,10 @@ func (p *Pool) RemoveWaiter(waiter *Waiter) bool {
 	return true
 }
 
-// offerConnection reports whether a waiter has taken the connection.
-func (w *workerPool) offerConnection(connection *Connection) bool {
+// offerExchange reports whether a waiter has taken exchange.
+func (w *workerPool) offerExchange(exchange Exchange) bool {
 	for len(w.waiters) > 0 {
-		if w.removeWaiter(0).Receiver.TakeConnection(connection) {
-			w.markBusy(connection)
+		if w.removeWaiter(0).Receiver.TakeConnection(exchange) {
 			return true
 		}
 	}

@@ -68,7 +68,7 @@ func (c *connection) serveRequests() net.Conn {
 			return nil
 		}
 		// The server's own Handshake call returns the same error, which it then reports.
-		if err != nil || c.tlsState.NegotiatedProtocol == "h2" {
+		if protocol := c.tlsState.NegotiatedProtocol; err != nil || protocol != "" && protocol != "http/1.1" {
 			return secured
 		}
 	}

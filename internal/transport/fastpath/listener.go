@@ -62,7 +62,7 @@ type acceptResult struct {
 // TLSConfig may be zero. Pass the result to server.Serve, also for TLS.
 func NewListener(inner net.Listener, server *http.Server) *Listener {
 	if server.TLSConfig != nil {
-		server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
+		server.TLSConfig.NextProtos = append(server.TLSConfig.NextProtos, "h2", "http/1.1")
 	}
 	l := &Listener{
 		Listener: inner, server: server, tlsConfig: server.TLSConfig.Clone(), results: make(chan acceptResult),

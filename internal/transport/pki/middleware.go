@@ -38,7 +38,7 @@ func (c *Credentials) Require(next http.Handler, roles ...Role) http.Handler {
 		c.requests.add(active, &c.clock)
 		defer c.requests.remove(active)
 		// A revocation between Authorize and add has not seen this request.
-		if err := c.checkRevocation(identity); err != nil {
+		if err := c.CheckRevocation(identity); err != nil {
 			writeRefusal(errorWriter, writer, request, err)
 			return
 		}

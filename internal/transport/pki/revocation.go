@@ -24,7 +24,7 @@ func (c *Credentials) SetRevoked(isRevoked func(name string) bool) {
 
 func (c *Credentials) abortRevokedRequests() {
 	for _, request := range c.requests.list() {
-		if err := c.checkRevocation(request.identity); err != nil {
+		if err := c.CheckRevocation(request.identity); err != nil {
 			c.requests.abort(request, err)
 		}
 	}
@@ -64,7 +64,8 @@ func (c *Credentials) IsRevoked(name string) bool {
 	return isRevoked != nil && (*isRevoked)(name)
 }
 
-func (c *Credentials) checkRevocation(identity Identity) error {
+// CheckRevocation repeats the part of Authorize whose result can change during the connection of a node.
+func (c *Credentials) CheckRevocation(identity Identity) error {
 	if c.IsRevoked(identity.Name) {
 		return fmt.Errorf("%s %w", identity, ErrRevoked)
 	}

@@ -67,7 +67,7 @@ func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.J
 	if s.onlyRole != "" && token.Identity.Role != s.onlyRole {
 		return nil, connect.Errorf(connect.CodeUnavailable, "scheduler %q is not ready: it is recovering, or waits for the initialization of the cluster", s.credentials.Identity().Name)
 	}
-	if err := s.credentials.checkRevocation(token.Identity); err != nil {
+	if err := s.credentials.CheckRevocation(token.Identity); err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err.Error())
 	}
 	certificate, err := signRequest(s.credentials.authority, token.Identity, request.CertificateRequest, s.credentials.clock.getTime())

@@ -72,6 +72,7 @@ type Pin struct {
 	tree *tree
 	// replacementCount is that of the content at the start of the pin.
 	replacementCount uint32
+	isCachedOnly     bool
 }
 
 // Pin opens a version for reading. It fails with ErrNotHeld or ErrCorrupt. The
@@ -220,7 +221,7 @@ func (p *Pin) View(offset, end int64, use func(data []byte) error) error {
 		return use(nil)
 	}
 	// The range touches two blocks of the largest size at most, which fit one readBuffer.
-	return p.store.recordFailure(p.entry, p.reader.readRange(offset, end, use))
+	return p.store.recordFailure(p.entry, p.reader.readRangeFrom(p.getFile(), offset, end, use))
 }
 
 // ReadAt implements io.ReaderAt.
@@ -228,7 +229,7 @@ func (p *Pin) ReadAt(destination []byte, offset int64) (count int, err error) {
 	if offset >= p.Size() {
 		return 0, io.EOF
 	}
-	err = p.reader.readRange(offset, min(p.Size(), offset+int64(len(destination))), func(data []byte) error {
+	err = p.reader.readRangeFrom(p.getFile(), offset, min(p.Size(), offset+int64(len(destination))), func(data []byte) error {
 		count += copy(destination[count:], data)
 		return nil
 	})

@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"github.com/fathom-archive/chunksched/internal/base/pagecache"
 )
 
 // readBuffer holds a whole number of blocks of any size.
@@ -49,6 +51,7 @@ func (s *Store) openReader(entry *entry) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
+	file.mapContents()
 	return &reader{metadata: metadata, file: file}, nil
 }
 
@@ -72,10 +75,11 @@ func (s *Store) openChunkFile(path string, expected Copy) (*trackedFile, error) 
 }
 
 func (r *reader) getMemorySize() int {
-	if r.tree == nil {
-		return r.metadata.getMemorySize()
+	size := r.metadata.getMemorySize() + r.file.mapping.GetMemorySize()
+	if r.tree != nil {
+		size += r.tree.memorySize
 	}
-	return r.metadata.getMemorySize() + r.tree.memorySize
+	return size
 }
 
 func (r *reader) closeFiles() {
@@ -88,6 +92,10 @@ func (r *reader) closeFiles() {
 // readRange passes the bytes [offset, end) to consume, in slices that are valid
 // during the call only. It verifies each block first.
 func (r *reader) readRange(offset, end int64, consume func(data []byte) error) error {
+	return r.readRangeFrom(r.file, offset, end, consume)
+}
+
+func (r *reader) readRangeFrom(file io.ReaderAt, offset, end int64, consume func(data []byte) error) error {
 	if offset < 0 || offset > end || end > r.Size {
 		return fmt.Errorf("range [%d, %d) is outside version %d of %d bytes", offset, end, r.Version, r.Size)
 	}
@@ -97,7 +105,7 @@ func (r *reader) readRange(offset, end int64, consume func(data []byte) error) e
 	for offset < end {
 		start := offset &^ (r.blockSize - 1)
 		data := buffer[:min(int64(len(buffer)), alignedEnd-start)]
-		if err := r.readBlocks(data, start); err != nil {
+		if err := r.readBlocks(file, data, start); err != nil {
 			return err
 		}
 		data = data[offset-start : min(int64(len(data)), end-start)]
@@ -109,8 +117,10 @@ func (r *reader) readRange(offset, end int64, consume func(data []byte) error) e
 	return nil
 }
 
-func (r *reader) readBlocks(data []byte, offset int64) error {
-	if _, err := r.file.ReadAt(data, offset); err != nil {
+func (r *reader) readBlocks(file io.ReaderAt, data []byte, offset int64) error {
+	if _, err := file.ReadAt(data, offset); errors.Is(err, pagecache.ErrNotCached) {
+		return err
+	} else if err != nil {
 		return classifyReadError(r.Version, err)
 	}
 	return r.verifyBlocks(data, offset)

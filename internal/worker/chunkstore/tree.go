@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/base/pagecache"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 )
 
@@ -44,7 +45,8 @@ type tree struct {
 	loaded chan struct{}
 	err    error
 	root   proof.Root
-	nodes  io.ReaderAt
+	// cachedNodes is nodes for PinCached.
+	nodes, cachedNodes io.ReaderAt
 	// file is nil if the disk has refused the tree.
 	file *trackedFile
 	// memorySize counts the bytes of nodes that are in memory.
@@ -67,6 +69,9 @@ func (f treeFile) ReadAt(data []byte, offset int64) (int, error) {
 func (p *Pin) OpenTree(ctx context.Context) (io.ReaderAt, error) {
 	if err := p.waitForTree(ctx); err != nil {
 		return nil, err
+	}
+	if p.isCachedOnly {
+		return p.tree.cachedNodes, nil
 	}
 	return p.tree.nodes, nil
 }
@@ -93,6 +98,9 @@ func (p *Pin) waitForTree(ctx context.Context) error {
 		return p.tree.err
 	default:
 		// A request's context can allocate its channel, which a loaded tree does not need.
+	}
+	if p.isCachedOnly {
+		return pagecache.ErrNotCached
 	}
 	select {
 	case <-p.tree.loaded:
@@ -145,6 +153,10 @@ func (p *Pin) openTreeFile() error {
 	}
 	p.tree.root, p.tree.file, p.tree.memorySize = header.Root, file, len(top)
 	p.tree.nodes = &proof.CachedObject{Object: io.NewSectionReader(treeFile{file}, treeHeaderSize, nodesSize), Data: top, Start: topOffset}
+	if topOffset > 0 {
+		file.mapContents()
+	}
+	p.tree.cachedNodes = &proof.CachedObject{Object: io.NewSectionReader(file.mapping, treeHeaderSize, nodesSize), Data: top, Start: topOffset}
 	return nil
 }
 
@@ -163,6 +175,7 @@ func (p *Pin) buildTree() error {
 	}
 	if err != nil {
 		p.tree.root, p.tree.nodes, p.tree.memorySize = root, bytes.NewReader(nodes), len(nodes)
+		p.tree.cachedNodes = p.tree.nodes
 	}
 	return nil
 }

@@ -85,3 +85,13 @@ func (l *queryLimiter) dequeueQuery(gateway gatewayID) {
 	defer l.mutex.Unlock()
 	l.queued.removeSlot(gateway)
 }
+
+// tryTakeTokens neither waits nor overtakes the queue. It accepts a nil receiver.
+func (l *queryLimiter) tryTakeTokens(count int) bool {
+	if l == nil {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queued.totalCount == 0 && l.tokens.AllowN(time.Now(), count)
+}

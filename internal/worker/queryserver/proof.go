@@ -1,37 +1,70 @@
 package queryserver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
 
-func serveProof(response *response, pin *chunkstore.Pin) error {
-	start, end, err := parseRange(response.request.URL.RawQuery, workerapi.StartParameter, workerapi.EndParameter)
-	if err != nil {
-		return err
-	}
-	return sendProof(response, pin, pin, start, end, false)
+// errTooLong is no failure: the gateway repeats the request over HTTP.
+var errTooLong = newStatusError(frames.StatusTooLong, "the proof exceeds the %d bytes of a frame", frames.MaxBodySize)
+
+// proofOutput is a response or an inlineBody.
+type proofOutput interface {
+	// startProof precedes the writes, of size bytes in total.
+	startProof(size int64) (hasBody bool, err error)
+	io.Writer
 }
 
-func serveRowsProof(response *response, pin *chunkstore.Pin, version uint64) error {
-	request, err := parseRowsRequest(response.request, pin, version)
+func (r *response) startProof(size int64) (hasBody bool, err error) {
+	if frame, isFrame := r.writer.(interface{ GetMaxBodySize() int64 }); isFrame && size > frame.GetMaxBodySize() {
+		return false, errTooLong
+	}
+	// No caller reads the Content-Type of a proof, so none is sent.
+	return r.describeBody(nil, size), nil
+}
+
+func serveProof(response *response, pin *chunkstore.Pin, request workerapi.ProofRequest) (err error) {
+	rawQuery := response.request.URL.RawQuery
+	if request.Kind == workerapi.BytesProof {
+		request.From, request.To, err = parseRange(rawQuery, workerapi.StartParameter, workerapi.EndParameter)
+	} else {
+		request.From, request.To, err = parseRange(rawQuery, workerapi.FromParameter, workerapi.ToParameter)
+		if _, isResumed := findParameter(rawQuery, workerapi.StartParameter); err == nil && isResumed {
+			request.ResumeOffset, err = parseInteger(rawQuery, workerapi.StartParameter)
+		}
+	}
 	if err != nil {
 		return err
 	}
+	return sendProof(response.request.Context(), response, pin, request)
+}
+
+func sendProof(ctx context.Context, output proofOutput, pin *chunkstore.Pin, request workerapi.ProofRequest) error {
+	index := pin.Index()
+	switch {
+	case request.From > request.To:
+		return newStatusError(http.StatusBadRequest, "from %d is above to %d", request.From, request.To)
+	case request.Kind == workerapi.BytesProof:
+		return encodeProof(ctx, output, pin, pin, request.From, request.To, false)
+	case index == nil:
+		return newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", request.Version)
+	}
 	sendSpan := func(file io.ReaderAt) error {
-		start, end, err := request.index.FindProofSpan(file, request.from, request.to, request.resumeOffset)
+		start, end, err := index.FindProofSpan(file, request.From, request.To, request.ResumeOffset)
 		if err != nil {
 			return err
 		}
-		return sendProof(response, pin, file, start, end, true)
+		return encodeProof(ctx, output, pin, file, start, end, true)
 	}
 	// A short answer normally takes one read of the file: the groups around its index entries.
-	window := request.index.FindWindow(request.from, request.to)
+	window := index.FindWindow(request.From, request.To)
 	start := window.Start.FileOffset / proof.GroupSize * proof.GroupSize
 	end := min(pin.Size(), (window.End.FileOffset/proof.GroupSize+1)*proof.GroupSize)
 	if end-start > chunkstore.MaxViewSize {
@@ -42,8 +75,8 @@ func serveRowsProof(response *response, pin *chunkstore.Pin, version uint64) err
 	})
 }
 
-// sendProof reads the bytes from file, and the tree from pin.
-func sendProof(response *response, pin *chunkstore.Pin, file io.ReaderAt, start, end int64, includeRange bool) error {
+// encodeProof reads the bytes from file, and the tree from pin.
+func encodeProof(ctx context.Context, output proofOutput, pin *chunkstore.Pin, file io.ReaderAt, start, end int64, includeRange bool) error {
 	if start < 0 || start > end || end > pin.Size() {
 		return newStatusError(http.StatusBadRequest, "range [%d, %d) is outside the size %d", start, end, pin.Size())
 	}
@@ -51,16 +84,14 @@ func sendProof(response *response, pin *chunkstore.Pin, file io.ReaderAt, start,
 	if includeRange {
 		encode, size = proof.EncodeWithRange, size+proof.RangeSize
 	}
-	tree, err := pin.OpenTree(response.request.Context())
+	tree, err := pin.OpenTree(ctx)
 	if err != nil {
 		return err
 	}
-	// No caller reads the Content-Type of a proof, so none is sent.
-	hasBody := response.describeBody(nil, size)
-	if !hasBody {
-		return nil
+	if hasBody, err := output.startProof(size); !hasBody {
+		return err
 	}
-	err = encode(response, file, tree, pin.Size(), start, end)
+	err = encode(output, file, tree, pin.Size(), start, end)
 	if errors.Is(err, proof.ErrCorruptTree) {
 		pin.DiscardTree()
 	}

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 )
@@ -66,27 +65,6 @@ func parseByteRange(text string, size int64) (start, end int64, ok bool) {
 	default:
 		return int64(first), min(int64(last), size-1) + 1, firstErr == nil && lastErr == nil && first <= last
 	}
-}
-
-// rowsRequest is a valid request for the rows with keys in [from, to).
-type rowsRequest struct {
-	index                  *rows.Index
-	from, to, resumeOffset int64
-}
-
-// parseRowsRequest takes resumeOffset from the optional parameter start.
-func parseRowsRequest(request *http.Request, pin *chunkstore.Pin, version uint64) (parsed rowsRequest, err error) {
-	rawQuery := request.URL.RawQuery
-	_, isResumed := findParameter(rawQuery, workerapi.StartParameter)
-	parsed.index = pin.Index()
-	parsed.from, parsed.to, err = parseRange(rawQuery, workerapi.FromParameter, workerapi.ToParameter)
-	if err == nil && isResumed {
-		parsed.resumeOffset, err = parseInteger(rawQuery, workerapi.StartParameter)
-	}
-	if err == nil && parsed.index == nil {
-		err = newStatusError(workerapi.StatusNotRows, "version %d is not in the JSON Lines format", version)
-	}
-	return parsed, err
 }
 
 func parseRange(rawQuery, startName, endName string) (start, end int64, err error) {

@@ -102,7 +102,9 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if errors.Is(err, chunkstore.ErrCorrupt) && s.config.OnCorrupt != nil {
 		s.config.OnCorrupt(version, err)
 	}
-	s.counters.failures.Add(1)
+	if !errors.Is(err, errTooLong) {
+		s.counters.failures.Add(1)
+	}
 	response.sendError(err)
 }
 
@@ -141,9 +143,9 @@ func (s *Server) serveVersion(response *response) (version uint64, err error) {
 	defer pin.Release()
 	switch suffix {
 	case workerapi.ProofSuffix:
-		return version, serveProof(response, pin)
+		return version, serveProof(response, pin, workerapi.ProofRequest{Kind: workerapi.BytesProof, Version: version})
 	case workerapi.RowsProofSuffix:
-		return version, serveRowsProof(response, pin, version)
+		return version, serveProof(response, pin, workerapi.ProofRequest{Kind: workerapi.RowsProof, Version: version})
 	case workerapi.QuerySuffix:
 		return version, s.serveEngineQuery(response, pin, version)
 	default:

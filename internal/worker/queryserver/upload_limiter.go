@@ -99,3 +99,13 @@ func (l *uploadLimiter) getGrantSize(r *response) int {
 	defer l.mutex.Unlock()
 	return max(l.tokens.Burst()/(len(l.queued.counts)*l.queued.counts[r.gateway]), 1)
 }
+
+// tryTakeTokens neither waits nor overtakes the queue. It accepts a nil receiver.
+func (l *uploadLimiter) tryTakeTokens(count int) bool {
+	if l == nil {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queued.totalCount == 0 && l.tokens.AllowN(time.Now(), count)
+}

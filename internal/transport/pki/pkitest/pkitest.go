@@ -86,12 +86,18 @@ func (c *Cluster) ServeScheduler(name string, mux *http.ServeMux) (*pki.Credenti
 // Serve serves on a free loopback port until the test ends, and returns host:port.
 func Serve(t testing.TB, config *tls.Config, handler http.Handler) string {
 	t.Helper()
+	return ServeConfigured(t, config, handler, nil)
+}
+
+// ServeConfigured is Serve with httpserver.Config.Configure.
+func ServeConfigured(t testing.TB, config *tls.Config, handler http.Handler, configure func(*http.Server)) string {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error, 1)
 	go func() {
-		stopped <- httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: config, GetShutdownTimeout: func() time.Duration { return time.Millisecond }})
+		stopped <- httpserver.Serve(ctx, listener, httpserver.Config{Handler: handler, TLS: config, Configure: configure, GetShutdownTimeout: func() time.Duration { return time.Millisecond }})
 	}()
 	t.Cleanup(func() {
 		cancel()
