@@ -4,20 +4,19 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
+	"net/http"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
-// maxRequestSize is the longest request header that stays on this path.
-const maxRequestSize = 4 << 10
+// A request header stays on this path only within these limits, which bound the memory of a connection.
+const maxRequestSize, maxFieldCount = 4 << 10, 48
 
-var errHandover = errors.New("the request is left to net/http")
-
-// connection is one client's connection as fasthttp sees it, until the http.Server takes it over.
+// connection is one client's connection, until the http.Server takes it over.
 type connection struct {
 	// Conn is socket, or TLS over it.
 	net.Conn
@@ -29,11 +28,10 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	// unaccepted is the request that fasthttp has read, until the handler is called. If
-	// fasthttp reads or writes before that, it wants a body or refuses the request.
-	unaccepted []byte
-	hasRead    bool
-	output     outputBuffer
+	parser   requestParser
+	response response
+	hasRead  bool
+	output   outputBuffer
 
 	mutex      sync.Mutex
 	hasRequest bool
@@ -72,47 +70,33 @@ func (c *connection) serveRequests() net.Conn {
 			return secured
 		}
 	}
-	// An error is a disconnect, an aborted response or errHandover.
-	_ = c.listener.fastServer.ServeConn(c)
-	if c.unaccepted != nil {
-		return c.prependBytes(c.unaccepted)
+	for received := c.awaitRequest(); len(received) > 0; received = c.awaitRequest() {
+		request := c.parser.parseRequest(c.ctx, received)
+		if request == nil {
+			return c.prependBytes(received)
+		}
+		if isReusable := c.serveRequest(request); !isReusable {
+			break
+		}
 	}
-	_ = c.finishRequest()
 	return nil
 }
 
-// Read gives fasthttp the next request, whole. It does so only after the previous response.
-func (c *connection) Read(destination []byte) (int, error) {
-	if c.unaccepted != nil {
-		return 0, errHandover
-	}
-	if err := c.finishRequest(); err != nil {
-		return 0, err
-	}
-	received := c.awaitRequest()
-	if len(received) == 0 {
-		return 0, io.EOF
-	}
-	c.unaccepted = received
-	if len(received) > len(destination) || !isSingleGetOrHead(received) {
-		return 0, errHandover
-	}
-	return copy(destination, received), nil
+// serveRequest sends no further byte after a panic, so that the answer cannot look complete.
+func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
+	request.RemoteAddr, request.TLS = c.remoteAddress, c.tlsState
+	c.setRequest(true)
+	c.listener.scheduleWatch()
+	defer func() {
+		c.setRequest(false)
+		if value := recover(); value != nil && value != http.ErrAbortHandler { //nolint:errorlint // net/http compares likewise.
+			c.listener.server.ErrorLog.Printf("http: panic serving %s: %v\n%s", c.remoteAddress, value, debug.Stack())
+		}
+	}()
+	c.response.reset(c, request.Method == http.MethodHead)
+	c.listener.server.Handler.ServeHTTP(&c.response, request)
+	return c.response.finish()
 }
-
-// Write buffers the bytes of a response.
-func (c *connection) Write(data []byte) (int, error) {
-	if c.unaccepted != nil {
-		return 0, errHandover
-	}
-	if err := c.output.write(c, data); err != nil {
-		return 0, err
-	}
-	return len(data), nil
-}
-
-// Close leaves the connection to the Listener, which may hand it over.
-func (c *connection) Close() error { return nil }
 
 // readOnce returns no bytes at the end of the connection, which also ends its request.
 func (c *connection) readOnce() []byte {
@@ -138,18 +122,6 @@ func (c *connection) awaitRequest() []byte {
 	received := <-c.backgroundRead
 	c.backgroundRead = nil
 	return received
-}
-
-func (c *connection) acceptRequest() {
-	c.unaccepted = nil
-	c.setRequest(true)
-	c.listener.scheduleWatch()
-}
-
-// finishRequest sends the rest of the response, if there is one.
-func (c *connection) finishRequest() error {
-	defer c.setRequest(false)
-	return c.output.flush(c, nil)
 }
 
 func (c *connection) setRequest(hasRequest bool) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/valyala/fasthttp"
 )
 
 // FuzzParseRequest checks that net/http reads every accepted request in the same way.
@@ -20,14 +19,10 @@ func FuzzParseRequest(f *testing.F) {
 		f.Add([]byte("GET /a%2Fb?c=d HTTP/1.1\r\nHost: test\r\n" + fields + "\r\n"))
 	}
 	f.Add([]byte("HEAD //a/../b#c HTTP/1.1\nHost: test\r\n\r\n"))
-	var converter requestConverter
+	var parser requestParser
 	f.Fuzz(func(t *testing.T, received []byte) {
 		received = received[:min(len(received), maxRequestSize)]
-		var parsed fasthttp.RequestHeader
-		if !isSingleGetOrHead(received) || parsed.Read(bufio.NewReader(bytes.NewReader(received))) != nil {
-			return
-		}
-		actual := converter.convertRequest(t.Context(), &parsed)
+		actual := parser.parseRequest(t.Context(), received)
 		if actual == nil {
 			return
 		}

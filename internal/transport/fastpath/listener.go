@@ -1,5 +1,5 @@
 // Package fastpath serves the common request of the data path, an HTTP/1.1 GET or
-// HEAD that arrives in one piece, with the server of fasthttp. That of net/http starts
+// HEAD that arrives in one piece, in a loop of its own. That of net/http starts
 // a goroutine for each request and allocates all of its state anew.
 //
 // A connection moves to the http.Server for good, with its unprocessed bytes, at
@@ -22,8 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
@@ -36,10 +34,8 @@ const watchInterval = 500 * time.Millisecond
 // those that the http.Server must take over.
 type Listener struct {
 	net.Listener
-	server     *http.Server
-	tlsConfig  *tls.Config
-	fastServer *fasthttp.Server
-	exchanges  exchangePool
+	server    *http.Server
+	tlsConfig *tls.Config
 
 	results chan acceptResult
 	// closed is closed by Close, and drained once no connection is left after that.
@@ -67,12 +63,6 @@ func NewListener(inner net.Listener, server *http.Server) *Listener {
 	l := &Listener{
 		Listener: inner, server: server, tlsConfig: server.TLSConfig.Clone(), results: make(chan acceptResult),
 		closed: make(chan struct{}), drained: make(chan struct{}), connections: map[*connection]struct{}{},
-	}
-	l.fastServer = &fasthttp.Server{
-		Handler: l.handleRequest, ReadBufferSize: maxRequestSize,
-		// A buffer of one byte passes every write on to outputBuffer.
-		WriteBufferSize:       1,
-		NoDefaultServerHeader: true, NoDefaultContentType: true, DisablePreParseMultipartForm: true, LazyRequestTime: true,
 	}
 	l.watchTimer = time.AfterFunc(watchInterval, l.watchRequests)
 	go l.acceptConnections()
@@ -189,7 +179,6 @@ func (l *Listener) Close() error {
 	for c := range l.connections {
 		c.abortIfIdle()
 	}
-	l.exchanges.close()
 	return l.Listener.Close()
 }
 

@@ -1,9 +1,11 @@
 package fastpath
 
 import (
-	"cmp"
-	"io"
+	"net/http"
+	"strconv"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
@@ -13,26 +15,80 @@ const maxBufferedSize = 16 << 10
 
 var outputBuffers = sync.Pool{New: func() any { return new([maxBufferedSize]byte) }}
 
-// outputBuffer replaces fasthttp's, which a streaming handler cannot flush and
-// an idle connection would keep.
+// formattedDate is the value of the field Date during one second.
+type formattedDate struct {
+	unixTime int64
+	text     string
+}
+
+var latestDate atomic.Pointer[formattedDate]
+
+func formatDate(now time.Time) string {
+	date := latestDate.Load()
+	if date == nil || date.unixTime != now.Unix() {
+		date = &formattedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		latestDate.Store(date)
+	}
+	return date.text
+}
+
+// outputBuffer replaces a bufio.Writer, whose memory an idle connection would keep.
 type outputBuffer struct {
-	// unsent is nil or a part of a pooled buffer.
+	// unsent is nil, or starts as a part of pooled.
+	pooled *[maxBufferedSize]byte
 	unsent []byte
-	// err is returned by every further call.
+	// err is the first failure, after which nothing is sent.
 	err error
 }
 
-func (b *outputBuffer) hasRoom(data []byte) bool { return len(b.unsent)+len(data) <= maxBufferedSize }
+func (b *outputBuffer) getUnsent() []byte {
+	if b.pooled == nil {
+		b.pooled = outputBuffers.Get().(*[maxBufferedSize]byte)
+		b.unsent = b.pooled[:0]
+	}
+	return b.unsent
+}
 
-func (b *outputBuffer) write(c *connection, data []byte) error {
-	if b.err != nil || !b.hasRoom(data) {
-		return b.flush(c, data)
+func (b *outputBuffer) appendText(parts ...string) {
+	unsent := b.getUnsent()
+	for _, part := range parts {
+		unsent = append(unsent, part...)
 	}
-	if b.unsent == nil {
-		b.unsent = outputBuffers.Get().(*[maxBufferedSize]byte)[:0]
+	b.unsent = unsent
+}
+
+func (b *outputBuffer) appendNumber(prefix string, number int64, base int, suffix string) {
+	b.unsent = append(strconv.AppendInt(append(b.getUnsent(), prefix...), number, base), suffix...)
+}
+
+// appendStatusLine includes the field Date.
+func (b *outputBuffer) appendStatusLine(status int) {
+	b.appendNumber("HTTP/1.1 ", int64(status), 10, " ")
+	b.appendText(http.StatusText(status), "\r\nDate: ", formatDate(time.Now()), "\r\n")
+}
+
+// writeBody buffers data if it fits. Otherwise one system call sends the buffered
+// bytes, data, and the framing of both: that of an HTTP chunk and of TLS records.
+func (b *outputBuffer) writeBody(c *connection, data []byte, isChunked bool) {
+	if isChunked {
+		b.appendNumber("", int64(len(data)), 16, "\r\n")
 	}
-	b.unsent = append(b.unsent, data...)
-	return nil
+	isBuffered := len(b.unsent)+len(data) <= maxBufferedSize
+	if !isBuffered && (c.tlsState != nil || len(b.unsent) > 0) && len(data) <= socket.MaxBatchSize {
+		c.socket.BeginBatch()
+		defer func() { b.recordError(c, c.socket.EndBatch()) }()
+	}
+	if isBuffered {
+		b.unsent = append(b.getUnsent(), data...)
+	} else {
+		_ = b.flush(c, data) // b.err keeps the error.
+	}
+	if isChunked {
+		b.appendText("\r\n")
+	}
+	if !isBuffered {
+		_ = b.flush(c, nil)
+	}
 }
 
 // flush sends the buffered bytes and then data. A failure aborts the connection.
@@ -43,25 +99,11 @@ func (b *outputBuffer) flush(c *connection, data []byte) error {
 			b.recordError(c, err)
 		}
 	}
-	if b.unsent != nil {
-		outputBuffers.Put((*[maxBufferedSize]byte)(b.unsent[:maxBufferedSize]))
+	if b.pooled != nil {
+		outputBuffers.Put(b.pooled)
 	}
-	b.unsent = nil
+	b.pooled, b.unsent = nil, nil
 	return b.err
-}
-
-// writeBatch passes data to body, which writes to b. If b cannot hold it, one system call sends the
-// buffered bytes, data, and the framing of both: that of an HTTP chunk and of TLS records.
-func (b *outputBuffer) writeBatch(c *connection, body io.Writer, data []byte, isChunked bool) (int, error) {
-	needsSeveralWrites := c.tlsState != nil || len(b.unsent) > 0 || isChunked
-	if !needsSeveralWrites || b.hasRoom(data) || len(data) > socket.MaxBatchSize {
-		return body.Write(data)
-	}
-	c.socket.BeginBatch()
-	byteCount, err := body.Write(data)
-	_ = b.flush(c, nil) // It only appends to the batch.
-	b.recordError(c, c.socket.EndBatch())
-	return byteCount, cmp.Or(err, b.err)
 }
 
 // recordError aborts the connection at the first failure.

@@ -1,79 +1,82 @@
 package fastpath
 
 import (
-	"bytes"
 	"context"
 	"net/http"
+	"net/textproto"
 	"net/url"
+	"slices"
 	"strings"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
 )
 
-// isSingleGetOrHead reports whether received can be exactly one header of a GET or
-// HEAD request. A bare line feed could end the header elsewhere for one of the servers.
-func isSingleGetOrHead(received []byte) bool {
-	_, rest, isComplete := bytes.Cut(received, []byte("\r\n\r\n"))
-	hasBareLineFeed := bytes.Count(received, []byte("\n")) != bytes.Count(received, []byte("\r\n"))
-	if !isComplete || len(rest) > 0 || hasBareLineFeed {
-		return false
-	}
-	return bytes.HasPrefix(received, []byte("GET /")) || bytes.HasPrefix(received, []byte("HEAD /"))
-}
-
-// requestConverter converts fasthttp's requests. It is reusable.
-type requestConverter struct {
+// requestParser accepts a strict subset of HTTP/1.1, and leaves every doubt to net/http. It is reusable.
+type requestParser struct {
 	header  http.Header
+	values  []string
 	request http.Request
 }
 
-// convertRequest takes a GET or HEAD request. It returns nil unless that is valid
-// HTTP/1.1, has no body and leaves the connection open. The result is valid until the next call.
-func (c *requestConverter) convertRequest(ctx context.Context, parsed *fasthttp.RequestHeader) *http.Request {
-	request := http.Request{Method: http.MethodGet, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}
-	if parsed.IsHead() {
-		request.Method = http.MethodHead
-	}
-	if !parsed.IsHTTP11() || !c.convertFields(parsed, &request) {
+// parseRequest returns nil unless received is exactly one valid GET or HEAD request, which has no
+// body and leaves the connection open. The result is valid until the next call.
+func (p *requestParser) parseRequest(ctx context.Context, received []byte) *http.Request {
+	line, fields, _ := strings.Cut(string(received), "\r\n")
+	method, line, _ := strings.Cut(line, " ")
+	target, version, _ := strings.Cut(line, " ")
+	if method != http.MethodGet && method != http.MethodHead || !strings.HasPrefix(target, "/") || version != "HTTP/1.1" {
 		return nil
 	}
-	var err error
-	request.RequestURI = string(parsed.RequestURI())
-	request.URL, err = url.ParseRequestURI(request.RequestURI)
-	if err != nil {
+	parsedURL, err := url.ParseRequestURI(target)
+	host, isValid := p.parseFields(fields)
+	if err != nil || !isValid {
 		return nil
 	}
-	c.request = *request.WithContext(ctx)
-	return &c.request
+	request := http.Request{
+		Method: method, RequestURI: target, URL: parsedURL, Proto: version, ProtoMajor: 1, ProtoMinor: 1,
+		Host: host, Header: p.header, Body: http.NoBody,
+	}
+	p.request = *request.WithContext(ctx)
+	return &p.request
 }
 
-// convertFields returns false for a field that net/http refuses or acts on.
-func (c *requestConverter) convertFields(parsed *fasthttp.RequestHeader, request *http.Request) bool {
-	clear(c.header)
-	if c.header == nil {
-		c.header = http.Header{}
+// parseFields sets p.header. It returns false for a field that net/http refuses or acts on.
+func (p *requestParser) parseFields(fields string) (host string, isValid bool) {
+	clear(p.header)
+	if p.header == nil {
+		p.header = http.Header{}
 	}
-	request.Header = c.header
+	p.values = p.values[:0]
 	hostCount := 0
-	for name, value := range parsed.AllInOrder() {
-		switch string(name) {
+	for fields != "\r\n" {
+		line, rest, isComplete := strings.Cut(fields, "\r\n")
+		name, value, hasColon := strings.Cut(line, ":")
+		if !isComplete || !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) || len(p.values) == maxFieldCount {
+			return "", false
+		}
+		fields, name, value = rest, http.CanonicalHeaderKey(name), textproto.TrimString(value)
+		switch name {
 		case "Host":
-			request.Host = string(value)
+			host = value
 			hostCount++
 			continue
 		case "Content-Length", "Transfer-Encoding", "Trailer", "Expect", "Pragma":
-			return false
+			return "", false
 		case "Connection":
-			if !strings.EqualFold(string(value), "keep-alive") {
-				return false
+			if !strings.EqualFold(value, "keep-alive") {
+				return "", false
 			}
 		}
-		key := string(name)
-		if !httpguts.ValidHeaderFieldName(key) {
-			return false
-		}
-		c.header[key] = append(c.header[key], string(value))
+		p.addField(name, value)
 	}
-	return hostCount == 1 && httpguts.ValidHostHeader(request.Host)
+	return host, hostCount == 1 && httpguts.ValidHostHeader(host)
+}
+
+func (p *requestParser) addField(name, value string) {
+	p.values = append(p.values, value)
+	if earlier, isRepeated := p.header[name]; isRepeated {
+		p.header[name] = append(earlier, value)
+	} else {
+		p.header[name] = slices.Clip(p.values[len(p.values)-1:])
+	}
 }

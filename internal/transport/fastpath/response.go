@@ -1,12 +1,11 @@
 package fastpath
 
 import (
-	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
@@ -15,32 +14,29 @@ import (
 // maxHeldSize is the longest body that gets a Content-Length without declaring one, as in net/http.
 const maxHeldSize = 2 << 10
 
-// response is an http.ResponseWriter over fasthttp, and supports the Flush and the
-// deadlines of http.ResponseController. It is reusable.
+var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
+
+// response is an http.ResponseWriter, and supports the Flush and the deadlines of http.ResponseController. It is reusable.
 type response struct {
 	connection *connection
 	isHead     bool
 	header     http.Header
-	fastHeader *fasthttp.ResponseHeader
-	// awaitBody suspends the handler until fasthttp has written the header and body is set.
-	awaitBody func()
-	body      io.Writer
 
-	// status is zero until header has been copied to fastHeader.
+	// status is zero until header has been copied to the output.
 	status int
 	// declaredSize is the Content-Length, or -1.
-	declaredSize, writtenSize int64
-	mustSniff                 bool
+	declaredSize, writtenSize           int64
+	mustSniff, mustClose, isBodyStarted bool
 	// held is the start of a body of unknown size.
 	held []byte
 }
 
-func (r *response) reset(c *connection, fastHeader *fasthttp.ResponseHeader, isHead bool) {
+func (r *response) reset(c *connection, isHead bool) {
 	clear(r.header)
 	if r.header == nil {
 		r.header = http.Header{}
 	}
-	*r = response{connection: c, isHead: isHead, header: r.header, fastHeader: fastHeader, awaitBody: r.awaitBody, declaredSize: -1, held: r.held[:0]}
+	*r = response{connection: c, isHead: isHead, header: r.header, declaredSize: -1}
 }
 
 func (r *response) Header() http.Header { return r.header }
@@ -49,59 +45,92 @@ func (r *response) WriteHeader(status int) {
 	if r.status != 0 || status < http.StatusOK {
 		return
 	}
-	_, hasContentType := r.header["Content-Type"]
-	r.status, r.mustSniff = status, !hasContentType
-	r.fastHeader.SetStatusCode(status)
-	// net/http also sends the names as they are in the map.
-	r.fastHeader.DisableNormalizing()
+	r.status, r.mustSniff = status, true
+	output := &r.connection.output
+	output.appendStatusLine(status)
 	for name, values := range r.header {
+		r.mustSniff = r.mustSniff && name != "Content-Type"
 		for _, value := range values {
-			if name == "Content-Length" {
-				if size, err := strconv.ParseUint(value, 10, 63); err == nil {
-					r.declaredSize = int64(size)
-				}
-			} else if httpguts.ValidHeaderFieldName(name) {
-				r.fastHeader.Add(name, value)
-			}
+			r.addField(name, value)
 		}
 	}
 }
+
+func (r *response) addField(name, value string) {
+	switch name {
+	case "Date", "Transfer-Encoding":
+		return
+	case "Content-Length":
+		if size, err := strconv.ParseUint(value, 10, 63); err == nil {
+			r.declaredSize = int64(size)
+		}
+		return
+	case "Connection":
+		r.mustClose = value == "close"
+	}
+	if !httpguts.ValidHeaderFieldValue(value) {
+		value = lineBreakReplacer.Replace(value)
+	}
+	if httpguts.ValidHeaderFieldName(name) {
+		r.connection.output.appendText(name, ": ", value, "\r\n")
+	}
+}
+
+func (r *response) allowsBody() bool {
+	return r.status != http.StatusNoContent && r.status != http.StatusNotModified
+}
+
+func (r *response) isChunked() bool { return r.declaredSize < 0 && r.allowsBody() && !r.isHead }
 
 func (r *response) Write(data []byte) (int, error) {
 	r.WriteHeader(http.StatusOK)
 	switch {
 	case len(data) == 0:
 		return 0, nil
-	case r.status == http.StatusNoContent || r.status == http.StatusNotModified:
+	case !r.allowsBody():
 		return 0, http.ErrBodyNotAllowed
 	case r.declaredSize >= 0 && int64(len(data)) > r.declaredSize-r.writtenSize:
 		return 0, http.ErrContentLength
 	}
 	r.writtenSize += int64(len(data))
-	if r.mustSniff && r.body == nil {
-		r.fastHeader.SetContentType(http.DetectContentType(data))
+	if r.mustSniff && !r.isBodyStarted {
+		r.addField("Content-Type", http.DetectContentType(data))
 		r.mustSniff = false
 	}
-	if r.body == nil && r.declaredSize < 0 && r.writtenSize <= maxHeldSize {
+	if !r.isBodyStarted && r.declaredSize < 0 && r.writtenSize <= maxHeldSize {
 		r.held = append(r.held, data...)
 		return len(data), nil
 	}
-	if err := r.startBody(); err != nil {
+	r.startBody()
+	r.writeBody(data)
+	if err := r.connection.output.err; err != nil {
 		return 0, err
 	}
-	return r.connection.output.writeBatch(r.connection, r.body, data, r.declaredSize < 0)
+	return len(data), nil
 }
 
-// startBody makes the header final.
-func (r *response) startBody() error {
-	if r.body == nil {
-		r.WriteHeader(http.StatusOK)
-		r.awaitBody()
-		if len(r.held) > 0 {
-			_, _ = r.body.Write(r.held) // Only the connection can fail.
-		}
+// startBody ends the header.
+func (r *response) startBody() {
+	if r.isBodyStarted {
+		return
 	}
-	return r.connection.output.err
+	r.WriteHeader(http.StatusOK)
+	r.isBodyStarted = true
+	output := &r.connection.output
+	if r.isChunked() {
+		output.appendText("Transfer-Encoding: chunked\r\n")
+	} else if r.declaredSize >= 0 && r.allowsBody() {
+		output.appendNumber("Content-Length: ", r.declaredSize, 10, "\r\n")
+	}
+	output.appendText("\r\n")
+	r.writeBody(r.held)
+	r.held = nil
+}
+
+func (r *response) writeBody(data []byte) {
+	if len(data) > 0 && !r.isHead {
+		r.connection.output.writeBody(r.connection, data, r.isChunked())
+	}
 }
 
 // Flush implements http.Flusher.
@@ -109,9 +138,7 @@ func (r *response) Flush() { _ = r.FlushError() }
 
 // FlushError is called by http.ResponseController.
 func (r *response) FlushError() error {
-	if err := r.startBody(); err != nil {
-		return err
-	}
+	r.startBody()
 	return r.connection.output.flush(r.connection, nil)
 }
 
@@ -127,12 +154,17 @@ func (r *response) GetSocket() *socket.Conn { return r.connection.socket }
 // SetReadDeadline has no effect, because the request has no body.
 func (r *response) SetReadDeadline(time.Time) error { return nil }
 
-// finish follows the handler. fasthttp ends the connection after a body that is short of its size.
-func (r *response) finish() {
-	r.WriteHeader(http.StatusOK)
+// finish follows the handler, and reports whether the connection can take another request.
+func (r *response) finish() bool {
 	isSizeKnown := !r.isHead || r.writtenSize > 0
-	if r.body == nil && r.declaredSize < 0 && isSizeKnown {
+	r.WriteHeader(http.StatusOK)
+	if !r.isBodyStarted && r.declaredSize < 0 && isSizeKnown {
 		r.declaredSize = r.writtenSize
 	}
-	_ = r.startBody() // exchange.WriteTo returns the error.
+	r.startBody()
+	if r.isChunked() {
+		r.connection.output.appendText("0\r\n\r\n")
+	}
+	isTruncated := r.writtenSize < r.declaredSize && r.allowsBody() && !r.isHead
+	return r.FlushError() == nil && !isTruncated && !r.mustClose
 }
