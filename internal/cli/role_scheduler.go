@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
@@ -52,6 +53,7 @@ All but the first are refreshed without a restart.`,
 			return fmt.Errorf("--set: %w", err)
 		}
 		config.Logger = logger
+		go runtimetuner.AdaptHeapGoal(ctx)
 		return scheduler.Run(ctx, config)
 	})
 }

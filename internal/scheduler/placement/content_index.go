@@ -3,10 +3,12 @@ package placement
 import (
 	"crypto/sha256"
 	"hash/maphash"
-	"iter"
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
 )
+
+// contentBucketCount makes each map of a contentIndex fit the CPU's cache while it is built.
+const contentBucketCount = 256
 
 type contentKey struct {
 	digest [sha256.Size]byte
@@ -21,7 +23,7 @@ type contentIndex struct {
 	versions *idtable.Table[Version]
 	seed     maphash.Seed
 	// byHash has a version whose contents are not shared, unless another had the same hash. byKey has the rest.
-	byHash map[uint32]idtable.Reference
+	byHash [contentBucketCount]map[uint32]idtable.Reference
 	byKey  map[contentKey]Version
 }
 
@@ -31,15 +33,33 @@ func newContentIndex(versions *idtable.Table[Version]) contentIndex {
 
 func (c *contentIndex) hashKey(key contentKey) uint32 { return uint32(maphash.Comparable(c.seed, key)) }
 
-// addDistinctVersions fills a new index, and modifies no version. It returns those that still need addVersion.
-func (c *contentIndex) addDistinctVersions(versions iter.Seq[Version], count int) (duplicates []Version) {
-	c.byHash = make(map[uint32]idtable.Reference, count)
-	for version := range versions {
-		if c.findOrAddFirst(version) != version {
-			duplicates = append(duplicates, version)
+func (c *contentIndex) getBucket(hash uint32) map[uint32]idtable.Reference {
+	bucket := &c.byHash[hash%contentBucketCount]
+	if *bucket == nil {
+		*bucket = map[uint32]idtable.Reference{}
+	}
+	return *bucket
+}
+
+type contentEntry struct {
+	hash      uint32
+	reference idtable.Reference
+}
+
+// fillBucket may run concurrently for other buckets. It returns the versions that still need addVersion.
+func (c *contentIndex) fillBucket(index int, entries []contentEntry) (colliding []Version) {
+	if len(entries) == 0 {
+		return nil
+	}
+	c.byHash[index] = make(map[uint32]idtable.Reference, len(entries))
+	for _, entry := range entries {
+		if _, found := c.byHash[index][entry.hash]; found {
+			colliding = append(colliding, c.versions.Resolve(entry.reference))
+		} else {
+			c.byHash[index][entry.hash] = entry.reference
 		}
 	}
-	return duplicates
+	return colliding
 }
 
 func (c *contentIndex) findOrAddFirst(version Version) Version {
@@ -51,8 +71,8 @@ func (c *contentIndex) findOrAddFirst(version Version) Version {
 		return first
 	}
 	hash := c.hashKey(key)
-	if reference, found := c.byHash[hash]; !found {
-		c.byHash[hash] = version.reference
+	if reference, found := c.getBucket(hash)[hash]; !found {
+		c.getBucket(hash)[hash] = version.reference
 	} else if first := c.versions.Resolve(reference); first.getContentKey() == key {
 		return first
 	} else {
@@ -89,7 +109,8 @@ func (c *contentIndex) removeVersion(version Version) {
 		return
 	}
 	if key := version.getContentKey(); c.byKey[key].IsZero() {
-		delete(c.byHash, c.hashKey(key))
+		hash := c.hashKey(key)
+		delete(c.getBucket(hash), hash)
 	} else {
 		delete(c.byKey, key)
 	}

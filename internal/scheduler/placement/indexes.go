@@ -12,7 +12,7 @@ import (
 // This file derives, on several cores, what Apply maintains one record at a time.
 
 const (
-	maxShardCount       = 8
+	maxShardCount       = 16
 	minVersionsPerShard = 1000
 )
 
@@ -21,6 +21,7 @@ type shardIndex struct {
 	// workers is by slot.
 	workers   []workerIndex
 	irregular []Version
+	contents  [contentBucketCount][]contentEntry
 }
 
 type workerIndex struct {
@@ -31,18 +32,19 @@ type workerIndex struct {
 
 // buildIndexes takes a state that has only its rows.
 func (s *State) buildIndexes() {
-	var group sync.WaitGroup
-	var duplicates []Version
-	group.Go(func() { duplicates = s.contents.addDistinctVersions(s.Versions(), s.versions.Len()) })
 	shards := make([]shardIndex, min(runtime.GOMAXPROCS(0), maxShardCount, s.versions.Len()/minVersionsPerShard+1))
-	var shardGroup sync.WaitGroup
+	var group sync.WaitGroup
 	for index := range shards {
-		shardGroup.Go(func() { shards[index] = s.indexShard(index, len(shards)) })
+		group.Go(func() { shards[index] = s.indexShard(index, len(shards)) })
 	}
-	shardGroup.Wait()
+	group.Wait()
+	colliding := make([][]Version, len(shards))
+	for index := range shards {
+		group.Go(func() { colliding[index] = s.fillContentBuckets(shards, index) })
+	}
 	s.mergeShards(shards)
 	group.Wait()
-	for _, version := range duplicates {
+	for _, version := range slices.Concat(colliding...) {
 		// The shards have charged each record by itself.
 		for replica := range version.Replicas() {
 			s.addReference(version, replica, -1)
@@ -74,6 +76,10 @@ func (s *State) indexShard(shard, shardCount int) shardIndex {
 			charge := index.usage.addRecord(version, replica, +1)
 			index.usage.UsedBytes += charge
 		}
+		if !version.Dataset().IsZero() {
+			hash := s.contents.hashKey(version.getContentKey())
+			result.contents[hash%contentBucketCount] = append(result.contents[hash%contentBucketCount], contentEntry{hash, version.reference})
+		}
 		if version.isIrregular() {
 			result.irregular = append(result.irregular, version)
 		}
@@ -81,12 +87,25 @@ func (s *State) indexShard(shard, shardCount int) shardIndex {
 	return result
 }
 
+// fillContentBuckets fills one in len(shards) of the buckets.
+func (s *State) fillContentBuckets(shards []shardIndex, firstBucket int) (colliding []Version) {
+	var entries []contentEntry
+	for bucket := firstBucket; bucket < contentBucketCount; bucket += len(shards) {
+		entries = entries[:0]
+		for index := range shards {
+			entries = append(entries, shards[index].contents[bucket]...)
+		}
+		colliding = append(colliding, s.contents.fillBucket(bucket, entries)...)
+	}
+	return colliding
+}
+
 func (s *State) mergeShards(shards []shardIndex) {
 	var references []idtable.Reference
 	for worker := range s.Workers() {
 		references = references[:0]
-		for _, shard := range shards {
-			index := &shard.workers[worker.slot]
+		for shard := range shards {
+			index := &shards[shard].workers[worker.slot]
 			references, index.references = append(references, index.references...), nil
 			worker.checksum += index.checksum
 			worker.usage.addUsage(&index.usage)

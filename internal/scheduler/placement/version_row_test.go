@@ -66,5 +66,6 @@ func TestContentsWithOneHashStayDistinct(t *testing.T) {
 	require.Equal(t, 2, versions[3].links.shared.versionCount)
 	s.removeVersion(versions[3])
 	s.removeVersion(versions[4])
-	require.Zero(t, len(s.contents.byHash)+len(s.contents.byKey))
+	require.Empty(t, s.contents.getBucket(s.contents.hashKey(first)))
+	require.Empty(t, s.contents.byKey)
 }
