@@ -1,14 +1,9 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"fmt"
-	"iter"
-	"math"
 	"strconv"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
@@ -44,20 +39,8 @@ func decodeFeedCursor(text string) (feedCursor, error) {
 	return feedCursor{snapshot: number, fingerprint: fields[1], clusterID: fields[2]}, nil
 }
 
-// fingerprintEntrySize is the number of bytes that computeFingerprint hashes for one chunk.
-const fingerprintEntrySize = 64
-
-func computeFingerprint(chunks iter.Seq[*router.Chunk]) string {
-	digest := xxhash.New()
-	entry := make([]byte, 0, fingerprintEntrySize)
-	for chunk := range chunks {
-		entry = append(entry[:0], chunk.SHA256[:]...)
-		for _, value := range []uint64{uint64(chunk.Start), uint64(chunk.End), chunk.Version, chunk.VisibleFrom} {
-			entry = binary.BigEndian.AppendUint64(entry, value)
-		}
-		_, _ = digest.Write(entry) // A hash never fails.
-	}
-	return fmt.Sprintf("%016x", digest.Sum64())
+func formatFingerprint(dataset *router.Dataset, number uint64) string {
+	return fmt.Sprintf("%016x", dataset.ComputeFingerprint(number))
 }
 
 func serveChanges(e *exchange) error {
@@ -73,14 +56,13 @@ func serveChanges(e *exchange) error {
 		return err
 	}
 	pinned := e.query.Snapshot()
-	earlierChunks, isRetained := pinned.ChunksAsOf(since.snapshot, dataset.Name, math.MinInt64, math.MaxInt64)
-	if !isRetained {
+	if !pinned.HasHistory(since.snapshot) {
 		return newHistoryProblem("snapshot %d is not in the history, which starts at snapshot %d", since.snapshot, pinned.HistoryStart())
 	}
-	if e.parameters.Has(cursorParameter) && since.fingerprint != computeFingerprint(earlierChunks) {
+	if e.parameters.Has(cursorParameter) && since.fingerprint != formatFingerprint(dataset, since.snapshot) {
 		return newHistoryProblem("the cursor does not describe dataset %q in snapshot %d of this cluster", dataset.Name, since.snapshot)
 	}
-	next := feedCursor{e.server.router.ClusterID(), pinned.Number(), computeFingerprint(pinned.Chunks(dataset.Name, math.MinInt64, math.MaxInt64))}
+	next := feedCursor{e.server.router.ClusterID(), pinned.Number(), formatFingerprint(dataset, pinned.Number())}
 	return e.writeJSON(changeFeed{Snapshot: pinned.Number(), Since: since.snapshot, Ranges: dataset.ListChangedRanges(since.snapshot), NextCursor: next.encode()})
 }
 

@@ -1,70 +1,156 @@
 package snapshot
 
 import (
-	"math"
-	"math/bits"
+	"encoding/binary"
 	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+const maxBlockLength = 32
 
 const (
-	maxBlockLength = 32
-	bucketCount    = 32
-	// windowLength is the number of chunks that a search loads in parallel.
-	windowLength = 2
+	endColumn = iota
+	lengthColumn
+	versionColumn
+	sizeColumn
+	visibleFromColumn
+	formatColumn
+	chunkColumnCount
 )
 
-// chunkBlock is an immutable array of chunks in key order, with a table that maps
-// a key to within a few chunks. The table is in the tree above the blocks, which is
-// small enough to stay in the cache, and chunks and their replicas are stored by
-// value. A lookup therefore usually waits for main memory once.
+// chunkBlock holds up to maxBlockLength visible chunks in key order, in immutable arrays without pointers.
 type chunkBlock struct {
-	chunks []Chunk
-	// bucketScale / 2^64 is the number of buckets for each key.
-	bucketScale uint64
-	// firstIndexes has the index of the first chunk that ends in or after each bucket.
-	firstIndexes [bucketCount]uint8
+	// descriptions has the number of chunks in one byte, their packedColumns, and the two digests of each.
+	descriptions []byte
+	// replicas has, for each chunk, a length in bytes and then the differences of its worker IDs, all
+	// as varints. It is separate, because most deltas change nothing else.
+	replicas []byte
 }
 
-// newChunkBlock copies the concatenation of parts.
-func newChunkBlock(parts ...[]Chunk) chunkBlock {
-	block := chunkBlock{chunks: slices.Concat(parts...)}
-	if len(block.chunks) == 0 {
-		return block
+func newChunkBlock(chunks []Chunk) chunkBlock {
+	var values [chunkColumnCount * maxBlockLength]int64
+	var buffer [4096]byte
+	count, replicas := len(chunks), buffer[:0]
+	for index := range chunks {
+		chunk := &chunks[index]
+		values[endColumn*count+index], values[lengthColumn*count+index] = chunk.End, chunk.End-chunk.Start
+		values[versionColumn*count+index], values[sizeColumn*count+index] = int64(chunk.Version), chunk.Size
+		values[visibleFromColumn*count+index], values[formatColumn*count+index] = int64(chunk.VisibleFrom), int64(chunk.Format)
+		replicas = appendReplicaList(replicas, chunk.Replicas)
 	}
-	start := block.chunks[0].Start
-	keyCount := uint64(block.chunks[len(block.chunks)-1].End - start)
-	block.bucketScale = math.MaxUint64 / max(keyCount, bucketCount) * bucketCount
-	bucket := uint64(0)
-	for index := range block.chunks {
-		chunk := &block.chunks[index]
-		chunk.relocateReplicas()
-		for lastBucket := block.getBucket(start, chunk.End-1); bucket <= lastBucket; bucket++ {
-			block.firstIndexes[bucket] = uint8(index)
-		}
+	block := chunkBlock{replicas: cloneBytes(replicas)}
+	descriptions := appendColumns(append(buffer[:0], byte(count)), values[:chunkColumnCount*count], count)
+	for index := range chunks {
+		descriptions = append(append(descriptions, chunks[index].SHA256[:]...), chunks[index].Root[:]...)
 	}
+	block.descriptions = cloneBytes(descriptions)
 	return block
 }
 
-// getBucket never decreases as key increases. start is the Start of the first chunk.
-func (b *chunkBlock) getBucket(start, key int64) uint64 {
-	bucket, _ := bits.Mul64(uint64(max(key, start)-start), b.bucketScale)
-	return min(bucket, bucketCount-1)
+// cloneBytes differs from slices.Clone in that its argument can stay on the stack.
+func cloneBytes(data []byte) []byte { return append([]byte(nil), data...) }
+
+func appendReplicaList(buffer []byte, ids []uint32) []byte {
+	list, previous := make([]byte, 0, 64), uint32(0)
+	for _, id := range ids {
+		list, previous = binary.AppendUvarint(list, uint64(id-previous)), id
+	}
+	return append(binary.AppendUvarint(buffer, uint64(len(list))), list...)
 }
 
-// findIndex returns the index of the first chunk that ends above key, or else the
-// number of chunks, and whether that chunk contains key. start is the Start of the
-// first chunk; reading it from there would be a second cache miss.
-func (b *chunkBlock) findIndex(start, key int64) (index int, contains bool) {
-	for index = int(b.firstIndexes[b.getBucket(start, key)]); index < len(b.chunks); index += windowLength {
-		// The count of bounds <= key is odd inside a chunk. Counting has no
-		// unpredictable branch, and loads the window's cache lines in parallel.
-		window, boundCount := b.chunks[index:min(index+windowLength, len(b.chunks))], 0
-		for offset := range window {
-			boundCount += countIf(window[offset].Start <= key) + countIf(window[offset].End <= key)
-		}
-		if boundCount < 2*len(window) {
-			return index + boundCount>>1, boundCount&1 == 1
+// readReplicaList appends the IDs of the first of lists, and returns the other lists.
+func readReplicaList(ids []uint32, lists []byte) ([]uint32, []byte) {
+	length, offset := binary.Uvarint(lists)
+	end, id := offset+int(length), uint32(0)
+	for offset < end {
+		difference, size := binary.Uvarint(lists[offset:])
+		id, offset = id+uint32(difference), offset+size
+		ids = append(ids, id)
+	}
+	return ids, lists[end:]
+}
+
+func skipReplicaLists(lists []byte, count int) []byte {
+	for range count {
+		length, size := binary.Uvarint(lists)
+		lists = lists[size+int(length):]
+	}
+	return lists
+}
+
+func (b *chunkBlock) getLength() int { return int(b.descriptions[0]) }
+
+func (b *chunkBlock) getColumns() packedColumns { return b.descriptions[1:] }
+
+func (b *chunkBlock) getStart(index int) int64 {
+	return b.getColumns().getValue(endColumn, index) - b.getColumns().getValue(lengthColumn, index)
+}
+
+// findIndex returns the index of the first chunk that ends above key, or else the number of chunks.
+func (b *chunkBlock) findIndex(key int64) int {
+	return b.getColumns().countUpTo(endColumn, b.getLength(), key)
+}
+
+// readDescription sets the fields of chunk other than its dataset and replicas.
+func (b *chunkBlock) readDescription(chunk *Chunk, index int) {
+	columns, digests := b.getColumns(), b.descriptions[len(b.descriptions)-(b.getLength()-index)*2*digestSize:]
+	chunk.SHA256, chunk.Root = [digestSize]byte(digests), [digestSize]byte(digests[digestSize:])
+	chunk.End, chunk.Version = columns.getValue(endColumn, index), uint64(columns.getValue(versionColumn, index))
+	chunk.Start, chunk.Size = chunk.End-columns.getValue(lengthColumn, index), columns.getValue(sizeColumn, index)
+	chunk.VisibleFrom, chunk.Format = uint64(columns.getValue(visibleFromColumn, index)), pb.ChunkFormat(columns.getValue(formatColumn, index))
+}
+
+// replaceReplicas returns a block that shares the descriptions of b.
+func (b *chunkBlock) replaceReplicas(index int, ids []uint32) chunkBlock {
+	rest := skipReplicaLists(b.replicas, index)
+	return chunkBlock{b.descriptions, slices.Concat(b.replicas[:len(b.replicas)-len(rest)], appendReplicaList(make([]byte, 0, 64), ids), skipReplicaLists(rest, 1))}
+}
+
+// findPosition returns the block and the index of the visible chunk that contains key. The block is nil if there is none.
+func (d *Dataset) findPosition(key int64) (blockKey int64, block *chunkBlock, index int) {
+	if blockKey, block = d.blocks.findFloor(key); block != nil {
+		if index = block.findIndex(key); index < block.getLength() && block.getStart(index) <= key {
+			return blockKey, block, index
 		}
 	}
-	return len(b.chunks), false
+	return 0, nil, 0
+}
+
+func (d *Dataset) readChunk(block *chunkBlock, index int) *Chunk {
+	chunk := &Chunk{dataset: d.handle}
+	chunk.Replicas, _ = readReplicaList(chunk.inlineReplicas[:0], skipReplicaLists(block.replicas, index))
+	block.readDescription(chunk, index)
+	return chunk
+}
+
+// scanRange yields the visible chunks that overlap [from, to), in key order.
+func (d *Dataset) scanRange(from, to int64, yield func(*Chunk) bool) {
+	if from >= to {
+		return
+	}
+	d.blocks.scanFromFloor(from, func(_ int64, block chunkBlock) bool {
+		for index := block.findIndex(from); index < block.getLength(); index++ {
+			if block.getStart(index) >= to {
+				return false
+			}
+			// Testing End avoids the cache miss on the block after the range.
+			if chunk := d.readChunk(&block, index); !yield(chunk) || chunk.End >= to {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// scanBlock overwrites chunk with each chunk of the block in turn, and calls visit.
+func (d *Dataset) scanBlock(block *chunkBlock, chunk *Chunk, visit func(*Chunk) bool) bool {
+	chunk.dataset = d.handle
+	for index, lists := 0, block.replicas; index < block.getLength(); index++ {
+		chunk.Replicas, lists = readReplicaList(chunk.Replicas[:0], lists)
+		if block.readDescription(chunk, index); !visit(chunk) {
+			return false
+		}
+	}
+	return true
 }

@@ -68,16 +68,23 @@ func hashValues(hash uint64, values ...uint64) uint64 {
 	return hash
 }
 
-func hashChunk(chunk *Chunk) checksums {
-	base := hashValues(chunkSeed, chunk.Version, xxhash.Sum64String(chunk.Dataset()), uint64(chunk.Start),
-		uint64(chunk.End), uint64(chunk.Size), chunk.VisibleFrom, chunk.ReplacedAt)
+// hashChunk also returns the chunk's term of Dataset.fingerprint.
+func hashChunk(chunk *Chunk, datasetHash uint64) (sums checksums, identity uint64) {
+	base := hashValues(chunkSeed, chunk.Version, datasetHash, uint64(chunk.Start), uint64(chunk.End), uint64(chunk.Size), chunk.VisibleFrom)
+	contentHash := xxhash.Sum64(chunk.SHA256[:])
+	identity, base = hashValues(base, contentHash), hashValues(base, chunk.ReplacedAt)
 	if chunk.IsPart() {
 		base = hashValues(base, chunk.parent, uint64(chunk.offset))
 	}
 	for _, id := range chunk.Replicas {
 		base = hashValues(base, uint64(id))
 	}
-	return checksums{base, hashValues(chunkSeed, chunk.Version, xxhash.Sum64(chunk.SHA256[:]), xxhash.Sum64(chunk.Root[:]), uint64(chunk.Format))}
+	return checksums{base, hashValues(chunkSeed, chunk.Version, contentHash, xxhash.Sum64(chunk.Root[:]), uint64(chunk.Format))}, identity
+}
+
+func hashPart(part *Chunk) checksums {
+	sums, _ := hashChunk(part, xxhash.Sum64String(part.Dataset()))
+	return sums
 }
 
 func hashWorker(worker *Worker) checksums {

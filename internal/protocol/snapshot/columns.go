@@ -10,13 +10,13 @@ import (
 )
 
 // columnWriter appends chunks to the last pb.ChunkColumns of a page.
-type columnWriter struct{ previous *Chunk }
+type columnWriter struct{ previous Chunk }
 
 func (w *columnWriter) appendChunk(page *pb.SnapshotDelta, chunk *Chunk) {
 	if len(page.ChunkColumns) == 0 || w.previous.dataset != chunk.dataset {
-		page.ChunkColumns, w.previous = append(page.ChunkColumns, &pb.ChunkColumns{Dataset: chunk.Dataset()}), &Chunk{}
+		page.ChunkColumns, w.previous = append(page.ChunkColumns, &pb.ChunkColumns{Dataset: chunk.Dataset()}), Chunk{}
 	}
-	c, previous := page.ChunkColumns[len(page.ChunkColumns)-1], w.previous
+	c, previous := page.ChunkColumns[len(page.ChunkColumns)-1], &w.previous
 	c.VersionDifferences = append(c.VersionDifferences, int64(chunk.Version-previous.Version))
 	c.Gaps = append(c.Gaps, chunk.Start-previous.End)
 	c.LengthDifferences = append(c.LengthDifferences, (chunk.End-chunk.Start)-(previous.End-previous.Start))
@@ -27,7 +27,7 @@ func (w *columnWriter) appendChunk(page *pb.SnapshotDelta, chunk *Chunk) {
 	c.Replicas = append(c.Replicas, chunk.Replicas...)
 	c.Digests = append(append(c.Digests, chunk.SHA256[:]...), chunk.Root[:]...)
 	c.Formats = append(c.Formats, chunk.Format)
-	w.previous = chunk
+	w.previous = *chunk
 }
 
 // ListChunks returns the chunks of a delta or a page, those in columns included.

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"fmt"
 	"iter"
 )
 
@@ -25,6 +26,23 @@ func (s *Snapshot) FindGap(dataset string, from, to int64) (start, end int64, fo
 		})
 	}
 	return from, end, from < to
+}
+
+// coverChunks takes ascending chunks. It fails if one overlaps another, or a run.
+func (d *Dataset) coverChunks(chunks []Chunk, owner *treeOwner) error {
+	for len(chunks) > 0 {
+		start, count := chunks[0].Start, 1
+		for count < len(chunks) && chunks[count].Start == chunks[count-1].End {
+			count++
+		}
+		end := chunks[count-1].End
+		if runStart, runEnd := d.runs.findFloor(end - 1); runEnd != nil && runStart < end && start < *runEnd {
+			return fmt.Errorf("key range [%d, %d) from version %d on overlaps the visible keys [%d, %d)", start, end, chunks[0].Version, runStart, *runEnd)
+		}
+		d.addCoverage(start, end, owner)
+		chunks = chunks[count:]
+	}
+	return nil
 }
 
 // addCoverage adds a range that no run overlaps.

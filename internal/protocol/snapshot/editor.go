@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unique"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
@@ -20,16 +21,21 @@ type editor struct {
 	owner  *treeOwner
 	// isFull is true for a page of a full snapshot.
 	isFull bool
-	// clonedDatasets are the datasets that this editor may modify.
-	clonedDatasets map[string]*Dataset
-	// replicaChanges batches the updates of replicaCounts.
-	replicaChanges map[uint32]int
-	// pending are ascending visible chunks of pendingDataset that its indexes still lack.
-	// A full snapshot is in key order, so its chunks are inserted a block at a time.
-	pending        []Chunk
-	pendingDataset *Dataset
-	// pendingLimit is the Start of the first indexed chunk above pending, or math.MaxInt64.
-	pendingLimit int64
+	*chunkBuffers
+	// datasetEdits has the datasets that this editor may modify. lastEdit is the one that it used last.
+	datasetEdits map[string]*datasetEdit
+	lastEdit     *datasetEdit
+	// These batch the updates of replicaCounts and of versions.
+	replicaChanges  map[uint32]int
+	removedVersions []int64
+	addedLocations  []versionLocation
+}
+
+// datasetEdit is a clone of a dataset, with the edits of visible chunks that its blocks still lack.
+type datasetEdit struct {
+	*Dataset
+	removedStarts []int64
+	addedChunks   []Chunk
 }
 
 // cloneTree returns a copy-on-write clone. The library's Copy writes to its
@@ -44,11 +50,13 @@ func cloneTree[T any, P interface {
 
 func newEditor(base *content, number uint64) *editor {
 	next := *base
-	next.datasets = cloneTree(base.datasets)
-	return &editor{content: &next, number: number, owner: new(treeOwner), clonedDatasets: map[string]*Dataset{}, replicaChanges: map[uint32]int{}}
+	next.datasets, next.datasetNames = cloneTree(base.datasets), slices.Clip(base.datasetNames)
+	return &editor{content: &next, number: number, owner: new(treeOwner), datasetEdits: map[string]*datasetEdit{}, replicaChanges: map[uint32]int{}}
 }
 
 func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
+	e.chunkBuffers = chunkBufferPool.Get().(*chunkBuffers)
+	defer chunkBufferPool.Put(e.chunkBuffers)
 	e.isFull, e.partial = delta.Full, delta.MorePages
 	e.historyStart = max(e.historyStart, delta.HistoryStart)
 	e.lastVersion = max(e.lastVersion, delta.LastVersion)
@@ -91,22 +99,26 @@ func (e *editor) setConfig(message *pb.Settings, revokedNodes []string) error {
 }
 
 // editDataset returns a modifiable clone of the dataset, or nil if it is unknown.
-func (e *editor) editDataset(name string) *Dataset {
-	if e.pendingDataset != nil && e.pendingDataset.Name == name {
-		return e.pendingDataset
+func (e *editor) editDataset(name string) *datasetEdit {
+	if e.lastEdit != nil && e.lastEdit.Name == name {
+		return e.lastEdit
 	}
-	if dataset := e.clonedDatasets[name]; dataset != nil {
-		return dataset
+	if e.lastEdit = e.datasetEdits[name]; e.lastEdit != nil {
+		return e.lastEdit
 	}
 	shared, found := e.datasets.Get(name)
 	if !found {
 		return nil
 	}
 	dataset := *shared
-	dataset.replaced = cloneTree(shared.replaced)
-	e.datasets.Set(name, &dataset)
-	e.clonedDatasets[name] = &dataset
-	return &dataset
+	dataset.replaced, dataset.replacedByNumber, dataset.blockStamps = cloneTree(shared.replaced), cloneTree(shared.replacedByNumber), cloneTree(shared.blockStamps)
+	return e.beginDatasetEdit(&dataset)
+}
+
+func (e *editor) beginDatasetEdit(dataset *Dataset) *datasetEdit {
+	e.datasets.Set(dataset.Name, dataset)
+	e.datasetEdits[dataset.Name] = &datasetEdit{Dataset: dataset}
+	return e.datasetEdits[dataset.Name]
 }
 
 func (e *editor) putDataset(message *pb.Dataset) error {
@@ -116,19 +128,20 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 	}
 	dataset := e.editDataset(name)
 	if dataset != nil {
-		e.entrySum.subtract(hashDataset(dataset))
+		e.entrySum.subtract(hashDataset(dataset.Dataset))
 	} else {
-		dataset = &Dataset{
-			Name:     name,
-			handle:   unique.Make(name),
-			replaced: btree.NewBTreeGOptions(isBeforeByEnd, btree.Options{NoLocks: true}),
-		}
-		e.datasets.Set(name, dataset)
-		e.clonedDatasets[name] = dataset
+		options := btree.Options{NoLocks: true}
+		dataset = e.beginDatasetEdit(&Dataset{
+			Name: name, handle: unique.Make(name), nameHash: xxhash.Sum64String(name), index: int64(len(e.datasetNames)),
+			replaced:         btree.NewBTreeGOptions(isBeforeByEnd, options),
+			replacedByNumber: btree.NewBTreeGOptions(isReplacedBefore, options),
+			blockStamps:      btree.NewBTreeGOptions(isStampBefore, options),
+		})
+		e.datasetNames = append(e.datasetNames, name)
 	}
 	dataset.KeyField, dataset.Replicas = message.KeyField, message.Replicas
 	dataset.Format, dataset.Deleted = message.Format, message.Deleted
-	e.entrySum.add(hashDataset(dataset))
+	e.entrySum.add(hashDataset(dataset.Dataset))
 	return nil
 }
 

@@ -4,39 +4,61 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"sync"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 var errRepeatedVersion = errors.New("version ID is repeated")
 
+// maxPageBatch is the number of chunks of a full snapshot that are inserted together.
+const maxPageBatch = 8 * maxBlockLength
+
+// chunkBuffers holds the temporary memory of an edit.
+type chunkBuffers struct {
+	blockEditor tableEditor[Chunk, chunkBlock]
+	indexEditor *tableEditor[versionLocation, indexBlock]
+	replicaIDs  []uint32
+}
+
+var chunkBufferPool = sync.Pool{New: func() any { return &chunkBuffers{indexEditor: newIndexEditor()} }}
+
+// updateChunks removes before it adds: a replacement can precede the update that hides the chunk it overlaps.
 func (e *editor) updateChunks(delta *pb.SnapshotDelta) error {
-	insertions := slices.DeleteFunc(slices.Clone(delta.Chunks), isPartMessage)
-	if !e.isFull {
-		var err error
-		if insertions, err = e.updateExistingChunks(insertions); err != nil {
-			return err
+	seenVersions := map[uint64]bool{}
+	for _, message := range delta.Chunks {
+		if isPartMessage(message) {
+			continue
 		}
-	}
-	for _, message := range insertions {
-		if err := e.insertChunk(message); err != nil {
+		if seenVersions[message.GetVersion()] {
+			return fmt.Errorf("version %d: %w", message.GetVersion(), errRepeatedVersion)
+		}
+		if !e.isFull {
+			seenVersions[message.GetVersion()] = true
+		}
+		if err := e.putChunk(message); err != nil {
 			return fmt.Errorf("version %d: %w", message.GetVersion(), err)
 		}
 	}
 	for _, columns := range delta.ChunkColumns {
-		if err := readColumns(columns, e.insertChunk); err != nil {
+		if err := readColumns(columns, e.putChunk); err != nil {
 			return err
 		}
 	}
-	e.flushPending()
+	if err := e.flushEdits(); err != nil {
+		return err
+	}
 	if e.isFull && !e.partial {
-		if err := e.indexAllChunks(); err != nil {
+		if err := e.finishFullSnapshot(); err != nil {
 			return err
 		}
 	}
-	for _, version := range delta.ExpiredVersions {
+	return e.expireVersions(delta.ExpiredVersions)
+}
+
+func (e *editor) expireVersions(versions []uint64) error {
+	for _, version := range versions {
 		chunk := e.findVersion(version)
 		if chunk == nil {
 			continue
@@ -47,92 +69,107 @@ func (e *editor) updateChunks(delta *pb.SnapshotDelta) error {
 		e.removeChunk(chunk)
 		e.historyStart = max(e.historyStart, chunk.ReplacedAt)
 	}
-	return nil
+	return e.flushEdits()
 }
 
-// updateExistingChunks overwrites each chunk that stays visible with the same
-// range. It removes the old entries of the other messages, and returns those
-// messages: a replacement can precede the update that hides the chunk it overlaps.
-func (e *editor) updateExistingChunks(messages []*pb.RoutingChunk) (insertions []*pb.RoutingChunk, err error) {
-	seenVersions := make(map[uint64]bool, len(messages))
-	for _, message := range messages {
-		version := message.GetVersion()
-		if seenVersions[version] {
-			return nil, fmt.Errorf("version %d: %w", version, errRepeatedVersion)
-		}
-		seenVersions[version] = true
-		if old := e.findSameChunk(message); old != nil {
-			if err := e.overwriteChunk(old, message); err != nil {
-				return nil, fmt.Errorf("version %d: %w", version, err)
-			}
-			continue
-		}
-		if old := e.findVersion(version); old != nil {
-			e.removeChunk(old)
-		}
-		insertions = append(insertions, message)
+// setFromMessage shares the message's replicas.
+func (c *Chunk) setFromMessage(message *pb.RoutingChunk, dataset *Dataset) {
+	*c = Chunk{
+		Version: message.Version, Start: message.Start, End: message.End, Size: message.Size, Replicas: message.Replicas, Format: message.Format,
+		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, dataset: dataset.handle, parent: message.Parent, offset: message.Offset,
 	}
-	return insertions, nil
+	copy(c.SHA256[:], message.Sha256)
+	copy(c.Root[:], message.Root)
 }
 
-// findSameChunk returns the visible chunk with the version and range of a visible message, or nil.
-func (e *editor) findSameChunk(message *pb.RoutingChunk) *Chunk {
-	dataset, found := e.datasets.Get(message.GetDataset())
-	if !found || message.ReplacedAt != 0 {
-		return nil
-	}
-	if old := dataset.Lookup(message.Start); old != nil && old.Version == message.Version && old.Start == message.Start && old.End == message.End {
-		return old
-	}
-	return nil
+func newChunk(message *pb.RoutingChunk, dataset *Dataset) *Chunk {
+	chunk := new(Chunk)
+	chunk.setFromMessage(message, dataset)
+	chunk.Replicas = append(chunk.inlineReplicas[:0], message.Replicas...)
+	return chunk
 }
 
-func (e *editor) overwriteChunk(old *Chunk, message *pb.RoutingChunk) error {
+func (c *Chunk) hasDescriptionOf(other *Chunk) bool {
+	return c.Version == other.Version && c.Start == other.Start && c.End == other.End && c.Size == other.Size && c.Format == other.Format &&
+		c.VisibleFrom == other.VisibleFrom && c.ReplacedAt == other.ReplacedAt && c.SHA256 == other.SHA256 && c.Root == other.Root
+}
+
+func (e *editor) putChunk(message *pb.RoutingChunk) error {
 	if err := e.validateChunk(message); err != nil {
 		return err
 	}
-	dataset, replacement := e.editDataset(message.Dataset), make([]Chunk, 1)
-	e.subtractFromTotals(dataset, old)
-	e.initializeChunk(&replacement[0], dataset, message)
-	e.countReplicas(message.Replicas, 1)
-	dataset.visible.replaceChunk(old.Start, replacement, e.owner)
+	dataset := e.editDataset(message.Dataset)
+	if dataset == nil {
+		return fmt.Errorf("unknown dataset %q", message.Dataset)
+	}
+	var chunk Chunk
+	chunk.setFromMessage(message, dataset.Dataset)
+	if !e.isFull {
+		if e.replaceReplicas(dataset.Dataset, &chunk) {
+			return nil
+		}
+		if old := e.findVersion(chunk.Version); old != nil {
+			e.removeChunk(old)
+		}
+		e.addedLocations = append(e.addedLocations, versionLocation{int64(chunk.Version), dataset.index, chunk.End})
+	}
+	e.addToTotals(dataset.Dataset, &chunk, 1)
+	if chunk.ReplacedAt != 0 {
+		retained := newChunk(message, dataset.Dataset)
+		dataset.replacedByNumber.Set(retained)
+		if _, isRepeated := dataset.replaced.Set(retained); isRepeated {
+			return errRepeatedVersion
+		}
+	} else if dataset.addedChunks = append(dataset.addedChunks, chunk); e.isFull && len(dataset.addedChunks) == maxPageBatch-dataset.chunkCount%maxBlockLength {
+		return e.flushDataset(dataset)
+	}
 	return nil
 }
 
+// replaceReplicas applies the update of a visible chunk if it changes nothing else.
+func (e *editor) replaceReplicas(dataset *Dataset, chunk *Chunk) bool {
+	key, block, index := dataset.findPosition(chunk.Start)
+	if block == nil {
+		return false
+	}
+	var old Chunk
+	if block.readDescription(&old, index); !old.hasDescriptionOf(chunk) {
+		return false
+	}
+	e.replicaIDs, _ = readReplicaList(e.replicaIDs[:0], skipReplicaLists(block.replicas, index))
+	old.Replicas = e.replicaIDs
+	e.addToTotals(dataset, &old, -1)
+	e.addToTotals(dataset, chunk, 1)
+	dataset.blocks.putValue(key, block.replaceReplicas(index, chunk.Replicas), e.owner)
+	return true
+}
+
 func (e *editor) removeChunk(chunk *Chunk) {
-	e.versions.deleteKey(int64(chunk.Version), e.owner)
 	dataset := e.editDataset(chunk.Dataset())
+	e.removedVersions = append(e.removedVersions, int64(chunk.Version))
 	if chunk.ReplacedAt == 0 {
-		dataset.visible.replaceChunk(chunk.Start, nil, e.owner)
+		dataset.removedStarts = append(dataset.removedStarts, chunk.Start)
 		dataset.removeCoverage(chunk.Start, chunk.End, e.owner)
 	} else {
 		dataset.replaced.Delete(chunk)
+		dataset.replacedByNumber.Delete(chunk)
 	}
-	e.subtractFromTotals(dataset, chunk)
+	e.addToTotals(dataset.Dataset, chunk, -1)
 }
 
-// initializeChunk sets chunk from message, and adds it to the size and the checksum.
-func (e *editor) initializeChunk(chunk *Chunk, dataset *Dataset, message *pb.RoutingChunk) {
-	*chunk = Chunk{
-		Version: message.Version, Start: message.Start, End: message.End, Size: message.Size,
-		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, Format: message.Format, dataset: dataset.handle,
-	}
-	copy(chunk.SHA256[:], message.Sha256)
-	copy(chunk.Root[:], message.Root)
-	chunk.setReplicas(message.Replicas)
+// addToTotals subtracts the chunk if sign is -1.
+func (e *editor) addToTotals(dataset *Dataset, chunk *Chunk, sign int) {
+	sums, identity := hashChunk(chunk, dataset.nameHash)
 	if chunk.ReplacedAt == 0 {
-		dataset.visibleSize += chunk.Size
+		dataset.visibleSize += int64(sign) * chunk.Size
+		dataset.fingerprint += uint64(sign) * identity
 	}
-	e.entrySum.add(hashChunk(chunk))
+	e.entrySum.add(checksums{uint64(sign) * sums.base, uint64(sign) * sums.extended})
+	e.versionCount += sign
 	e.lastChange = max(e.lastChange, chunk.VisibleFrom, chunk.ReplacedAt)
-}
-
-func (e *editor) subtractFromTotals(dataset *Dataset, chunk *Chunk) {
-	if chunk.ReplacedAt == 0 {
-		dataset.visibleSize -= chunk.Size
+	if !e.isFull || chunk.ReplacedAt != 0 {
+		e.countReplicas(chunk.Replicas, sign)
 	}
-	e.countReplicas(chunk.Replicas, -1)
-	e.entrySum.subtract(hashChunk(chunk))
 }
 
 func (e *editor) countReplicas(replicas []uint32, change int) {
@@ -141,28 +178,35 @@ func (e *editor) countReplicas(replicas []uint32, change int) {
 	}
 }
 
-// indexAllChunks builds the version index and the replica counts at the last page
-// of a full snapshot. Pages are in key order, so each would touch, and therefore
-// copy, most nodes of both trees.
-func (e *editor) indexAllChunks() error {
-	type entry struct{ version, end int64 }
-	for _, dataset := range e.datasets.Values() {
-		entries := make([]entry, 0, dataset.visible.length+dataset.replaced.Len())
-		addChunk := func(chunk *Chunk) bool {
-			entries = append(entries, entry{int64(chunk.Version), chunk.End})
-			e.countReplicas(chunk.Replicas, 1)
-			return true
-		}
-		dataset.visible.scanAll(addChunk)
-		dataset.replaced.Scan(addChunk)
-		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.version, b.version) })
-		for _, entry := range entries {
-			if !e.versions.putValue(entry.version, versionLocation{dataset.handle, entry.end}, e.owner) {
-				return fmt.Errorf("version %d: %w", entry.version, errRepeatedVersion)
+// finishFullSnapshot counts the replicas of the visible chunks while it indexes all chunks.
+func (e *editor) finishFullSnapshot() error {
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	counting.Go(func() {
+		// An array is several times faster than the map, which takes the IDs beyond it.
+		lastID, _ := e.workers.findFloor(1 << 22)
+		counts, ids := make([]int, min(lastID, 1<<22)+1), []uint32(nil)
+		for _, dataset := range e.datasets.Scan {
+			for _, block := range dataset.blocks.scanAll {
+				for ids = ids[:0]; len(block.replicas) > 0; {
+					ids, block.replicas = readReplicaList(ids, block.replicas)
+				}
+				for _, id := range ids {
+					if int(id) < len(counts) {
+						counts[id]++
+					} else {
+						e.replicaChanges[id]++
+					}
+				}
 			}
 		}
-	}
-	return nil
+		for id, count := range counts {
+			if count > 0 {
+				e.replicaChanges[uint32(id)] += count
+			}
+		}
+	})
+	return e.indexAllChunks()
 }
 
 func (e *editor) validateChunk(message *pb.RoutingChunk) error {
@@ -188,69 +232,56 @@ func (e *editor) validateChunk(message *pb.RoutingChunk) error {
 
 func isOptionalDigest(digest []byte) bool { return len(digest) == 0 || len(digest) == digestSize }
 
-func (e *editor) insertChunk(message *pb.RoutingChunk) error {
-	if err := e.validateChunk(message); err != nil {
-		return err
-	}
-	dataset := e.editDataset(message.Dataset)
-	if dataset == nil {
-		return fmt.Errorf("unknown dataset %q", message.Dataset)
-	}
-	if !e.isFull {
-		e.versions.putValue(int64(message.Version), versionLocation{dataset.handle, message.End}, e.owner)
-		e.countReplicas(message.Replicas, 1)
-	}
-	if message.ReplacedAt != 0 {
-		chunk := new(Chunk)
-		e.initializeChunk(chunk, dataset, message)
-		if _, isRepeated := dataset.replaced.Set(chunk); isRepeated {
-			return errRepeatedVersion
-		}
-		return nil
-	}
-	if !e.canExtendPending(dataset, message.Start, message.End) {
-		if err := e.startPending(dataset, message.Start, message.End); err != nil {
+// flushEdits writes the collected removals and additions to the tables.
+func (e *editor) flushEdits() error {
+	for _, dataset := range e.datasetEdits {
+		if err := e.flushDataset(dataset); err != nil {
 			return err
 		}
 	}
-	e.pending = append(e.pending, Chunk{})
-	e.initializeChunk(&e.pending[len(e.pending)-1], dataset, message)
+	slices.Sort(e.removedVersions)
+	slices.SortFunc(e.addedLocations, compareLocations)
+	e.indexEditor.editRows(&e.versions, e.removedVersions, e.addedLocations, e.owner)
+	e.removedVersions, e.addedLocations = nil, nil
 	return nil
 }
 
-func (e *editor) canExtendPending(dataset *Dataset, start, end int64) bool {
-	count := len(e.pending)
-	if count == 0 || count == maxBlockLength || dataset != e.pendingDataset {
-		return false
-	}
-	return start >= e.pending[count-1].End && end <= e.pendingLimit
-}
-
-// startPending prepares e.pending for a first chunk [start, end). It fails if a visible chunk overlaps that.
-func (e *editor) startPending(dataset *Dataset, start, end int64) (err error) {
-	e.flushPending()
-	e.pendingDataset, e.pendingLimit = dataset, math.MaxInt64
-	dataset.visible.scanRange(start, math.MaxInt64, func(next *Chunk) bool {
-		e.pendingLimit = next.Start
-		if next.Start < end {
-			err = fmt.Errorf("key range [%d, %d) overlaps [%d, %d) of version %d", start, end, next.Start, next.End, next.Version)
-		}
-		return false
-	})
-	return err
-}
-
-func (e *editor) flushPending() {
-	if len(e.pending) == 0 {
-		return
-	}
-	e.pendingDataset.visible.insertChunks(e.pending, e.owner)
-	runStart := 0
-	for index := range e.pending {
-		if end := e.pending[index].End; index == len(e.pending)-1 || e.pending[index+1].Start != end {
-			e.pendingDataset.addCoverage(e.pending[runStart].Start, end, e.owner)
-			runStart = index + 1
+func (e *editor) flushDataset(dataset *datasetEdit) error {
+	added := dataset.addedChunks
+	for index := 1; index < len(added); index++ {
+		// The sort copies the chunks for each comparison, even if they are in order.
+		if added[index].Start < added[index-1].Start {
+			slices.SortFunc(added, func(a, b Chunk) int { return cmp.Compare(a.Start, b.Start) })
+			break
 		}
 	}
-	e.pending = e.pending[:0]
+	if err := dataset.coverChunks(added, e.owner); err != nil {
+		return err
+	}
+	slices.Sort(dataset.removedStarts)
+	blocks := &e.blockEditor
+	blocks.blockLength, blocks.getKey = maxBlockLength, func(chunk *Chunk) int64 { return chunk.Start }
+	blocks.takeRows = func(rows []Chunk, block chunkBlock) []Chunk {
+		if len(blocks.newRows) == 0 {
+			e.replicaIDs = e.replicaIDs[:0]
+		}
+		for index, lists := 0, block.replicas; index < block.getLength(); index++ {
+			idCount := len(e.replicaIDs)
+			e.replicaIDs, lists = readReplicaList(e.replicaIDs, lists)
+			rows = append(rows, Chunk{Replicas: e.replicaIDs[idCount:]})
+			block.readDescription(&rows[index], index)
+		}
+		dataset.blockStamps.Delete(newBlockStamp(rows))
+		return rows
+	}
+	blocks.buildBlock = func(rows []Chunk) chunkBlock {
+		dataset.blockStamps.Set(newBlockStamp(rows))
+		return newChunkBlock(rows)
+	}
+	blocks.editRows(&dataset.blocks, dataset.removedStarts, added, e.owner)
+	// The pool must not retain this snapshot.
+	blocks.takeRows, blocks.buildBlock = nil, nil
+	dataset.chunkCount += len(added) - len(dataset.removedStarts)
+	dataset.removedStarts, dataset.addedChunks = nil, added[:0]
+	return nil
 }

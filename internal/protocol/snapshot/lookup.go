@@ -16,22 +16,31 @@ func (s *Snapshot) Lookup(dataset string, key int64) *Chunk {
 }
 
 // Lookup returns the visible chunk that contains key, or nil.
-func (d *Dataset) Lookup(key int64) *Chunk { return d.visible.findChunk(key) }
+func (d *Dataset) Lookup(key int64) *Chunk {
+	if _, block, index := d.findPosition(key); block != nil {
+		return d.readChunk(block, index)
+	}
+	return nil
+}
 
 // Chunks returns the visible chunks of the dataset that overlap [from, to), in key order.
 func (s *Snapshot) Chunks(dataset string, from, to int64) iter.Seq[*Chunk] {
 	return func(yield func(*Chunk) bool) {
 		if index := s.Dataset(dataset); index != nil {
-			index.visible.scanRange(from, to, yield)
+			index.scanRange(from, to, yield)
 		}
 	}
 }
 
+// HasHistory reports whether number is in [HistoryStart, Number] and in the same epoch, because a recovery loses commits.
+func (s *Snapshot) HasHistory(number uint64) bool {
+	return s.historyStart <= number && number <= s.number && nodeprotocol.GetEpoch(number) == nodeprotocol.GetEpoch(s.number)
+}
+
 // ChunksAsOf returns the chunks that Chunks returned in the earlier snapshot
-// `number`, with their current replicas. ok is false unless number is in
-// [HistoryStart, Number] and in the same epoch, because a recovery loses commits.
+// `number`, with their current replicas. ok is the result of HasHistory.
 func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (chunks iter.Seq[*Chunk], ok bool) {
-	if number < s.historyStart || number > s.number || nodeprotocol.GetEpoch(number) != nodeprotocol.GetEpoch(s.number) {
+	if !s.HasHistory(number) {
 		return nil, false
 	}
 	index := s.Dataset(dataset)
@@ -53,7 +62,7 @@ func (s *Snapshot) ChunksAsOf(number uint64, dataset string, from, to int64) (ch
 			return true
 		}
 		running := true
-		index.visible.scanRange(from, to, func(chunk *Chunk) bool {
+		index.scanRange(from, to, func(chunk *Chunk) bool {
 			running = chunk.VisibleFrom > number || yieldReplacedThrough(chunk.End) && yield(chunk)
 			return running
 		})

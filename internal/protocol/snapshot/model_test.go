@@ -70,6 +70,22 @@ func (m *catalogModel) listVisible() (visible []*pb.RoutingChunk) {
 	return visible
 }
 
+func (m *catalogModel) listChangedRanges(number uint64) []snapshot.KeyRange {
+	isChanged, ranges := map[int64]bool{}, []snapshot.KeyRange{}
+	for _, chunk := range m.chunks {
+		for key := chunk.Start; key < chunk.End && max(chunk.VisibleFrom, chunk.ReplacedAt) > number; key++ {
+			isChanged[key] = true
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(isChanged)) {
+		if !isChanged[key-1] {
+			ranges = append(ranges, snapshot.KeyRange{Start: key})
+		}
+		ranges[len(ranges)-1].End = key + 1
+	}
+	return ranges
+}
+
 func filterVersions(chunks []*pb.RoutingChunk, from, to int64) (versions []uint64) {
 	for _, chunk := range chunks {
 		if from < to && chunk.Start < to && from < chunk.End {
@@ -113,6 +129,10 @@ func TestSnapshotsMatchModel(t *testing.T) {
 			require.Equal(t, old.Number() >= current.HistoryStart(), ok)
 			if ok {
 				require.Equal(t, expected, collectVersions(chunks))
+				for _, newest := range []*snapshot.Dataset{current.Dataset("events"), rebuilt.Dataset("events")} {
+					require.Equal(t, old.Dataset("events").ComputeFingerprint(old.Number()), newest.ComputeFingerprint(old.Number()))
+					require.Equal(t, model.listChangedRanges(old.Number()), newest.ListChangedRanges(old.Number()))
+				}
 			}
 
 			var expectedBounds, bounds []int64

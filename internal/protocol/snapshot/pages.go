@@ -74,7 +74,8 @@ func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
 				running = running && p.addChunk(chunk)
 				return running
 			}
-			dataset.visible.scanAll(addChunk)
+			buffer := new(Chunk)
+			dataset.blocks.scanAll(func(_ int64, block chunkBlock) bool { return dataset.scanBlock(&block, buffer, addChunk) })
 			dataset.replaced.Scan(addChunk)
 			if !running {
 				return

@@ -59,19 +59,14 @@ func (e *editor) putPart(message *pb.RoutingChunk) error {
 	if !found {
 		return fmt.Errorf("unknown dataset %q", message.Dataset)
 	}
-	part := &Chunk{
-		Version: message.Version, Start: message.Start, End: message.End, Size: message.Size, Replicas: slices.Clone(message.Replicas),
-		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, Format: message.Format, dataset: dataset.handle, parent: message.Parent, offset: message.Offset,
-	}
-	copy(part.SHA256[:], message.Sha256)
-	copy(part.Root[:], message.Root)
+	part := newChunk(message, dataset)
 	e.removePart(part.Version)
 	e.parts.putValue(int64(part.Version), part, e.owner)
 	ids, _ := e.partLists.getValue(int64(part.parent))
 	index, _ := slices.BinarySearch(ids, part.Version)
 	e.partLists.putValue(int64(part.parent), slices.Insert(slices.Clip(ids), index, part.Version), e.owner)
 	e.countReplicas(part.Replicas, 1)
-	e.entrySum.add(hashChunk(part))
+	e.entrySum.add(hashPart(part))
 	return nil
 }
 
@@ -82,7 +77,7 @@ func (e *editor) removePart(id uint64) {
 	}
 	e.parts.deleteKey(int64(id), e.owner)
 	e.countReplicas(part.Replicas, -1)
-	e.entrySum.subtract(hashChunk(part))
+	e.entrySum.subtract(hashPart(part))
 	if ids, _ := e.partLists.getValue(int64(part.parent)); len(ids) == 1 {
 		e.partLists.deleteKey(int64(part.parent), e.owner)
 	} else {

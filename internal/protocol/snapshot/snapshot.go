@@ -9,7 +9,6 @@ package snapshot
 import (
 	"iter"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"unique"
 
@@ -19,7 +18,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// Chunk is one version of a chunk, with the key range [Start, End).
+// Chunk is one version of a chunk, with the key range [Start, End). A snapshot decodes
+// a new one for each call, so compare versions and not pointers.
 type Chunk struct {
 	Start   int64
 	End     int64
@@ -34,7 +34,7 @@ type Chunk struct {
 	// A handle is half the size of a string.
 	dataset unique.Handle[string]
 	// inlineReplicas is the array behind Replicas, if they fit.
-	inlineReplicas [4]uint32
+	inlineReplicas [6]uint32
 	// SHA256 is zero in a snapshot from a scheduler of feature level 0.
 	SHA256 [digestSize]byte
 	// Root is that of the Merkle tree over the chunk's bytes, or zero; see HasRoot.
@@ -52,23 +52,6 @@ func (c *Chunk) HasRoot() bool { return c.Root != [digestSize]byte{} }
 
 // HasSHA256 reports whether SHA256 is known.
 func (c *Chunk) HasSHA256() bool { return c.SHA256 != [digestSize]byte{} }
-
-// setReplicas copies replicas into c.
-func (c *Chunk) setReplicas(replicas []uint32) {
-	if len(replicas) > len(c.inlineReplicas) {
-		c.Replicas = slices.Clone(replicas)
-		return
-	}
-	c.Replicas = slices.Clip(append(c.inlineReplicas[:0], replicas...))
-}
-
-// relocateReplicas must follow a copy of c by value. Until then, Replicas points
-// into the original, and keeps its block from the garbage collector.
-func (c *Chunk) relocateReplicas() {
-	if count := len(c.Replicas); count <= len(c.inlineReplicas) {
-		c.Replicas = c.inlineReplicas[:count:count]
-	}
-}
 
 // Dataset returns the name of the chunk's dataset.
 func (c *Chunk) Dataset() string { return c.dataset.Value() }
@@ -112,17 +95,26 @@ type Dataset struct {
 	// Deleted means that the dataset remains only for its retained versions.
 	Deleted bool
 
-	handle  unique.Handle[string]
-	visible chunkIndex
+	handle   unique.Handle[string]
+	nameHash uint64
+	// index is the position in content.datasetNames.
+	index int64
+	// blocks holds the visible chunks, and is keyed by the Start of each block's first.
+	blocks     tree[chunkBlock]
+	chunkCount int
 	// runs maps the start of each run to its end; see coverage.go.
 	runs tree[int64]
 	// replaced holds the retained versions, ordered by (End, Version).
 	replaced    *btree.BTreeG[*Chunk]
 	visibleSize int64
+	// These find the changes since a snapshot without a scan; see changed_ranges.go.
+	blockStamps      *btree.BTreeG[blockStamp]
+	replacedByNumber *btree.BTreeG[*Chunk]
+	fingerprint      uint64
 }
 
 // ChunkCount returns the number of visible chunks.
-func (d *Dataset) ChunkCount() int { return d.visible.length }
+func (d *Dataset) ChunkCount() int { return d.chunkCount }
 
 // Size returns the bytes of the visible chunks.
 func (d *Dataset) Size() int64 { return d.visibleSize }
@@ -156,19 +148,14 @@ type content struct {
 	config         *clusterConfig
 	datasets       *btree.Map[string, *Dataset]
 	workers        tree[*Worker]
-	versions       tree[versionLocation]
+	datasetNames   []string
+	versions       tree[indexBlock]
+	versionCount   int
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts tree[int]
 	// parts is keyed by the part's ID, and partLists by that of its version.
 	parts     tree[*Chunk]
 	partLists tree[[]uint64]
-}
-
-// versionLocation locates a version in its dataset's indexes. It is not a pointer,
-// because an edit of a chunkBlock moves all of its chunks.
-type versionLocation struct {
-	dataset unique.Handle[string]
-	end     int64
 }
 
 // clusterConfig holds the values that a delta replaces together.
@@ -248,54 +235,4 @@ func (s *Snapshot) Workers() iter.Seq[*Worker] {
 	return func(yield func(*Worker) bool) {
 		s.workers.scanAll(func(_ int64, worker *Worker) bool { return yield(worker) })
 	}
-}
-
-// Version returns the visible or retained chunk version or part with the ID, or nil.
-func (s *Snapshot) Version(id uint64) *Chunk { return s.findVersion(id) }
-
-func (c *content) findVersion(id uint64) *Chunk {
-	if location, found := c.versions.getValue(int64(id)); found {
-		return c.resolveLocation(id, location)
-	}
-	part, _ := c.parts.getValue(int64(id))
-	return part
-}
-
-func (c *content) resolveLocation(id uint64, location versionLocation) *Chunk {
-	dataset, _ := c.datasets.Get(location.dataset.Value())
-	if chunk := dataset.Lookup(location.end - 1); chunk != nil && chunk.Version == id {
-		return chunk
-	}
-	chunk, _ := dataset.replaced.Get(&Chunk{End: location.end, Version: id})
-	return chunk
-}
-
-// Versions returns all visible and retained chunk versions, by ID.
-func (s *Snapshot) Versions() iter.Seq[*Chunk] {
-	return func(yield func(*Chunk) bool) {
-		s.versions.scanAll(func(id int64, location versionLocation) bool { return yield(s.resolveLocation(uint64(id), location)) })
-	}
-}
-
-// DrawVersion returns a random visible or retained chunk version, or nil if there is none. The draw is roughly uniform.
-func (s *Snapshot) DrawVersion(random *rand.Rand) *Chunk {
-	for node := s.versions.root; node != nil; {
-		index := random.IntN(int(node.count))
-		if node.children == nil {
-			return s.resolveLocation(uint64(node.keys[index]), node.values[index])
-		}
-		node = node.children[index]
-	}
-	return nil
-}
-
-// VersionCount returns the number of visible and retained chunk versions.
-func (s *Snapshot) VersionCount() int { return s.versions.length }
-
-// IsExpired reports whether the version ID was issued and is neither visible
-// nor retained. That also holds for the version of a pending change, so the
-// answer is final only for a version that was visible at or before this snapshot.
-func (s *Snapshot) IsExpired(id uint64) bool {
-	_, found := s.versions.getValue(int64(id))
-	return id != 0 && id <= s.lastVersion && !found
 }

@@ -80,8 +80,8 @@ func TestPagesStayBelowMessageLimit(t *testing.T) {
 
 func TestMalformedDeltaIsRefused(t *testing.T) {
 	cases := map[string]func(*pb.SnapshotDelta, *pb.RoutingChunk){
-		"overlaps [10, 20)": func(_ *pb.SnapshotDelta, c *pb.RoutingChunk) { c.Start = 19 },
-		"overlaps [40, 50)": func(d *pb.SnapshotDelta, _ *pb.RoutingChunk) {
+		"visible keys [0, 20)": func(_ *pb.SnapshotDelta, c *pb.RoutingChunk) { c.Start = 19 },
+		"[40, 50) from version 5 on overlaps": func(d *pb.SnapshotDelta, _ *pb.RoutingChunk) {
 			d.Chunks = []*pb.RoutingChunk{newChunk(4), newChunk(2), newChunk(3)}
 			d.Chunks[2].End++
 		},
@@ -127,9 +127,9 @@ func TestChecksumCoversEveryChunkField(t *testing.T) {
 	assert.Len(t, checksums, len(modifications)+1)
 }
 
-func TestLookupDoesNotAllocate(t *testing.T) {
+func TestLookupAllocatesOnlyItsResult(t *testing.T) {
 	built := buildSnapshot(t, 5000)
-	assert.Zero(t, testing.AllocsPerRun(100, func() { built.Lookup("events", 12345) }))
+	assert.EqualValues(t, 1, testing.AllocsPerRun(100, func() { built.Lookup("events", 12345) }))
 	assert.Equal(t, uint64(1235), built.Lookup("events", 12345).Version)
 	assert.Len(t, collectVersions(built.Chunks("events", math.MinInt64, math.MaxInt64)), 5000)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -27,19 +28,16 @@ func requireChunks(t *testing.T, s *Snapshot, bounds []int64, expected []*pb.Rou
 	var chunks []*Chunk
 	for index, message := range expected {
 		chunk := s.Lookup("events", bounds[index])
-		require.True(t, chunk == s.Lookup("events", bounds[index+1]-1), "range %d", index)
+		require.True(t, reflect.DeepEqual(chunk, s.Lookup("events", bounds[index+1]-1)), "range %d", index)
 		_, _, hasGap := s.FindGap("events", bounds[index], bounds[index+1])
 		require.True(t, (message == nil) == (chunk == nil) && hasGap == (chunk == nil), "range %d", index)
 		if chunk == nil {
 			continue
 		}
-		require.True(t, chunk == s.Version(message.Version) && slices.Equal(chunk.Replicas, message.Replicas), "range %d", index)
-		if count := len(chunk.Replicas); count > 0 && count <= len(chunk.inlineReplicas) {
-			require.Same(t, &chunk.inlineReplicas[0], &chunk.Replicas[0], "Replicas must not retain an older block")
-		}
+		require.True(t, reflect.DeepEqual(chunk, s.Version(message.Version)) && slices.Equal(chunk.Replicas, message.Replicas), "range %d", index)
 		chunks = append(chunks, chunk)
 	}
-	require.True(t, slices.Equal(chunks, slices.Collect(s.Chunks("events", math.MinInt64, math.MaxInt64))))
+	require.True(t, reflect.DeepEqual(chunks, slices.Collect(s.Chunks("events", math.MinInt64, math.MaxInt64))))
 	require.Equal(t, len(chunks), s.Dataset("events").ChunkCount())
 	require.Nil(t, s.Lookup("events", math.MaxInt64))
 }
@@ -96,15 +94,30 @@ func TestChunkIndexMatchesSlice(t *testing.T) {
 	}
 }
 
-func TestCorrectionsKeepBlocksFull(t *testing.T) {
-	var index chunkIndex
-	const blockCount = 4
-	for key := range int64(blockCount * maxBlockLength) {
-		index.insertChunks([]Chunk{{Start: key, End: key + 1}}, new(treeOwner))
+func TestBlocksStayFullAfterCorrectionsAndMergeAfterDeletions(t *testing.T) {
+	const chunkCount = 16 * maxBlockLength
+	current := Empty()
+	replaceChunk := func(key int64, hasSuccessor bool) {
+		delta := &pb.SnapshotDelta{Base: current.number, Number: current.number + 1, Datasets: []*pb.Dataset{{Name: "events"}}}
+		if hasSuccessor {
+			delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{Version: delta.Number, Dataset: "events", Start: key, End: key + 1})
+		}
+		if old := current.Lookup("events", key); old != nil {
+			delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{Version: old.Version, Dataset: "events", Start: key, End: key + 1, ReplacedAt: delta.Number})
+			delta.ExpiredVersions = []uint64{old.Version}
+		}
+		var err error
+		current, err = current.Advance(delta)
+		require.NoError(t, err)
 	}
-	for key := range int64(blockCount * maxBlockLength) {
-		index.replaceChunk(key, nil, new(treeOwner))
-		index.insertChunks([]Chunk{{Start: key, End: key + 1}}, new(treeOwner))
+	for index := range int64(2 * chunkCount) {
+		replaceChunk(index%chunkCount, true)
 	}
-	require.Equal(t, blockCount, index.blocks.length)
+	require.Equal(t, chunkCount/maxBlockLength, current.Dataset("events").blocks.length)
+	for key := range int64(chunkCount) {
+		replaceChunk(key, key%maxBlockLength == 0)
+	}
+	require.Equal(t, chunkCount/maxBlockLength, current.VersionCount())
+	require.LessOrEqual(t, current.Dataset("events").blocks.length, 3)
+	require.LessOrEqual(t, current.versions.length, 2)
 }
