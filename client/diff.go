@@ -41,5 +41,5 @@ func WritePatch(ctx context.Context, output io.Writer, target File, bases []File
 		return nil, err
 	}
 	description.Size = counter.size
-	return &pb.ChunkSpec{Size: target.Size(), Sha256: hashes.Sha256, Root: hashes.Root, Crc32C: hashes.Crc32C, Patch: description}, nil
+	return &pb.ChunkSpec{Size: target.Size(), Sha256: hashes.Sha256, Root: hashes.Root, OriginChecksum: hashes.OriginChecksum, Patch: description}, nil
 }

@@ -20,7 +20,7 @@ func TestPutDescribesPartsOfTheDatasetsSize(t *testing.T) {
 		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
 			chunk := request.Change.Add[0]
 			assert.NoError(t, parts.Validate(chunk))
-			assert.NotNil(t, chunk.Crc32C)
+			assert.NotZero(t, chunk.OriginChecksum)
 			return &pb.Change{Id: uint64(len(chunk.Parts))}, nil
 		},
 	}))

@@ -3,7 +3,6 @@ package cli
 import (
 	"crypto/sha256"
 	"fmt"
-	"hash/crc32"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/minio/crc64nvme"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"lukechampine.com/blake3"
@@ -67,7 +67,7 @@ func TestManifestShardsConcatenateToACompleteManifest(t *testing.T) {
 			assert.Equal(t, fmt.Sprintf("%x", sha256.Sum256([]byte(content))), chunks[index].Sha256)
 			assert.Equal(t, fmt.Sprintf("%x", blake3.Sum256([]byte(content))), chunks[index].Root)
 			assert.Equal(t, expectedFormats[index], format.GetName(chunks[index].Format))
-			assert.Equal(t, crc32.Checksum([]byte(content), crc32.MakeTable(crc32.Castagnoli)), chunks[index].GetCrc32C())
+			assert.Equal(t, parts.ComputeOriginChecksum(crc64nvme.Checksum([]byte(content)), chunks[index].GetSha256()), chunks[index].GetOriginChecksum())
 			assert.Equal(t, content != "", parts.Validate(chunks[index]) == nil)
 		}
 	}

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -13,7 +14,11 @@ const controlTimeout = 30 * time.Second
 
 // httpBackend is a file origin or a read-only HTTP server. The response to a HEAD
 // request tells them apart.
-type httpBackend struct{ client *Client }
+type httpBackend struct {
+	client *Client
+	// verifiesDigests caches the success of refusesWrongDigest.
+	verifiesDigests *atomic.Bool
+}
 
 func (httpBackend) resolve(_ context.Context, object location) (string, error) {
 	return object.String(), nil

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -85,6 +86,8 @@ type s3Backend struct {
 	partSize    int64
 	// hasConditionalWrites caches the success of probeConditionalWrites.
 	hasConditionalWrites atomic.Bool
+	// verifiedChecksums caches the result of refusesWrongChecksum for each minio.ChecksumType.
+	verifiedChecksums sync.Map
 }
 
 func newS3Backend(config S3Config, bucket string) (*s3Backend, error) {

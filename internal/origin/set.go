@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -24,6 +25,8 @@ type backend interface {
 	// createUpload leaves the response's URL to the caller.
 	createUpload(ctx context.Context, object location, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error)
 	openArchiveStore(prefix location) ArchiveStore
+	// attestObject implements Set.AttestObject.
+	attestObject(ctx context.Context, prefix, object location, expected *pb.ChunkSpec) bool
 }
 
 type configuredOrigin struct {
@@ -82,7 +85,7 @@ func newBackend(prefix location, config SetConfig) (backend, error) {
 	if prefix.scheme == schemeS3 {
 		return newS3Backend(config.S3, prefix.host)
 	}
-	return httpBackend{NewClient(config.Credentials, "chunksched-scheduler")}, nil
+	return httpBackend{NewClient(config.Credentials, "chunksched-scheduler"), new(atomic.Bool)}, nil
 }
 
 // CheckURL returns an error unless a chunk's URL lies inside a configured origin.

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"syscall"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/fathom-archive/chunksched/internal/base/directio"
 	"github.com/fathom-archive/chunksched/internal/base/pipeline"
 )
@@ -41,6 +43,8 @@ type objectStore struct {
 	// unsyncedKeys holds the keys whose directory entry may not be durable. They are hidden,
 	// because a publisher does not upload an object that it finds.
 	unsyncedKeys sync.Map
+	// recentUploads is by key; see findUploadDigest.
+	recentUploads *lru.Cache[string, fs.FileInfo]
 	// syncDirectory is replaced by tests.
 	syncDirectory func(root *os.Root, name string) error
 }
@@ -53,6 +57,9 @@ func openObjectStore(directory string) (*objectStore, error) {
 	err = errors.Join(data.MkdirAll(uploadsDirectory, 0o700), removeUnfinishedUploads(data),
 		data.MkdirAll(objectsDirectory, 0o755), syncDatasetDirectories(data), syncDirectory(data, "."))
 	store := &objectStore{data: data, syncDirectory: syncDirectory}
+	if err == nil {
+		store.recentUploads, err = lru.New[string, fs.FileInfo](maxRecentUploads)
+	}
 	if err == nil {
 		store.objects, err = data.OpenRoot(objectsDirectory)
 	}
@@ -135,6 +142,10 @@ func (s *objectStore) put(key, digest string, content io.Reader) (created bool, 
 	if err := s.writeUpload(uploadPath, digest, content); err != nil {
 		return false, err
 	}
+	info, err := s.data.Stat(uploadPath)
+	if err != nil {
+		return false, err
+	}
 	dataset := filepath.Dir(key)
 	if err := s.objects.MkdirAll(dataset, 0o755); err != nil {
 		return false, err
@@ -153,6 +164,9 @@ func (s *objectStore) put(key, digest string, content io.Reader) (created bool, 
 	// An existing file is synced too: its own upload may not have reached this point.
 	if err := errors.Join(s.syncDirectory(s.objects, dataset), s.syncDirectory(s.objects, ".")); err != nil {
 		return false, err
+	}
+	if created {
+		s.recentUploads.Add(key, info)
 	}
 	s.unsyncedKeys.Delete(key)
 	return created, nil

@@ -24,6 +24,7 @@ type metrics struct {
 	failedChanges     prometheus.Counter
 	lostEvents        prometheus.Counter
 	objectCheckBytes  prometheus.Counter
+	attestedObjects   prometheus.Counter
 	audits            *prometheus.CounterVec
 }
 
@@ -53,6 +54,7 @@ func newMetrics(s *server) *metrics {
 			Help: "Samples of proven reads that this scheduler has taken from accused or quarantined workers.",
 		}, []string{"result"}),
 		objectCheckBytes:  newCounter("object_check_bytes_total", "Bytes that this scheduler has read from the origin to check objects."),
+		attestedObjects:   newCounter("attested_objects_total", "Objects that this scheduler has checked by the origin's checksum, without reading them."),
 		checkpoints:       newCounter("checkpoints_total", "Checkpoints begun to compact the log."),
 		skippedOperations: newCounter("skipped_operations_total", "Planned operations whose preconditions did not hold when they were applied."),
 		lostBatches:       newCounter("lost_report_batches_total", "Batches of reports that did not reach a leader."),

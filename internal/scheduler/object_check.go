@@ -38,7 +38,10 @@ var errOtherContents = errors.New("the object has other contents")
 // CheckObject implements schedulercore.Output.
 func (s *server) CheckObject(check schedulercore.ObjectCheck) {
 	s.tasks.Go(func() {
-		report := s.checkObjectWithPeers(check)
+		report := s.confirmDescribedObject(check)
+		if report == nil {
+			report = s.checkObjectWithPeers(check)
+		}
 		for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == catalog.ObjectWrong; attempt++ {
 			// The core spreads the checks of a pending version's refusal over time, without holding a slot.
 			if report.GetContentsWrong() || check.IsBackground {

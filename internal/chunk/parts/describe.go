@@ -4,11 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 
+	"github.com/minio/crc64nvme"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/pipeline"
@@ -39,7 +40,7 @@ func Describe(ctx context.Context, object Object) (*pb.ChunkSpec, format.Result,
 	}
 	chunk := proto.CloneOf(object.Chunk)
 	chunk.Format, chunk.Parts, chunk.PartsDigest = cmp.Or(chunk.Format, format.Detect(prefix)), nil, ""
-	validator, whole, checksum := format.NewValidator(chunk, object.KeyField), newHasher(), crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	validator, whole, checksum := format.NewValidator(chunk, object.KeyField), newHasher(), crc64nvme.New()
 	cutter := newCutter(chunk, object.KeyField, GetCount(chunk.Size, object.PartSize))
 	// The validation comes first, so that it bounds the lines that the cutter buffers.
 	size, err := pipeline.Run(ctx, stream, chunk.Size, func(block []byte) error {
@@ -64,13 +65,20 @@ func Describe(ctx context.Context, object Object) (*pb.ChunkSpec, format.Result,
 		return nil, format.Result{}, err
 	}
 	hashes := whole.finish()
-	chunk.Sha256, chunk.Root, chunk.Crc32C = hashes.Sha256, hashes.Root, new(checksum.Sum32())
+	chunk.Sha256, chunk.Root, chunk.OriginChecksum = hashes.Sha256, hashes.Root, ComputeOriginChecksum(checksum.Sum64(), hashes.Sha256)
 	result, err := validator.Finish(object.Content)
 	if err == nil {
 		chunk.Parts = cutter.finish()
 		UpdateDigest(chunk)
 	}
 	return chunk, result, err
+}
+
+// ComputeOriginChecksum returns pb.ChunkSpec.OriginChecksum, given the object's CRC-64/NVME. It covers
+// sha256Hex, so that a manifest whose hashes were edited cannot attest the former object.
+func ComputeOriginChecksum(objectCRC uint64, sha256Hex string) uint64 {
+	digest, _ := hex.DecodeString(sha256Hex) // An invalid hash gives a checksum that matches nothing.
+	return crc64nvme.Update(objectCRC, digest)
 }
 
 // UpdateDigest sets the digest of a validated chunk, if it has parts.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/minio/crc64nvme"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -48,7 +48,8 @@ func TestEachPartIsAValidChunk(t *testing.T) {
 		chunk, _, err := Describe(t.Context(), newObject(data, partSize))
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprintf("%x %x", sha256.Sum256(data), blake3.Sum256(data)), chunk.Sha256+" "+chunk.Root)
-		require.Equal(t, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)), chunk.GetCrc32C())
+		objectDigest := sha256.Sum256(data)
+		require.Equal(t, crc64nvme.Checksum(slices.Concat(data, objectDigest[:])), chunk.GetOriginChecksum())
 		if len(chunk.Parts) == 0 {
 			require.True(t, chunk.Size <= partSize || chunk.Format == format.JSONLines)
 			return

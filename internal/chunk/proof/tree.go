@@ -58,6 +58,8 @@ func GetTreeSize(size int64) int64 { return countPages(size, maxTierCount) * pag
 // Builder is an io.Writer that computes the root and the tree of an object. The zero
 // value is ready. It keeps 32 bytes for each group.
 type Builder struct {
+	// offset is that of the first group in the object.
+	offset int64
 	groups []chainingValue
 	// lastGroup is the root if the object has one group.
 	lastGroup guts.Node
@@ -83,7 +85,7 @@ func (b *Builder) Write(data []byte) (int, error) {
 }
 
 func (b *Builder) addGroup(data []byte) {
-	b.lastGroup = hashLeaves(data, int64(len(b.groups))*GroupSize)
+	b.lastGroup = hashLeaves(data, b.offset+int64(len(b.groups))*GroupSize)
 	b.groups = append(b.groups, guts.ChainingValue(b.lastGroup))
 	b.buffer = b.buffer[:0]
 }

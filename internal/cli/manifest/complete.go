@@ -159,7 +159,7 @@ func (c *Completer) describeContent(ctx context.Context, listed *pb.ChunkSpec, c
 func IsCompletionOf(complete, listed *pb.ChunkSpec) bool {
 	expected := proto.CloneOf(listed)
 	expected.Sha256, expected.Root, expected.Format = cmp.Or(listed.Sha256, complete.Sha256), cmp.Or(listed.Root, complete.Root), cmp.Or(listed.Format, complete.Format)
-	expected.SchemaHash, expected.Crc32C, expected.Parts, expected.PartsDigest = complete.SchemaHash, complete.Crc32C, complete.Parts, complete.PartsDigest
+	expected.SchemaHash, expected.OriginChecksum, expected.Parts, expected.PartsDigest = complete.SchemaHash, complete.OriginChecksum, complete.Parts, complete.PartsDigest
 	if listed.Size == UnknownSize {
 		expected.Size = complete.Size
 	}

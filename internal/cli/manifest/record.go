@@ -26,7 +26,7 @@ const (
 	formatField
 	blake3Field
 	schemaHashField
-	crc32cField
+	originChecksumField
 	partsField
 	partsDigestField
 	patchURLField
@@ -44,7 +44,7 @@ type requiredFields int
 func (f requiredFields) String() string { return strings.Join(fieldNames[:f], ",") }
 
 var fieldNames = [fieldCount]string{
-	"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "content_crc32c", "part_hashes", "parts_digest", "patch_url", "patch_size", "base_sha256",
+	"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "origin_checksum", "part_hashes", "parts_digest", "patch_url", "patch_size", "base_sha256",
 }
 
 var normalizedFieldNames = func() (names [fieldCount]string) {
@@ -97,10 +97,10 @@ func (r record) parse(required requiredFields) (*pb.ChunkSpec, error) {
 			failures[schemaHashField] = fmt.Errorf("schema_hash %.80q is not 16 hexadecimal digits", r[schemaHashField])
 		}
 	}
-	if r[crc32cField] != "" {
-		checksum, err := strconv.ParseUint(r[crc32cField], 16, 32)
-		if chunk.Crc32C = new(uint32(checksum)); err != nil {
-			failures[crc32cField] = fmt.Errorf("content_crc32c %.80q is not 8 hexadecimal digits", r[crc32cField])
+	if r[originChecksumField] != "" {
+		var err error
+		if chunk.OriginChecksum, err = strconv.ParseUint(r[originChecksumField], 16, 64); err != nil {
+			failures[originChecksumField] = fmt.Errorf("origin_checksum %.80q is not 16 hexadecimal digits", r[originChecksumField])
 		}
 	}
 	if cmp.Or(r[patchURLField:]...) != "" {

@@ -12,8 +12,8 @@ import (
 // WriteRecord writes chunk as one line of JSON, in one write.
 func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
 	var schemaHash, checksum string
-	if chunk.Crc32C != nil {
-		checksum = fmt.Sprintf("%08x", chunk.GetCrc32C())
+	if chunk.OriginChecksum != 0 {
+		checksum = fmt.Sprintf("%016x", chunk.OriginChecksum)
 	}
 	if chunk.SchemaHash != 0 {
 		schemaHash = fmt.Sprintf("%016x", chunk.SchemaHash)
@@ -32,7 +32,7 @@ func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
 		PatchURL    string   `json:"patch_url,omitempty"`
 		PatchSize   int64    `json:"patch_size,omitempty"`
 		BaseSHA256  []string `json:"base_sha256,omitempty"`
-		CRC32C      string   `json:"content_crc32c,omitempty"`
+		Checksum    string   `json:"origin_checksum,omitempty"`
 		PartHashes  string   `json:"part_hashes,omitempty"`
 		PartsDigest string   `json:"parts_digest,omitempty"`
 	}{

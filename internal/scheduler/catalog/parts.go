@@ -69,13 +69,8 @@ func (v Version) HasParts() bool {
 // PartSpecs describes the parts that a split of the version would create. The result is never modified.
 func (v Version) PartSpecs() []*pb.CatalogVersion { return v.getDetails().GetPartSpecs() }
 
-// CRC32C is the publisher's checksum of a pending version, or nil.
-func (v Version) CRC32C() *uint32 {
-	if details := v.getDetails(); details != nil {
-		return details.Crc32C
-	}
-	return nil
-}
+// OriginChecksum is that of pb.ChunkSpec while the version is pending, or zero.
+func (v Version) OriginChecksum() uint64 { return v.getDetails().GetOriginChecksum() }
 
 // listParts returns the unexpired parts of version, also if they are joined.
 func (c *Catalog) listParts(version Version) (parts []Version) {
@@ -117,7 +112,7 @@ func (c *Catalog) applySplitVersion(id uint64) error {
 		}
 		parts, offset = append(parts, part), offset+spec.GetSize()
 	}
-	c.updateDetails(version, &pb.VersionDetails{FirstPart: parts[0].ID(), PartCount: uint32(len(parts)), Crc32C: version.CRC32C()})
+	c.updateDetails(version, &pb.VersionDetails{FirstPart: parts[0].ID(), PartCount: uint32(len(parts)), OriginChecksum: version.OriginChecksum()})
 	for _, part := range parts {
 		c.lastVersion++
 		part.change = version.Change()
@@ -133,9 +128,9 @@ func (c *Catalog) applyDiscardParts(id uint64) error {
 	if version.IsZero() || !version.isUndecided() || !version.HasParts() && len(version.PartSpecs()) == 0 {
 		return Errorf(Conflict, "version %d is not an undecided version with parts", id)
 	}
-	checksum := version.CRC32C()
-	if c.removeDetails(version); checksum != nil {
-		c.updateDetails(version, &pb.VersionDetails{Crc32C: checksum})
+	checksum := version.OriginChecksum()
+	if c.removeDetails(version); checksum != 0 {
+		c.updateDetails(version, &pb.VersionDetails{OriginChecksum: checksum})
 	}
 	return nil
 }

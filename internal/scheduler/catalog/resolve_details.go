@@ -9,41 +9,33 @@ import (
 
 // This file selects the descriptions of parts and the checksums that enter the log. Both only save time.
 
-// A part is one worker's download for a cycle, so a change or a backlog above these limits fills the fleet's budget anyway.
-const (
-	maxChangePartSpecs  = 1 << 12
-	maxPendingPartSpecs = 1 << 16
-)
-
 func (r *resolver) resolveDetails(change Change) {
-	if change.IsBulk() {
-		return
-	}
 	requested := map[int64]*pb.ChunkSpec{}
 	for _, chunk := range r.request.GetAdd() {
-		if len(chunk.GetParts()) > 0 || chunk.Crc32C != nil {
+		if len(chunk.GetParts()) > 0 || chunk.GetOriginChecksum() != 0 {
 			requested[chunk.GetStart()] = chunk
 		}
 	}
 	partSpecs := r.selectPartSpecs(change, requested)
 	for _, version := range change.adds {
-		var checksum *uint32
-		if chunk := requested[version.Start()]; chunk != nil {
-			checksum = chunk.Crc32C
+		var checksum uint64
+		if len(change.removes) > 0 || version.Patch() != nil {
+			// Workers read the objects of an append, which can have millions.
+			checksum = requested[version.Start()].GetOriginChecksum()
 		}
-		if specs := partSpecs[version]; specs != nil || checksum != nil {
-			version.setDetails(&pb.VersionDetails{PartSpecs: specs, Crc32C: checksum})
+		if specs := partSpecs[version]; specs != nil || checksum != 0 {
+			version.setDetails(&pb.VersionDetails{PartSpecs: specs, OriginChecksum: checksum})
 		}
 	}
 }
 
 // selectPartSpecs returns none above the limits, because a change waits for its slowest addition.
 func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkSpec) map[Version][]*pb.CatalogVersion {
-	if !r.dataset.AllowsParts(true) {
+	if change.IsBulk() || !r.dataset.AllowsParts(true) {
 		return nil
 	}
 	selected := map[Version][]*pb.CatalogVersion{}
-	remainingCount := min(maxChangePartSpecs, maxPendingPartSpecs-r.catalog.partSpecCount)
+	remainingCount := min(chunkparts.MaxCountInChange, chunkparts.MaxPendingCount-r.catalog.partSpecCount)
 	for _, version := range change.adds {
 		parts := parseParts(version, requested[version.Start()])
 		if reverted := r.catalog.Version(r.revertedIDs[version.Start()]); !reverted.IsZero() {

@@ -71,6 +71,15 @@ func (s *State) NeedsObjectHash(version Version) bool {
 	return version.Object() == catalog.ObjectUnchecked && !s.wasObjectVerified(version)
 }
 
+// GetComparableChecksum returns the checksum whose match in the origin replaces the hash of version's object, or zero.
+// An origin's stored checksum does not change with later damage, so it cannot overrule a read.
+func (s *State) GetComparableChecksum(version Version) uint64 {
+	if version.NeedsRoot() || s.wasObjectFoundWrong(version) {
+		return 0
+	}
+	return version.OriginChecksum()
+}
+
 func (s *State) wasObjectFoundWrong(version Version) bool {
 	return slices.ContainsFunc(s.listFormerVersions(version.SHA256()), func(former Version) bool {
 		return former.URL() == version.URL() && former.Object() == catalog.ObjectWrong

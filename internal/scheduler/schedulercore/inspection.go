@@ -38,7 +38,8 @@ func DescribeVersions(versions []catalog.Version) (specs []*pb.ChunkSpec) {
 // ObjectCheck requests a check of the existence and the size of a version's object.
 type ObjectCheck struct {
 	StoredChunk
-	// ReadsContents also requests the object's hash, root and format.
+	// ReadsContents also requests the object's hash, root and format. If Spec has an
+	// OriginChecksum, the origin's attestation of its own checksum is enough.
 	ReadsContents bool
 	// DetectsFormat requests the format that the first bytes show.
 	DetectsFormat bool

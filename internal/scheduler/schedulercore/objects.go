@@ -277,6 +277,7 @@ func (l *leader) startObjectChecks() {
 				NeedsRows:    task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			}
+			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
 			if version := task.version; version.AwaitsSchemaCheck() {
 				check.ComparesSchema, check.SchemaReferences = true, DescribeVersions(version.Dataset().ListSchemaReferences(version.Start(), version.End()))
 			}

@@ -2490,9 +2490,9 @@ type VersionDetails struct {
 	// Its whole copies have replaced those parts.
 	Joined bool `protobuf:"varint,6,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Of a pending version: see ChunkSpec.
-	Crc32C        *uint32 `protobuf:"fixed32,7,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OriginChecksum uint64 `protobuf:"fixed64,7,opt,name=origin_checksum,json=originChecksum,proto3" json:"origin_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionDetails) Reset() {
@@ -2567,9 +2567,9 @@ func (x *VersionDetails) GetJoined() bool {
 	return false
 }
 
-func (x *VersionDetails) GetCrc32C() uint32 {
-	if x != nil && x.Crc32C != nil {
-		return *x.Crc32C
+func (x *VersionDetails) GetOriginChecksum() uint64 {
+	if x != nil {
+		return x.OriginChecksum
 	}
 	return 0
 }
@@ -3514,7 +3514,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\adetails\x18\x14 \x01(\v2\x1d.chunksched.v1.VersionDetailsR\adetails\x12 \n" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
 	"schemaHash\x12-\n" +
-	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheckJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfc\x01\n" +
+	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheckJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfd\x01\n" +
 	"\x0eVersionDetails\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12<\n" +
@@ -3524,9 +3524,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"first_part\x18\x04 \x01(\x04R\tfirstPart\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\x05 \x01(\rR\tpartCount\x12\x16\n" +
-	"\x06joined\x18\x06 \x01(\bR\x06joined\x12\x1b\n" +
-	"\x06crc32c\x18\a \x01(\aH\x00R\x06crc32c\x88\x01\x01B\t\n" +
-	"\a_crc32c\"\x89\x01\n" +
+	"\x06joined\x18\x06 \x01(\bR\x06joined\x12'\n" +
+	"\x0forigin_checksum\x18\a \x01(\x06R\x0eoriginChecksum\"\x89\x01\n" +
 	"\fDeletedRange\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\x04R\adataset\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
@@ -3780,7 +3779,6 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_FrozenHashes)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
-	file_chunksched_v1_catalog_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -3758,6 +3758,112 @@ func (x *HashObjectRequest) GetPublished() bool {
 	return false
 }
 
+type HashRangeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object *ChunkSpec             `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// A multiple of 16 KiB.
+	Offset        int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        int64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashRangeRequest) Reset() {
+	*x = HashRangeRequest{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashRangeRequest) ProtoMessage() {}
+
+func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
+func (*HashRangeRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *HashRangeRequest) GetObject() *ChunkSpec {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *HashRangeRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *HashRangeRequest) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+type HashRangeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The concatenated BLAKE3 chaining values of the range's groups of 16 KiB.
+	GroupHashes   []byte `protobuf:"bytes,1,opt,name=group_hashes,json=groupHashes,proto3" json:"group_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashRangeResponse) Reset() {
+	*x = HashRangeResponse{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashRangeResponse) ProtoMessage() {}
+
+func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
+func (*HashRangeResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *HashRangeResponse) GetGroupHashes() []byte {
+	if x != nil {
+		return x.GroupHashes
+	}
+	return nil
+}
+
 type InspectWorkerRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3770,7 +3876,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3888,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3901,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3827,7 +3933,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3945,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3958,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -4180,7 +4286,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12\x1d\n" +
 	"\n" +
 	"needs_rows\x18\x04 \x01(\bR\tneedsRows\x12\x1c\n" +
-	"\tpublished\x18\x05 \x01(\bR\tpublishedJ\x04\b\x03\x10\x04\"y\n" +
+	"\tpublished\x18\x05 \x01(\bR\tpublishedJ\x04\b\x03\x10\x04\"t\n" +
+	"\x10HashRangeRequest\x120\n" +
+	"\x06object\x18\x01 \x01(\v2\x18.chunksched.v1.ChunkSpecR\x06object\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\"6\n" +
+	"\x11HashRangeResponse\x12!\n" +
+	"\fgroup_hashes\x18\x01 \x01(\fR\vgroupHashes\"y\n" +
 	"\x14InspectWorkerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
@@ -4199,12 +4311,13 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\fStreamWorker\x12\x1c.chunksched.v1.WorkerMessage\x1a\x1b.chunksched.v1.WorkerUpdate(\x010\x01\x12P\n" +
 	"\rStreamGateway\x12\x1d.chunksched.v1.GatewayMessage\x1a\x1c.chunksched.v1.GatewayUpdate(\x010\x01\x12`\n" +
 	"\x0fGetChunkSources\x12%.chunksched.v1.GetChunkSourcesRequest\x1a&.chunksched.v1.GetChunkSourcesResponse\x12W\n" +
-	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xe1\x02\n" +
+	"\fFindVersions\x12\".chunksched.v1.FindVersionsRequest\x1a#.chunksched.v1.FindVersionsResponse2\xb1\x03\n" +
 	"\vPeerService\x12S\n" +
 	"\x0eForwardReports\x12\x1a.chunksched.v1.ReportBatch\x1a%.chunksched.v1.ForwardReportsResponse\x12T\n" +
 	"\vProbeOrigin\x12!.chunksched.v1.ProbeOriginRequest\x1a\".chunksched.v1.ProbeOriginResponse\x12K\n" +
 	"\n" +
-	"HashObject\x12 .chunksched.v1.HashObjectRequest\x1a\x1b.chunksched.v1.ObjectReport\x12Z\n" +
+	"HashObject\x12 .chunksched.v1.HashObjectRequest\x1a\x1b.chunksched.v1.ObjectReport\x12N\n" +
+	"\tHashRange\x12\x1f.chunksched.v1.HashRangeRequest\x1a .chunksched.v1.HashRangeResponse\x12Z\n" +
 	"\rInspectWorker\x12#.chunksched.v1.InspectWorkerRequest\x1a$.chunksched.v1.InspectWorkerResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
 var (
@@ -4220,7 +4333,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -4265,28 +4378,30 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*ProbeOriginRequest)(nil),      // 40: chunksched.v1.ProbeOriginRequest
 	(*ProbeOriginResponse)(nil),     // 41: chunksched.v1.ProbeOriginResponse
 	(*HashObjectRequest)(nil),       // 42: chunksched.v1.HashObjectRequest
-	(*InspectWorkerRequest)(nil),    // 43: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 44: chunksched.v1.InspectWorkerResponse
-	nil,                             // 45: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 46: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 47: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 48: chunksched.v1.WorkerContact
-	(*WorkerStatus)(nil),            // 49: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 50: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 51: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 52: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 53: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 54: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 55: google.protobuf.Duration
-	(*Dataset)(nil),                 // 56: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 57: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 58: chunksched.v1.Liveness
-	(ObjectState)(0),                // 59: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 60: chunksched.v1.AcceptSchema
+	(*HashRangeRequest)(nil),        // 43: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 44: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 45: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 46: chunksched.v1.InspectWorkerResponse
+	nil,                             // 47: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 48: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 49: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 50: chunksched.v1.WorkerContact
+	(*WorkerStatus)(nil),            // 51: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 52: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 53: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 54: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 55: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 56: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 57: google.protobuf.Duration
+	(*Dataset)(nil),                 // 58: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 59: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 60: chunksched.v1.Liveness
+	(ObjectState)(0),                // 61: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 62: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	47, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	48, // 1: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	49, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	50, // 1: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,  // 2: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
 	6,  // 3: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 4: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
@@ -4297,16 +4412,16 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10, // 9: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	4,  // 10: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	12, // 11: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	49, // 12: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	47, // 13: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	50, // 14: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	51, // 12: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	49, // 13: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	52, // 14: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	13, // 15: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	51, // 16: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	52, // 17: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	53, // 16: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	54, // 17: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
 	32, // 18: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	21, // 19: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	14, // 20: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	53, // 21: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	55, // 21: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	17, // 22: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	18, // 23: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	19, // 24: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -4314,7 +4429,7 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	7,  // 26: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,  // 27: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	54, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	56, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
 	32, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	24, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	13, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
@@ -4325,54 +4440,57 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	29, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	55, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	57, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	16, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	16, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	16, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
 	28, // 44: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
 	16, // 45: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	47, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	56, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	49, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	58, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
 	32, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
 	33, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
 	31, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	57, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	58, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	57, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	59, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	60, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	59, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
 	38, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
 	15, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
 	27, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
 	35, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	59, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	57, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	60, // 60: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	45, // 61: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	46, // 62: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	61, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	59, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	62, // 60: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	47, // 61: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	48, // 62: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
 	37, // 63: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	51, // 64: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	51, // 65: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	24, // 66: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	8,  // 67: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	25, // 68: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	20, // 69: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	22, // 70: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	34, // 71: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	40, // 72: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	42, // 73: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	43, // 74: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	9,  // 75: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	26, // 76: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	21, // 77: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	23, // 78: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	39, // 79: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	41, // 80: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	35, // 81: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	44, // 82: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	75, // [75:83] is the sub-list for method output_type
-	67, // [67:75] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	53, // 64: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	53, // 65: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	53, // 66: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	24, // 67: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	8,  // 68: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	25, // 69: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	20, // 70: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	22, // 71: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	34, // 72: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	40, // 73: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	42, // 74: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	43, // 75: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	45, // 76: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	9,  // 77: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	26, // 78: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	21, // 79: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	23, // 80: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	39, // 81: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	41, // 82: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	35, // 83: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	44, // 84: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	46, // 85: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	77, // [77:86] is the sub-list for method output_type
+	68, // [68:77] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4410,7 +4528,7 @@ func file_chunksched_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

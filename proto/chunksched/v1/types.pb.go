@@ -775,9 +775,9 @@ type ChunkSpec struct {
 	// hashes and parts. Parts that do not match it are ignored.
 	Parts       []*ChunkPart `protobuf:"bytes,100,rep,name=parts,proto3" json:"parts,omitempty"`
 	PartsDigest string       `protobuf:"bytes,101,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
-	// Optional: the CRC-32C of the object, from the pass that computed sha256. The leader
-	// compares it with the origin's instead of reading the object.
-	Crc32C *uint32 `protobuf:"fixed32,102,opt,name=crc32c,proto3,oneof" json:"crc32c,omitempty"`
+	// Optional: the CRC-64/NVME of the object followed by the 32 bytes of sha256, both from one
+	// pass. The leader compares it with the origin's checksum instead of reading the object.
+	OriginChecksum uint64 `protobuf:"fixed64,103,opt,name=origin_checksum,json=originChecksum,proto3" json:"origin_checksum,omitempty"`
 	// Optional, from `chunk manifest`: identifies the schema of a Parquet file, and spares the leader a read of its footer.
 	SchemaHash    uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -884,9 +884,9 @@ func (x *ChunkSpec) GetPartsDigest() string {
 	return ""
 }
 
-func (x *ChunkSpec) GetCrc32C() uint32 {
-	if x != nil && x.Crc32C != nil {
-		return *x.Crc32C
+func (x *ChunkSpec) GetOriginChecksum() uint64 {
+	if x != nil {
+		return x.OriginChecksum
 	}
 	return 0
 }
@@ -1985,7 +1985,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x19\n" +
 	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01\x12\x1b\n" +
 	"\tpart_size\x18e \x01(\x03R\bpartSizeB\b\n" +
-	"\x06_parts\"\x82\x03\n" +
+	"\x06_parts\"\x89\x03\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
@@ -1996,11 +1996,10 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x04root\x18\a \x01(\tR\x04root\x12*\n" +
 	"\x05patch\x18\b \x01(\v2\x14.chunksched.v1.PatchR\x05patch\x12.\n" +
 	"\x05parts\x18d \x03(\v2\x18.chunksched.v1.ChunkPartR\x05parts\x12!\n" +
-	"\fparts_digest\x18e \x01(\tR\vpartsDigest\x12\x1b\n" +
-	"\x06crc32c\x18f \x01(\aH\x00R\x06crc32c\x88\x01\x01\x12 \n" +
+	"\fparts_digest\x18e \x01(\tR\vpartsDigest\x12'\n" +
+	"\x0forigin_checksum\x18g \x01(\x06R\x0eoriginChecksum\x12 \n" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
-	"schemaHashB\t\n" +
-	"\a_crc32c\"x\n" +
+	"schemaHashJ\x04\bf\x10g\"x\n" +
 	"\tChunkPart\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x12\n" +
@@ -2240,7 +2239,6 @@ func file_chunksched_v1_types_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chunksched_v1_types_proto_msgTypes[3].OneofWrappers = []any{}
 	file_chunksched_v1_types_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

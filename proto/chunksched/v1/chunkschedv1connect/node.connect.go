@@ -5,10 +5,12 @@
 package chunkschedv1connect
 
 import (
-	connect "connectrpc.com/connect/v2"
 	context "context"
-	v1 "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 	sync "sync"
+
+	connect "connectrpc.com/connect/v2"
+
+	v1 "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -41,6 +43,8 @@ const (
 	PeerServiceProbeOriginProcedure = "/chunksched.v1.PeerService/ProbeOrigin"
 	// PeerServiceHashObjectProcedure is the procedure name of the PeerService's HashObject RPC.
 	PeerServiceHashObjectProcedure = "/chunksched.v1.PeerService/HashObject"
+	// PeerServiceHashRangeProcedure is the procedure name of the PeerService's HashRange RPC.
+	PeerServiceHashRangeProcedure = "/chunksched.v1.PeerService/HashRange"
 	// PeerServiceInspectWorkerProcedure is the procedure name of the PeerService's InspectWorker RPC.
 	PeerServiceInspectWorkerProcedure = "/chunksched.v1.PeerService/InspectWorker"
 )
@@ -349,6 +353,13 @@ var (
 			Procedure:  PeerServiceHashObjectProcedure,
 		}
 	})
+	peerServiceHashRangeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_node_proto.Services().ByName("PeerService").Methods().ByName("HashRange"),
+			Procedure:  PeerServiceHashRangeProcedure,
+		}
+	})
 	peerServiceInspectWorkerSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -365,6 +376,8 @@ type PeerServiceClient interface {
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
 	HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error)
+	// HashRange hashes a share of an object that the caller checks.
+	HashRange(context.Context, *v1.HashRangeRequest) (*v1.HashRangeResponse, error)
 	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
 	InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error)
 }
@@ -382,6 +395,8 @@ type PeerServiceHandler interface {
 	ProbeOrigin(context.Context, *v1.ProbeOriginRequest) (*v1.ProbeOriginResponse, error)
 	// HashObject checks an object that reaches the caller slowly. It fails unless it reads all bytes.
 	HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error)
+	// HashRange hashes a share of an object that the caller checks.
+	HashRange(context.Context, *v1.HashRangeRequest) (*v1.HashRangeResponse, error)
 	// InspectWorker succeeds if this scheduler reaches a worker, and verifies its copies.
 	InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error)
 }
@@ -394,6 +409,7 @@ func RegisterPeerServiceHandler(server *connect.Server, svc PeerServiceHandler) 
 		connect.Method{Spec: peerServiceForwardReportsSpec(), Handler: adapter.forwardReports},
 		connect.Method{Spec: peerServiceProbeOriginSpec(), Handler: adapter.probeOrigin},
 		connect.Method{Spec: peerServiceHashObjectSpec(), Handler: adapter.hashObject},
+		connect.Method{Spec: peerServiceHashRangeSpec(), Handler: adapter.hashRange},
 		connect.Method{Spec: peerServiceInspectWorkerSpec(), Handler: adapter.inspectWorker},
 	)
 }
@@ -411,6 +427,10 @@ func (UnimplementedPeerServiceHandler) ProbeOrigin(context.Context, *v1.ProbeOri
 
 func (UnimplementedPeerServiceHandler) HashObject(context.Context, *v1.HashObjectRequest) (*v1.ObjectReport, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.HashObject is not implemented")
+}
+
+func (UnimplementedPeerServiceHandler) HashRange(context.Context, *v1.HashRangeRequest) (*v1.HashRangeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.PeerService.HashRange is not implemented")
 }
 
 func (UnimplementedPeerServiceHandler) InspectWorker(context.Context, *v1.InspectWorkerRequest) (*v1.InspectWorkerResponse, error) {
@@ -440,6 +460,14 @@ func (c *peerServiceClient) ProbeOrigin(ctx context.Context, req *v1.ProbeOrigin
 func (c *peerServiceClient) HashObject(ctx context.Context, req *v1.HashObjectRequest) (*v1.ObjectReport, error) {
 	var res v1.ObjectReport
 	if err := c.client.CallUnary(ctx, peerServiceHashObjectSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *peerServiceClient) HashRange(ctx context.Context, req *v1.HashRangeRequest) (*v1.HashRangeResponse, error) {
+	var res v1.HashRangeResponse
+	if err := c.client.CallUnary(ctx, peerServiceHashRangeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -485,6 +513,18 @@ func (h peerServiceHandler) hashObject(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.HashObject(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h peerServiceHandler) hashRange(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.HashRangeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.HashRange(ctx, &req)
 	if err != nil {
 		return err
 	}
