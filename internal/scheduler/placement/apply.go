@@ -23,6 +23,8 @@ type Result struct {
 	// Delta is the change of the routing snapshot, without its checksum. It is
 	// nil unless the command took a number.
 	Delta *pb.SnapshotDelta
+	// ReplacesRouting means that the command has ended a recovery, so that the snapshot is RoutingPages, and not the result of Delta.
+	ReplacesRouting bool
 	// Assignments has a delta for each worker whose records or status changed.
 	Assignments []WorkerAssignment
 	// SettingsChanged is also true when a node was revoked.

@@ -69,7 +69,9 @@ func (m *Machine) ComputeDigest() uint64 {
 // Apply executes the command of a log entry of the given Raft term.
 func (m *Machine) Apply(term uint64, command *pb.Command) *Commit {
 	commit := &Commit{Result: m.state.Apply(term, command), Command: command}
-	if delta := commit.Delta; delta != nil {
+	if commit.ReplacesRouting {
+		*m = *NewMachine(m.state)
+	} else if delta := commit.Delta; delta != nil {
 		m.advance(delta)
 		commit.isOversized = proto.Size(delta) > maxDeltaBytes
 		m.history, m.historyChunks = append(m.history, delta), m.historyChunks+len(delta.GetChunks())
