@@ -44,7 +44,9 @@ type replicaStream struct {
 // openStream returns once a worker has started to answer.
 func (q *Query) openStream(ctx context.Context, chunk *Chunk, target readTarget) (*replicaStream, error) {
 	s := &replicaStream{query: q, chunk: chunk, target: target, ctx: ctx}
-	q.router.reads.countRead(s.chunk.Version)
+	if !chunk.IsPart() {
+		q.router.reads.countRead(chunk.Version)
+	}
 	request := q.newReadRequest(s.chunk)
 	request.IsAnswerStarted = &q.isAnswerStarted
 	if s.target.kind == kindEngine {

@@ -154,15 +154,19 @@ func (s *Selector) getTier(worker *snapshot.Worker, health workerHealth, now tim
 
 // IsVersionBlocked reports whether each replica of the version is unhealthy or has a pending attempt,
 // and has completed no answer for a heartbeat interval. It is false for a replaced version, whose queries can restart.
+// A version in parts is blocked if each part is.
 func (s *Selector) IsVersionBlocked(version uint64, now time.Duration) bool {
 	newest := s.Snapshot()
 	chunk := newest.Version(version)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return chunk != nil && chunk.ReplacedAt == 0 && !slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
-		health := s.workers[id]
-		return now < health.reachableUntil || health.pendingCount == 0 && s.getTier(newest.Worker(id), health, now) < tierUnhealthy
-	})
+	hasAnsweringReplica := func(held *snapshot.Chunk) bool {
+		return slices.ContainsFunc(held.Replicas, func(id uint32) bool {
+			health := s.workers[id]
+			return now < health.reachableUntil || health.pendingCount == 0 && s.getTier(newest.Worker(id), health, now) < tierUnhealthy
+		})
+	}
+	return chunk != nil && chunk.ReplacedAt == 0 && !hasAnsweringReplica(chunk) && !slices.ContainsFunc(newest.Parts(chunk), hasAnsweringReplica)
 }
 
 func (s *Selector) hasRecentSample(health workerHealth, now time.Duration) bool {
