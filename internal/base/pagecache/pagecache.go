@@ -22,13 +22,15 @@ const pageTableSize, pageTableSpan = 4 << 10, 2 << 20
 
 // Mapping is safe for concurrent reads. A nil Mapping has no cached page.
 type Mapping struct {
-	data      []byte
-	cleanup   runtime.Cleanup
-	readCount atomic.Int64
+	data    []byte
+	cleanup runtime.Cleanup
+	// hasPageTable has an element for each pageTableSpan, of which pageTableCount are set.
+	hasPageTable   []atomic.Bool
+	pageTableCount atomic.Int64
 }
 
 func newMapping(data []byte) *Mapping {
-	m := &Mapping{data: data}
+	m := &Mapping{data: data, hasPageTable: make([]atomic.Bool, len(data)/pageTableSpan+1)}
 	m.cleanup = runtime.AddCleanup(m, unmapBytes, data)
 	return m
 }
@@ -43,7 +45,9 @@ func (m *Mapping) ReadAt(destination []byte, offset int64) (count int, err error
 	// A truncation after the check causes SIGBUS.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
-		m.readCount.Add(1)
+		if hasPageTable := &m.hasPageTable[offset/pageTableSpan]; !hasPageTable.Load() && !hasPageTable.Swap(true) {
+			m.pageTableCount.Add(1)
+		}
 		if recover() != nil {
 			count, err = 0, ErrNotCached
 		}
@@ -51,12 +55,12 @@ func (m *Mapping) ReadAt(destination []byte, offset int64) (count int, err error
 	return copy(destination, m.data[offset:]), nil
 }
 
-// GetMemorySize bounds the kernel's page tables for the reads so far.
+// GetMemorySize estimates the kernel's page tables for the reads so far.
 func (m *Mapping) GetMemorySize() int {
 	if m == nil {
 		return 0
 	}
-	return min(int(m.readCount.Load()), len(m.data)/pageTableSpan+1) * pageTableSize
+	return int(m.pageTableCount.Load()) * pageTableSize
 }
 
 // Close must not be concurrent with a read.

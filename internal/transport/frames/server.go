@@ -62,7 +62,12 @@ type serverConnection struct {
 func (c *serverConnection) readRequests(ctx context.Context) {
 	const maxBatchLength = 32
 	input := make([]byte, maxBatchLength*RequestSize)
+	var deadline time.Time
 	for size := 0; ; {
+		if timeout := c.server.IdleTimeout; timeout > 0 && time.Until(deadline) < timeout {
+			deadline = time.Now().Add(2 * timeout)
+			_ = c.writer.Connection.SetReadDeadline(deadline) // It fails only on a closed socket.
+		}
 		count, err := c.writer.Connection.Read(input[size:])
 		size += count
 		wholeSize := size - size%RequestSize

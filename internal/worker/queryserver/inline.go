@@ -11,7 +11,11 @@ import (
 // while no read waits for a limit. ServeHTTP gets all other requests, and so does all queueing and error handling.
 func (s *Server) AnswerInline(output []byte, request workerapi.ProofRequest) ([]byte, bool) {
 	uploadLimiter := s.uploadLimiter.Load()
-	if !s.queryLimiter.tryTakeTokens(0) || !uploadLimiter.tryTakeTokens(0) {
+	body := inlineBody{output: output, maxSize: frames.MaxBodySize}
+	if uploadLimiter != nil {
+		body.maxSize = min(body.maxSize, int64(uploadLimiter.tokens.Tokens()))
+	}
+	if s.queryLimiter != nil && s.queryLimiter.tokens.Tokens() < 1 {
 		return nil, false
 	}
 	pin, err := s.config.Store.PinCached(request.Version)
@@ -19,28 +23,30 @@ func (s *Server) AnswerInline(output []byte, request workerapi.ProofRequest) ([]
 		return nil, false
 	}
 	defer pin.Release()
-	body := inlineBody(output)
 	err = sendProof(context.Background(), &body, pin, request)
-	size := len(body) - len(output)
+	size := len(body.output) - len(output)
 	if err != nil || !s.queryLimiter.tryTakeTokens(1) || !uploadLimiter.tryTakeTokens(size) {
 		return nil, false
 	}
 	s.counters.requests.Add(1)
 	s.counters.queryBytes.Add(uint64(size))
-	return body, true
+	return body.output, true
 }
 
 // inlineBody is a proofOutput that appends.
-type inlineBody []byte
+type inlineBody struct {
+	output  []byte
+	maxSize int64
+}
 
 func (b *inlineBody) startProof(size int64) (hasBody bool, err error) {
-	if size > frames.MaxBodySize {
+	if size > b.maxSize {
 		return false, errTooLong
 	}
 	return true, nil
 }
 
 func (b *inlineBody) Write(data []byte) (int, error) {
-	*b = append(*b, data...)
+	b.output = append(b.output, data...)
 	return len(data), nil
 }

@@ -1,0 +1,14 @@
+package runtimetuner
+
+// minHeapGrowth makes collections eight times rarer than the runtime's minimum of 4 MB does.
+const minHeapGrowth = 32 << 20
+
+// ballast is never written, so it takes no physical memory.
+var ballast []byte
+
+// RaiseMinimumHeap lets a small heap grow by minHeapGrowth between collections. A higher GOGC would multiply a large one too.
+func RaiseMinimumHeap() {
+	if ballast == nil {
+		ballast = make([]byte, minHeapGrowth)
+	}
+}
