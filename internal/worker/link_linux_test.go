@@ -18,6 +18,9 @@ import (
 // A connection to remoteAddress crosses the emulated link, and reaches a listener on localAddress.
 const localAddress, remoteAddress = "192.0.2.1", "192.0.2.2"
 
+// The link records the packets from ports up to maxServerPort.
+const maxServerPort = 1023
+
 // offloadHeaderSize is the size of the virtio_net_hdr before each packet.
 const offloadHeaderSize = 10
 
@@ -94,7 +97,7 @@ func (l *emulatedLink) receivePackets() {
 		copy(data[12:], data[16:20])
 		copy(data[16:], source[:])
 		direction, now := 0, time.Now()
-		if sourcePort := int(data[20])<<8 | int(data[21]); sourcePort == distantOriginPort {
+		if sourcePort := int(data[20])<<8 | int(data[21]); sourcePort <= maxServerPort {
 			direction = 1
 		}
 		queueDelay := max(0, freeAt[direction].Sub(now))

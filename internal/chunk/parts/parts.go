@@ -20,9 +20,11 @@ import (
 const (
 	// MaxCount limits the parts of one chunk.
 	MaxCount = 64
-	// MaxCountInChange and MaxPendingCount limit the descriptions that the leader keeps. A part is one
-	// worker's download for a cycle, so a larger change or backlog fills the fleet's budget anyway.
-	MaxCountInChange, MaxPendingCount = 1 << 12, 1 << 16
+	// MaxCountInChange limits the descriptions that the leader keeps for one change. A part is one
+	// worker's download for a cycle, so a larger change fills the fleet's budget anyway.
+	MaxCountInChange = 1 << 12
+	// MaxPendingCount is the same limit for all pending changes.
+	MaxPendingCount = 1 << 16
 	// DefaultSize is what a worker with a budget of 50 GB/h receives in the default cycle.
 	DefaultSize = 50_000_000_000 / 3600
 	// A part is 1/slackDivisor below its limit, because its last key's rows, or its proof, add to it.
