@@ -252,8 +252,10 @@ func (r *run) samplePeriodically(ctx context.Context) error {
 		r.transfers.ResolveReasons(false)
 		r.recorder.AddSample(report.Gauges{
 			RetiredBytes: r.scanner.SumBytes(func(worker string, version uint64) bool {
-				return r.observer.IsRetired(observer.Replica{Worker: worker, Version: version})
+				return r.observer.IsRetired(observer.Replica{Worker: worker, Version: version}) && r.observer.GetPart(version) == nil
 			}),
+			PartBytes:    r.scanner.SumBytes(func(_ string, version uint64) bool { return r.observer.GetPart(version) != nil }),
+			FreeBytes:    r.scanner.SumFreeBytes(),
 			WatermarkLag: status.GetSnapshot() - min(status.GetSnapshot(), status.GetWatermark()),
 		}, r.log.GetElapsed())
 	}

@@ -136,6 +136,7 @@ func (c *Checker) checkChanges() {
 		shape := chunkShape{Start: version.Start, End: version.End, Size: version.Size}
 		object := c.objectsByVersion[id]
 		switch {
+		case version.Parent != 0:
 		case object == nil && unclaimed[shape] > 0:
 			unclaimed[shape]--
 		case object == nil:

@@ -4,6 +4,7 @@ import (
 	"go/build"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -147,9 +148,10 @@ func TestViolatingHistoriesAreReported(t *testing.T) {
 
 func TestEveryRuleHasAViolatingHistory(t *testing.T) {
 	tested := map[string]bool{}
-	for _, testCase := range violatingHistories {
+	for _, testCase := range slices.Concat(violatingHistories, splitHistories) {
 		tested[testCase.expected.Name] = true
 	}
+	delete(tested, "")
 	source, err := os.ReadFile("result.go")
 	require.NoError(t, err)
 	rules := regexp.MustCompile(`Rule\{"P?\d*", "(\w+)"\}`).FindAllSubmatch(source, -1)
@@ -272,7 +274,7 @@ func TestMalformedHistoriesAreRefused(t *testing.T) {
 	const header = `{"chunksched_history":1,"cycle":1,"grace_window":1,"max_query_duration":1}` + "\n"
 	for input, expected := range map[string]string{
 		"":                                      "empty",
-		`{"chunksched_history":3}`:              "line 1: chunksched_history is 3",
+		`{"chunksched_history":4}`:              "line 1: chunksched_history is 4",
 		header:                                  "truncated",
 		header + `{"t":1,"other":{}}`:           "line 2: the event has no known kind",
 		header + `{"ack":{"key":"k"}}`:          `key "k" has no submission`,

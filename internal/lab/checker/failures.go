@@ -133,7 +133,7 @@ func (c *Checker) inspectFailure(q *query) (isAvoidable, isLimited bool) {
 		}
 		chunks, number = []*versionState{version}, version.ReplacedAt-1
 	}
-	for _, chunk := range chunks {
+	for _, chunk := range expandParts(chunks, q.From, q.To, c.findPublication(number).number) {
 		// The replicas of an unobserved snapshot are taken from the next observed one.
 		usable := slices.DeleteFunc(chunk.getReplicasIn(c.findPublication(number).number), func(worker string) bool {
 			return !c.isCopyUsable(worker, chunk.Version, q.Sent, q.finished)

@@ -14,6 +14,9 @@ func (c *Checker) reportIfForgerListed(rule Rule, q *query) {
 		chunks = []*versionState{named}
 	}
 	for _, chunk := range chunks {
+		chunks = append(chunks, chunk.getPartsIn(c.findSnapshotOf(q))...)
+	}
+	for _, chunk := range chunks {
 		for _, replica := range chunk.listings {
 			if c.hasFault(replica.worker, EffectForgery, q.Sent, q.finished) {
 				c.report(rule, q.finished, "%s, while %s forged its answers for version %d", q.describe(), replica.worker, chunk.Version)

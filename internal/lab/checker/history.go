@@ -4,7 +4,7 @@ import "time"
 
 // FormatVersion is the version of the history format that this package writes. Each
 // version only adds to the previous one, so it reads them all.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // Time is a monotonic time in microseconds since the start of a history, or a
 // difference of two such times.
@@ -131,6 +131,9 @@ type Chunk struct {
 	// ReplacedAt is zero while it is visible. A Listing has neither.
 	VisibleFrom uint64 `json:"visible_from,omitempty"`
 	ReplacedAt  uint64 `json:"replaced_at,omitempty"`
+	// A part holds the bytes of version Parent from Offset on. It is replaced with its parent, or by the parent's whole copies.
+	Parent uint64 `json:"parent,omitempty"`
+	Offset int64  `json:"offset,omitempty"`
 }
 
 // Snapshot is the first observation of a snapshot number. Numbers increase, and

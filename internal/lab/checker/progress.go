@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -47,6 +48,7 @@ func (c *Checker) checkProgress() {
 		c.checkChangeProgress(change)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.versions)) {
+		c.checkJoin(c.versions[id])
 		for _, replica := range c.versions[id].listings {
 			c.checkReplacement(replica)
 			c.checkDeletion(replica)
@@ -84,6 +86,20 @@ func (c *Checker) checkChangeProgress(change *changeState) {
 	if c.isStalled(work) {
 		c.report(ruleStalledChange, work.end, "change %d was still pending after %s, with idle workers that had space for it",
 			change.ack.Change, (work.end - work.start).Duration())
+	}
+}
+
+// checkJoin checks that whole copies have replaced the parts of a version.
+func (c *Checker) checkJoin(version *versionState) {
+	if len(version.parts) == 0 {
+		return
+	}
+	work := placement{
+		start: version.firstObserved, end: min(c.findPublication(cmp.Or(version.parts[0].ReplacedAt, stillListed)).after, c.endTime),
+		chunkCount: 1, maxChunkSize: version.Size, replicaCount: int64(c.header.Floors[version.Dataset]),
+	}
+	if c.isStalled(work) {
+		c.report(ruleStalledJoin, work.end, "version %d had no whole copies after %s, with idle workers that had space for it", version.Version, (work.end - work.start).Duration())
 	}
 }
 

@@ -26,6 +26,7 @@ var (
 	ruleRegression           = Rule{"P2", "snapshot_regression"}
 	ruleVisibleBelowFloor    = Rule{"P3", "visible_below_floor"}
 	ruleVisibleWithoutFile   = Rule{"P3", "visible_without_file"}
+	ruleMissingPart          = Rule{"P3", "missing_part"}
 	rulePartlyVisible        = Rule{"P3", "partly_visible_change"}
 	ruleConflictingSnapshots = Rule{"P4", "conflicting_snapshots"}
 	ruleRewrittenVersion     = Rule{"P4", "rewritten_version"}
@@ -46,6 +47,7 @@ var (
 	ruleExpiredLease         = Rule{"P13", "expired_lease"}
 	ruleStalledChange        = Rule{"P11", "stalled_change"}
 	ruleStalledRepair        = Rule{"P11", "stalled_repair"}
+	ruleStalledJoin          = Rule{"P11", "stalled_join"}
 	ruleStalledDrain         = Rule{"P11", "stalled_drain"}
 	ruleStalledDeletion      = Rule{"P11", "stalled_deletion"}
 	ruleAvoidableFailure     = Rule{"", "avoidable_failure"}

@@ -24,6 +24,8 @@ type versionState struct {
 	firstObserved Time
 	// listings has one entry for each time that a worker was listed.
 	listings []*listedReplica
+	// parts is ordered by offset.
+	parts []*versionState
 }
 
 // listedReplica says that the snapshots [from, until) list a worker for a version.
@@ -148,7 +150,8 @@ func (c *Checker) addSnapshot(snapshot *Snapshot, now Time) error {
 		version.ReplacedAt = chunk.ReplacedAt
 		c.updateListings(version, chunk.Replicas, number, now)
 	}
-	c.checkTransition(added, replaced, number, now)
+	added = c.addParts(added, now)
+	c.checkTransition(added, c.checkRetiredParts(replaced, number, now), number, now)
 	c.checkDeferredAnswers()
 	return nil
 }
@@ -177,7 +180,7 @@ func isRewritten(known, update Chunk, isKnown bool, previous uint64) bool {
 	case !isKnown:
 		return update.VisibleFrom <= previous
 	case known.Dataset != update.Dataset || known.Start != update.Start || known.End != update.End ||
-		known.Size != update.Size || known.VisibleFrom != update.VisibleFrom:
+		known.Size != update.Size || known.VisibleFrom != update.VisibleFrom || known.Parent != update.Parent || known.Offset != update.Offset:
 		return true
 	case known.ReplacedAt != 0:
 		return update.ReplacedAt != known.ReplacedAt
@@ -188,6 +191,9 @@ func isRewritten(known, update Chunk, isKnown bool, previous uint64) bool {
 func (c *Checker) addVersion(chunk Chunk, now Time) *versionState {
 	version := &versionState{Chunk: chunk, firstObserved: now}
 	c.versions[chunk.Version] = version
+	if chunk.Parent != 0 {
+		return version
+	}
 	dataset := getOrCreate(c.datasets, chunk.Dataset)
 	sameStart, _ := dataset.all.Get(chunk.Start)
 	dataset.all.Set(chunk.Start, append(sameStart, version))
@@ -236,7 +242,7 @@ func (c *Checker) checkTransition(added, replaced []*versionState, number uint64
 		})
 		visible.Set(version.Start, version)
 		if version.VisibleFrom == number {
-			c.checkFloor(version, now)
+			c.checkFloors(version, number, now)
 		}
 	}
 	for _, version := range replaced {
@@ -253,13 +259,13 @@ func (c *Checker) checkTransition(added, replaced []*versionState, number uint64
 	}
 }
 
-func (c *Checker) checkFloor(version *versionState, now Time) {
-	operators := map[string]bool{}
-	for _, worker := range version.Replicas {
+func (c *Checker) checkFloor(version *versionState, number uint64, now Time) {
+	replicas, operators := version.getReplicasIn(number), map[string]bool{}
+	for _, worker := range replicas {
 		operators[c.getWorker(worker).Operator] = true
 	}
 	if floor := c.header.Floors[version.Dataset]; len(operators) < floor {
 		c.report(ruleVisibleBelowFloor, now, "version %d became visible on %v, which have %d operators: expected at least %d",
-			version.Version, version.Replicas, len(operators), floor)
+			version.Version, replicas, len(operators), floor)
 	}
 }

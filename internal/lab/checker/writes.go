@@ -39,6 +39,9 @@ func (c *Checker) findExcessiveWrites(worker *workerState, cycleBudget float64) 
 // isBuiltLocally tells whether a worker could write a version without downloading
 // it: it had the same bytes, or it had the base and requested the patch.
 func (c *Checker) isBuiltLocally(worker *workerState, version uint64) bool {
+	if part := c.versions[version]; part != nil && part.Parent != 0 {
+		return c.hadPart(worker, part)
+	}
 	hadBytesOf := func(object *objectState) bool {
 		for held := range worker.files {
 			if held != version && c.objectsByVersion[held].getOriginal() == object.getOriginal() {

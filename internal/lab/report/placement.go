@@ -25,22 +25,25 @@ type placement struct {
 	lostCopies map[replicaKey]struct{}
 	// losses holds the times at which a chunk below its floor lost replicas permanently.
 	losses map[*visibleChunk][]time.Duration
+	// splitSince holds the submission time of each version that is served from parts.
+	splitSince map[uint64]time.Duration
 
 	now                                   time.Duration
 	belowFloorCount, unavailableCount     int
 	belowFloorSeconds, unavailableSeconds float64
 	bytesRequired                         int64
 	// The totals cover the workers that have not departed.
-	totalListedBytes, totalCapacity int64
-	repairs, joinerFills            []float64
+	totalListedBytes, totalCapacity   int64
+	repairs, joinerFills, wholeCopies []float64
 }
 
 type visibleChunk struct {
-	version          uint64
-	start, end, size int64
-	replicas         []int32
-	dataset          int32
-	floor, liveCount int16
+	version                   uint64
+	start, end, size          int64
+	replicas                  []int32
+	dataset, floor, liveCount int16
+	// The parts of a chunk with isSplit count in its place.
+	isPart, isSplit bool
 }
 
 type replicaKey struct {
@@ -52,7 +55,7 @@ func newPlacement(s *scenario.Scenario) placement {
 	return placement{
 		scenario: s, chunks: map[uint64]*visibleChunk{},
 		workersByName: map[string]*fleetWorker{}, workersByID: map[uint32]*fleetWorker{},
-		lostCopies: map[replicaKey]struct{}{}, losses: map[*visibleChunk][]time.Duration{},
+		splitSince: map[uint64]time.Duration{}, lostCopies: map[replicaKey]struct{}{}, losses: map[*visibleChunk][]time.Duration{},
 	}
 }
 
@@ -68,6 +71,7 @@ func (r *Recorder) ObserveDelta(delta *pb.SnapshotDelta, now time.Duration) {
 	defer r.mutex.Unlock()
 	p := &r.placement
 	p.advanceTime(now)
+	r.observeParts(chunks)
 	if len(p.fullPages) > 0 && (!delta.Full || p.fullPages[0].Number != delta.Number) {
 		p.fullPages = nil
 	}
@@ -120,7 +124,7 @@ func (p *placement) applyChanges(workers []*pb.RoutingWorker, chunks []*pb.Routi
 			continue
 		}
 		p.setReplicas(chunk, routing.Replicas)
-		if isNew && chunk.liveCount < chunk.floor {
+		if isNew && !chunk.isSplit && chunk.liveCount < chunk.floor {
 			deficient = append(deficient, chunk)
 		}
 	}
@@ -141,11 +145,12 @@ func (p *placement) addChunk(routing *pb.RoutingChunk) *visibleChunk {
 	}
 	chunk := &visibleChunk{
 		version: routing.Version, start: routing.Start, end: routing.End, size: routing.Size, replicas: make([]int32, 0, len(routing.Replicas)),
-		dataset: int32(dataset), floor: int16(p.scenario.Datasets[dataset].Replicas),
+		dataset: int16(dataset), floor: int16(p.scenario.Datasets[dataset].Replicas), isPart: routing.Parent != 0,
 	}
+	_, chunk.isSplit = p.splitSince[chunk.version]
 	p.chunks[routing.Version] = chunk
 	p.countChunk(chunk, 1)
-	p.requireBytes(int64(chunk.floor) * chunk.size)
+	p.requireCopies(chunk, chunk.floor)
 	return chunk
 }
 
@@ -165,6 +170,7 @@ func (p *placement) removeChunk(version uint64, deficient []*visibleChunk) {
 	p.setReplicas(chunk, nil)
 	p.countChunk(chunk, -1)
 	delete(p.chunks, version)
+	delete(p.splitSince, version)
 }
 
 func (p *placement) setReplicas(chunk *visibleChunk, workerIDs []uint32) {
@@ -190,6 +196,10 @@ func (p *placement) setReplicas(chunk *visibleChunk, workerIDs []uint32) {
 
 func (p *placement) recountLive(chunk *visibleChunk) {
 	p.countChunk(chunk, -1)
+	if chunk.isSplit && len(chunk.replicas) > 0 {
+		chunk.isSplit = false
+		p.finishJoin(chunk.version)
+	}
 	chunk.liveCount = 0
 	for _, index := range chunk.replicas {
 		if _, isLost := p.lostCopies[replicaKey{chunk, index}]; !isLost && !p.workers[index].isDown {
@@ -204,6 +214,9 @@ func (p *placement) recountLive(chunk *visibleChunk) {
 
 // countChunk adds the chunk to the counters, or subtracts it if sign is -1.
 func (p *placement) countChunk(chunk *visibleChunk, sign int) {
+	if chunk.isSplit {
+		return
+	}
 	if chunk.liveCount < chunk.floor {
 		p.belowFloorCount += sign
 	}
@@ -214,14 +227,17 @@ func (p *placement) countChunk(chunk *visibleChunk, sign int) {
 
 func (p *placement) finishRepairs(chunk *visibleChunk) {
 	for _, lostAt := range p.losses[chunk] {
-		p.repairs = append(p.repairs, (p.now - lostAt).Seconds())
+		// A join soon ends the repair of a part, which would flatter the distribution.
+		if !chunk.isPart {
+			p.repairs = append(p.repairs, (p.now - lostAt).Seconds())
+		}
 	}
 	delete(p.losses, chunk)
 }
 
-func (p *placement) requireBytes(byteCount int64) {
-	if p.isMeasuring {
-		p.bytesRequired += byteCount
+func (p *placement) requireCopies(chunk *visibleChunk, copyCount int16) {
+	if p.isMeasuring && !chunk.isPart {
+		p.bytesRequired += int64(copyCount) * chunk.size
 	}
 }
 
@@ -248,6 +264,10 @@ func (p *placement) finish(report *Report, now time.Duration) {
 			report.JoinersUnfilled++
 		}
 	}
+	for version := range p.splitSince {
+		p.finishJoin(version)
+	}
+	report.Parts.WholeCopySeconds = Summarize(p.wholeCopies)
 	report.RepairSeconds, report.JoinerFillSeconds = Summarize(p.repairs), Summarize(p.joinerFills)
 	report.ChunksBelowFloor, report.BytesRequired = p.belowFloorCount, p.bytesRequired
 	report.BelowFloorChunkSeconds, report.UnavailableChunkSeconds = p.belowFloorSeconds, p.unavailableSeconds

@@ -52,6 +52,7 @@ type Report struct {
 	MaxDiskUse              float64          `json:"max_disk_use"`
 	FillMaxOverMean         float64          `json:"fill_max_over_mean"`
 	RetiredBytesPeak        int64            `json:"retired_bytes_peak"`
+	Parts                   Parts            `json:"parts"`
 	JoinerFillSeconds       Distribution     `json:"joiner_fill_seconds"`
 	JoinersUnfilled         int              `json:"joiners_unfilled"`
 	Queries                 Queries          `json:"queries"`
@@ -176,6 +177,8 @@ func (r *Report) formatRows() []row {
 		{"  from the origin", fmt.Sprintf("%s, and %s more to schedulers", units.FormatSize(r.OriginBytes), units.FormatSize(r.OriginCheckBytes))},
 		{"bytes required", fmt.Sprintf("%s, amplification %s", units.FormatSize(r.BytesRequired), amplification)},
 		{"peak use", fmt.Sprintf("budget %.3f, disk %.3f, retired %s", r.MaxBudgetUse, r.MaxDiskUse, units.FormatSize(r.RetiredBytesPeak))},
+		{"parts", fmt.Sprintf("%d chunks; at most %s, and %.1f%% of the free space", r.Parts.ChunkCount, units.FormatSize(r.Parts.BytesPeak), 100*r.Parts.FreeSpaceSharePeak)},
+		{"  until whole copies", r.Parts.WholeCopySeconds.String()},
 		{"fill max/mean", fmt.Sprintf("%.3f", r.FillMaxOverMean)},
 		{"joiner fill time", fmt.Sprintf("%s, %d unfilled", r.JoinerFillSeconds, r.JoinersUnfilled)},
 		{"queries", fmt.Sprintf("%d total, %d wrong, %d failed (%d avoidable, %d overload)",

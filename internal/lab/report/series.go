@@ -6,9 +6,11 @@ import (
 
 // Gauges are the values of a sample that only the driver can observe.
 type Gauges struct {
-	// RetiredBytes is the size of the complete copies on the disks of live workers
+	// RetiredBytes is the size of the whole copies on the disks of live workers
 	// that were listed once and no longer are.
 	RetiredBytes int64
+	// PartBytes is the size of the parts on those disks, and FreeBytes their unused capacity.
+	PartBytes, FreeBytes int64
 	// WatermarkLag is the newest commit number minus the watermark.
 	WatermarkLag uint64
 }
@@ -50,6 +52,7 @@ func (r *Recorder) AddSample(gauges Gauges, now time.Duration) {
 	if !r.placement.isMeasuring {
 		return
 	}
+	r.report.Parts.observeGauges(gauges)
 	r.sampledLatencies = append(r.sampledLatencies, latencies)
 	sample := Sample{
 		Gauges: gauges, Seconds: (now - r.start).Seconds(),

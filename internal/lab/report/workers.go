@@ -128,7 +128,7 @@ func (p *placement) loseCopy(worker *fleetWorker, chunk *visibleChunk) {
 	}
 	p.lostCopies[key] = struct{}{}
 	if !worker.hasDeparted {
-		p.requireBytes(chunk.size)
+		p.requireCopies(chunk, 1)
 	}
 	p.losses[chunk] = append(p.losses[chunk], p.now)
 	p.recountLive(chunk)
@@ -140,7 +140,7 @@ func (p *placement) departWorker(worker *fleetWorker) {
 	}
 	for _, chunk := range worker.listed {
 		if _, isCounted := p.lostCopies[replicaKey{chunk, worker.index}]; !isCounted {
-			p.requireBytes(chunk.size)
+			p.requireCopies(chunk, 1)
 		}
 	}
 	worker.hasDeparted, worker.isFilling = true, false

@@ -61,7 +61,7 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s := &Scenario{
-		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1, OriginChecksums: true, ArchiveWriteTime: DefaultArchiveWriteTime,
+		Name: "unnamed", Seed: 1, Settle: -1, Gateways: 1, Parts: true, OriginChecksums: true, ArchiveWriteTime: DefaultArchiveWriteTime,
 		Config: map[string]string{}, Settings: settings.Default(),
 		Queries: Queries{ResponseSize: 4 << 10, Timeout: 10 * time.Second, LongChunks: 50},
 		Churn:   Churn{RestartDowntime: time.Minute}, Corrections: Corrections{ChangedFraction: 1},
@@ -116,6 +116,7 @@ func (s *Scenario) bindKeys() map[string]decoder {
 		"origin_first_byte":  bindDuration(&s.OriginFirstByte, 0),
 		"origin_checksums":   bindBool(&s.OriginChecksums),
 		"archive_write_time": bindDuration(&s.ArchiveWriteTime, 0),
+		"parts":              bindBool(&s.Parts),
 		"sites":              s.decodeSites,
 		"schedulers":         bindChoice(new(string), strconv.Itoa(SchedulerCount)),
 		"gateways":           bindInt(&s.Gateways, 1, maxGateways),

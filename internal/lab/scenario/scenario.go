@@ -35,6 +35,8 @@ type Scenario struct {
 	OriginChecksums bool
 	// ArchiveWriteTime is the duration of a write to the archive, besides the round trips to the origin's site.
 	ArchiveWriteTime time.Duration
+	// Parts means that the publisher describes the parts of its chunks.
+	Parts bool
 	// Sites has at least one element.
 	Sites       []Site
 	Gateways    int

@@ -41,6 +41,8 @@ type changeTracker struct {
 	unresolved map[uint64]*trackedChange
 	// versions is indexed by the epoch of a version ID, and then by its low bits.
 	versions [][]submittedVersion
+	// parts holds the versions that the cluster has split from those.
+	parts map[uint64]submittedVersion
 	// firstIDs holds the ID at index 0 of each epoch.
 	firstIDs []uint64
 	// unserved holds the resolved changes that a gateway does not serve yet, in
@@ -50,7 +52,7 @@ type changeTracker struct {
 }
 
 func newChangeTracker() changeTracker {
-	return changeTracker{changesByKey: map[string]*trackedChange{}, unresolved: map[uint64]*trackedChange{}}
+	return changeTracker{changesByKey: map[string]*trackedChange{}, unresolved: map[uint64]*trackedChange{}, parts: map[uint64]submittedVersion{}}
 }
 
 func (t *changeTracker) trackChange(change *scenario.Change, batch *changeBatch) *trackedChange {
@@ -69,9 +71,11 @@ func (t *changeTracker) isResolved(change *scenario.Change) bool {
 // getVersion returns the zero value for an ID that no submission was given.
 func (t *changeTracker) getVersion(id uint64) submittedVersion {
 	if epoch := int(nodeprotocol.GetEpoch(id)); epoch < len(t.versions) && id-t.firstIDs[epoch] < uint64(len(t.versions[epoch])) {
-		return t.versions[epoch][id-t.firstIDs[epoch]]
+		if version := t.versions[epoch][id-t.firstIDs[epoch]]; version.content != 0 {
+			return version
+		}
 	}
-	return submittedVersion{}
+	return t.parts[id]
 }
 
 func extendSlice[T any](items []T, length int) []T {
@@ -112,8 +116,12 @@ func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.Snapsho
 	for _, chunk := range delta.Chunks {
 		wasVisible := isVisible(previous.Version(chunk.Version))
 		switch {
+		case chunk.Parent != 0:
+			if parent := c.newest.Version(chunk.Parent); chunk.ReplacedAt != 0 && wasVisible && isVisible(parent) {
+				c.checkFloors(parent)
+			}
 		case chunk.ReplacedAt == 0 && !wasVisible:
-			c.checkFloor(chunk, c.newestState.Dataset(chunk.Dataset).Replicas())
+			c.checkFloors(c.newest.Version(chunk.Version))
 			c.checkRoot(chunk)
 			if chunk.Dataset != c.gappedDataset {
 				touched = c.checkNewVersion(previous, chunk, touched)

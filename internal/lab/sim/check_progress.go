@@ -32,6 +32,7 @@ type workKind string
 const (
 	workChange   workKind = "change"
 	workRepair   workKind = "repair of version"
+	workJoin     workKind = "join of version"
 	workDrain    workKind = "drain of worker"
 	workDeletion workKind = "deletion of version"
 )
@@ -109,6 +110,10 @@ func (c *checker) sampleProgress(since time.Duration) *progressSample {
 		hasScenarioFloor := c.newestState.Dataset(chunk.Dataset()).Replicas() >= s.scenario.Datasets[s.scenario.FindDataset(chunk.Dataset())].Replicas
 		hasUndetectedLoss := slices.ContainsFunc(chunk.Replicas, func(id uint32) bool { return c.workersByID[id].disk.files[version].isCorrupt })
 		sample.isPossible[workKey{kind: workRepair, id: version}] = hasScenarioFloor && !hasUndetectedLoss
+	}
+	for _, version := range s.recorder.ListSplitVersions() {
+		sample.addBacklog(c.getVersion(version).size, sample.highestFloor)
+		sample.isPossible[workKey{kind: workJoin, id: version}] = true
 	}
 	for _, change := range c.unresolved {
 		c.sampleChange(sample, change)
@@ -203,6 +208,7 @@ func (c *checker) computeLimits(sample *progressSample) map[workKind]time.Durati
 	}
 	if canDownload {
 		limits[workRepair] = reactionTime + transferTime + repairWait
+		limits[workJoin] = limits[workRepair]
 	}
 	if !current.AreDeletionsPaused() {
 		// Time without a leader does not count toward a retention.

@@ -111,6 +111,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 		}
 		switch {
 		case entry.State != placement.Gone && !isRecorded:
+			c.registerPart(entry.Version)
 			audit.records[entry.Version] = struct{}{}
 			audit.recordedBytes += c.getVersion(entry.Version).size
 			hasNewDownload = hasNewDownload || entry.State == placement.Assigned
@@ -215,7 +216,7 @@ func (c *checker) canCountCopy(host *workerHost, version uint64) bool {
 
 // checkFloor checks P3 for a version that has just become visible. A worker that
 // has crashed counts until a commit shows that the scheduler has noticed.
-func (c *checker) checkFloor(chunk *pb.RoutingChunk, floor int) {
+func (c *checker) checkFloor(chunk *snapshot.Chunk, floor int) {
 	var operators []string
 	for _, id := range chunk.Replicas {
 		host := c.workersByID[id]
@@ -233,7 +234,7 @@ func (c *checker) checkFloor(chunk *pb.RoutingChunk, floor int) {
 func (c *checker) measureRetiredBytes(host *workerHost) (retiredBytes int64) {
 	for version, retainedUntil := range host.audit.retainedUntil {
 		content, exists := host.disk.files[version]
-		if content.state != filePartial {
+		if content.state != filePartial && !isPartObject(content.object) {
 			retiredBytes += content.size
 		}
 		if !exists && c.s.now >= retainedUntil {

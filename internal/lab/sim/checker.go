@@ -181,6 +181,8 @@ func (c *checker) measureGauges() report.Gauges {
 	for _, host := range c.s.workers {
 		if !host.hasLeft {
 			gauges.RetiredBytes += c.measureRetiredBytes(host)
+			gauges.PartBytes += host.disk.partBytes
+			gauges.FreeBytes += host.Class.Capacity - host.disk.usedBytes
 		}
 	}
 	return gauges

@@ -32,8 +32,9 @@ type disk struct {
 	diskFaults
 	files map[uint64]file
 	// scratch holds, by version, the bytes of a download that a crash discards.
-	scratch   map[uint64]scratchFile
-	usedBytes int64
+	scratch map[uint64]scratchFile
+	// usedBytes includes partBytes.
+	usedBytes, partBytes int64
 	// referenceCounts holds the number of versions that use the file of each object.
 	referenceCounts map[file]int32
 	clusterID       string
@@ -79,6 +80,14 @@ func (h *workerHost) writeFile(version uint64, content file) {
 
 // addReferences returns the resulting change of usedBytes. Complete copies of one object share a file.
 func (d *disk) addReferences(content file, count int32) int64 {
+	byteCount := d.countReferences(content, count)
+	if isPartObject(content.object) {
+		d.partBytes += byteCount
+	}
+	return byteCount
+}
+
+func (d *disk) countReferences(content file, count int32) int64 {
 	if content.state == fileAbsent || content.state == filePartial {
 		return int64(count) * content.size
 	}
@@ -153,7 +162,7 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 			h.s.checker.recordLostCopy(h, version, true)
 		}
 	}
-	h.disk.files, h.disk.usedBytes, h.disk.undoLog, h.disk.referenceCounts = files, 0, nil, nil
+	h.disk.files, h.disk.usedBytes, h.disk.partBytes, h.disk.undoLog, h.disk.referenceCounts = files, 0, 0, nil, nil
 	for version, content := range files {
 		h.disk.usedBytes += h.disk.addReferences(content, 1)
 		if content.state == fileComplete && content.isCorrupt {

@@ -186,7 +186,7 @@ func (o fleetObserver) IsDownloading(worker int) bool {
 
 func (o fleetObserver) ListHolders(chunk scenario.Chunk) (holders []int) {
 	if visible := o.s.findVisibleChunk(chunk); visible != nil {
-		for _, id := range visible.Replicas {
+		for _, id := range o.s.listServedVersions(visible)[0].Replicas {
 			holders = append(holders, o.s.checker.workersByID[id].Index)
 		}
 	}

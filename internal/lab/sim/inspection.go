@@ -92,23 +92,32 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 		rate = backgroundHashRate
 	}
 	p.runAfter(delay, func() {
-		p.hashObject(byteCount, rate, func() { p.scheduler.ObjectChecked(result, p.readClock()) })
+		p.hashObject(byteCount, rate, check.Spec.Root != "", func() { p.scheduler.ObjectChecked(result, p.readClock()) })
 	})
 }
 
 // isAttested reports whether one request for the origin's checksum replaces the hashing of an object.
 func (s *simulation) isAttested(check schedulercore.ObjectCheck) bool {
-	return s.scenario.OriginChecksums && check.Spec.Root != ""
+	return s.scenario.OriginChecksums && check.Spec.OriginChecksum != 0
 }
 
 // hashObject calls onFinished once byteCount bytes have passed the link, at no more than rate bytes per second.
-func (p *schedulerProcess) hashObject(byteCount int64, rate float64, onFinished func()) {
+// If isShared is set, each voter reads a share.
+func (p *schedulerProcess) hashObject(byteCount int64, rate float64, isShared bool, onFinished func()) {
 	if byteCount == 0 {
 		onFinished()
 		return
 	}
 	piece := min(byteCount, objectPieceSize)
 	p.s.recorder.AddOriginCheckBytes(piece)
-	delay := max(p.downlink.reserveBulk(piece, p.s.now), convertSeconds(float64(piece)/rate))
-	p.runAfter(delay, func() { p.hashObject(byteCount-piece, rate, onFinished) })
+	readers := []*schedulerHost{p.host}
+	if isShared && p.s.log.isVoting(p.host) {
+		readers = p.s.log.listVoters()
+	}
+	share := piece / int64(len(readers))
+	delay := convertSeconds(float64(share) / rate)
+	for _, reader := range readers {
+		delay = max(delay, reader.process.downlink.reserveBulk(share, p.s.now))
+	}
+	p.runAfter(delay, func() { p.hashObject(byteCount-piece, rate, isShared, onFinished) })
 }

@@ -69,7 +69,7 @@ func TestLinkBelowTheBudgetLimitsADownload(t *testing.T) {
 	assert.InDelta(t, 50, measureDownload(t, "500MB", "2ms", "0s", "10MB/s", Options{}), 1)
 }
 
-func TestLeaderHashesThroughItsLinkUnlessTheOriginAttests(t *testing.T) {
+func TestSchedulersHashThroughTheirLinksUnlessTheOriginAttests(t *testing.T) {
 	spec := parseText(t, `
 duration: 1s
 settle: 1m
@@ -82,7 +82,7 @@ events: [{at: 0s, action: correct_chunks, count: 4, atomic: true, changed_fracti
 	spec.OriginChecksums = false
 	hashed := runScenario(t, spec, Options{Scale: ScaleLarge})
 	assert.EqualValues(t, 2e9, hashed.OriginCheckBytes)
-	assert.InDelta(t, 2e9/schedulerLinkRate, hashed.BurstSeconds.Max, 1)
+	assert.InDelta(t, 2e9/(scenario.SchedulerCount*schedulerLinkRate), hashed.BurstSeconds.Max, 1)
 }
 
 func TestFullSnapshotsShareTheSchedulersLinks(t *testing.T) {
@@ -107,6 +107,7 @@ events: [{at: 0s, action: crash_gateways, count: 300, duration: 1ms}]`)
 // measureChanges returns the seconds from each change's first attempt until every gateway serves it, in
 // ascending order. It uses the first seed that elects a leader at the origin's site.
 func measureChanges(t *testing.T, spec *scenario.Scenario) map[scenario.Action][]float64 {
+	spec.Parts = false
 	errOtherLeader := errors.New("the leader is not at the origin's site")
 	for ; ; spec.Seed++ {
 		submittedAt, isUnserved := map[*trackedChange]time.Duration{}, map[*trackedChange]bool{}

@@ -30,8 +30,10 @@ type loadModel struct {
 	random *rand.Rand
 	// rate is in queries per second, and readRate in chunk reads per second.
 	rate, readRate float64
-	hotChunks      []hotChunk
-	// holders has the serving workers of all hotChunks, as indexes into workers.
+	hotChunks      []hotVersion
+	// hotVersions has each of hotChunks, or its parts.
+	hotVersions []hotVersion
+	// holders has the serving workers of all hotVersions, as indexes into workers.
 	holders []int32
 	workers []workerLoad
 	// generation ends the query arrivals of an earlier rate.
@@ -51,7 +53,7 @@ type loadModel struct {
 	refreshedRank int
 }
 
-type hotChunk struct {
+type hotVersion struct {
 	version    uint64
 	readRate   float64
 	holdersEnd int
@@ -102,7 +104,7 @@ func (m *loadModel) setRate(rate float64) {
 // updateRates follows the popularity, the newest snapshot and the workers' faults.
 func (m *loadModel) updateRates() {
 	s := m.s
-	m.hotChunks, m.holders = m.hotChunks[:0], m.holders[:0]
+	m.hotChunks, m.hotVersions, m.holders = m.hotChunks[:0], m.hotVersions[:0], m.holders[:0]
 	m.refreshVersions(1 + len(m.versionsByRank)/tailRefreshSteps)
 	coldRate := m.readRate
 	for rank := 0; rank < hotChunkCount && m.rate > 0; rank++ {
@@ -112,12 +114,7 @@ func (m *loadModel) updateRates() {
 		}
 		coldRate -= share * m.rate
 		if visible := s.findVisibleChunk(chunk); visible != nil {
-			for _, id := range visible.Replicas {
-				if host := s.checker.workersByID[id]; host.isServing() {
-					m.holders = append(m.holders, int32(host.Index))
-				}
-			}
-			m.hotChunks = append(m.hotChunks, hotChunk{visible.Version, share * m.rate, len(m.holders)})
+			m.addHotChunk(visible, share*m.rate)
 		}
 	}
 	for len(m.workers) < len(s.workers) {
@@ -141,6 +138,27 @@ func (m *loadModel) updateRates() {
 	m.solveAcceptance(max(0, coldRate))
 }
 
+func (m *loadModel) addHotChunk(chunk *snapshot.Chunk, readRate float64) {
+	versions := m.s.listServedVersions(chunk)
+	m.hotChunks = append(m.hotChunks, hotVersion{version: chunk.Version, readRate: readRate})
+	for _, version := range versions {
+		for _, id := range version.Replicas {
+			if host := m.s.checker.workersByID[id]; host.isServing() {
+				m.holders = append(m.holders, int32(host.Index))
+			}
+		}
+		m.hotVersions = append(m.hotVersions, hotVersion{version.Version, readRate / float64(len(versions)), len(m.holders)})
+	}
+}
+
+// listServedVersions returns the parts of a chunk of the newest snapshot, or the chunk itself.
+func (s *simulation) listServedVersions(chunk *snapshot.Chunk) []*snapshot.Chunk {
+	if parts := s.checker.newest.Parts(chunk); len(parts) > 0 {
+		return parts
+	}
+	return []*snapshot.Chunk{chunk}
+}
+
 // solveAcceptance finds the fixed point of overload and retries. A gateway spreads
 // a chunk's attempts evenly over its replicas and repeats the refused ones, so
 // retries displace other reads, which then move to replicas with spare capacity.
@@ -156,7 +174,7 @@ func (m *loadModel) solveAcceptance(coldRate float64) {
 			m.workers[index].offered = coldAttempts * m.workers[index].coldShare
 		}
 		holdersStart := 0
-		for _, chunk := range m.hotChunks {
+		for _, chunk := range m.hotVersions {
 			m.offerReads(chunk.readRate, m.holders[holdersStart:chunk.holdersEnd])
 			holdersStart = chunk.holdersEnd
 		}

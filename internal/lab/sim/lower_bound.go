@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 )
 
@@ -21,26 +22,27 @@ const messagesPerChange = 10
 // each operator, in descending order.
 type operatorRates struct {
 	// fastest is the budget of an operator's fastest worker, and total that of all.
-	fastest, total []float64
-	fleetTotal     float64
+	fastest, total          []float64
+	fleetTotal, fastestLink float64
 }
 
 func measureOperatorRates(workers []*workerHost) operatorRates {
 	fastest, total := map[string]float64{}, map[string]float64{}
-	var fleetTotal float64
+	var fleetTotal, fastestLink float64
 	for _, host := range workers {
 		if !host.hasLeft {
 			budget := host.Class.GetTransferRate()
 			fastest[host.Operator] = max(fastest[host.Operator], budget)
 			total[host.Operator] += budget
 			fleetTotal += budget
+			fastestLink = max(fastestLink, host.Class.GetLinkRate())
 		}
 	}
 	compareDescending := func(a, b float64) int { return cmp.Compare(b, a) }
 	return operatorRates{
 		fastest:    slices.SortedFunc(maps.Values(fastest), compareDescending),
 		total:      slices.SortedFunc(maps.Values(total), compareDescending),
-		fleetTotal: fleetTotal,
+		fleetTotal: fleetTotal, fastestLink: fastestLink,
 	}
 }
 
@@ -70,7 +72,7 @@ type changeBatch struct {
 type transferSize struct{ totalBytes, largestBytes int64 }
 
 // measureTransfer returns the least that one replica of the change has to download.
-func measureTransfer(change *scenario.Change) (size transferSize) {
+func (s *simulation) measureTransfer(change *scenario.Change) (size transferSize) {
 	if change.Action == scenario.RevertChange {
 		return size
 	}
@@ -80,9 +82,14 @@ func measureTransfer(change *scenario.Change) (size transferSize) {
 			byteCount = getPatchSize(change, chunk)
 		}
 		size.totalBytes += byteCount
-		size.largestBytes = max(size.largestBytes, byteCount)
+		size.largestBytes = max(size.largestBytes, min(byteCount, s.getLeastPartSize(chunk)))
 	}
 	return size
+}
+
+// getLeastPartSize returns the fewest bytes of a chunk that some worker has to hold before it is visible.
+func (s *simulation) getLeastPartSize(chunk scenario.Chunk) int64 {
+	return chunk.Size / int64(max(1, parts.GetCount(chunk.Size, s.publisher.partSize)))
 }
 
 // newChangeBatch takes at least one change. All belong to one dataset.
@@ -95,7 +102,7 @@ func (s *simulation) newChangeBatch(changes []*scenario.Change, submittedAt time
 	sizes := make([]transferSize, len(changes))
 	buildTimes := make([]time.Duration, len(changes))
 	for index, change := range changes {
-		sizes[index], buildTimes[index] = measureTransfer(change), s.computeLeastBuildTime(change)
+		sizes[index], buildTimes[index] = s.measureTransfer(change), s.computeLeastBuildTime(change)
 	}
 	slices.SortFunc(sizes, func(a, b transferSize) int { return cmp.Compare(a.totalBytes, b.totalBytes) })
 	slices.Sort(buildTimes)
@@ -104,7 +111,7 @@ func (s *simulation) newChangeBatch(changes []*scenario.Change, submittedAt time
 		totalBytes += size.totalBytes
 		transferTime := convertSeconds(rates.computeTransferSeconds(totalBytes, size.largestBytes, floor))
 		// The budget of the last cycle can arrive at the start of that cycle.
-		workTime := max(transferTime-s.settings.Cycle, buildTimes[index])
+		workTime := max(transferTime-s.settings.Cycle, convertSeconds(float64(size.largestBytes)/rates.fastestLink), buildTimes[index])
 		batch.lowerBounds = append(batch.lowerBounds, workTime+messagesPerChange*s.scenario.NetworkLatency+fsyncTime)
 	}
 	return batch
@@ -124,7 +131,7 @@ func (s *simulation) computeLeastBuildTime(change *scenario.Change) time.Duratio
 		}
 	}
 	largest := slices.MaxFunc(change.Add, func(a, b scenario.Chunk) int { return cmp.Compare(a.Size, b.Size) })
-	return convertSeconds(float64(largest.Size) / rate)
+	return convertSeconds(float64(s.getLeastPartSize(largest)) / rate)
 }
 
 // finishChange records that every gateway serves one more change of the batch.

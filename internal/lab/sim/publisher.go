@@ -29,6 +29,7 @@ type publisher struct {
 	// call is the unacknowledged call, or nil.
 	call          *apiCall
 	lastStagingID uint64
+	partSize      int64
 	// isPolling means that a timer will look for submittable changes.
 	isPolling bool
 	// latestAtomic is the change that a revert_change event reverts.
@@ -83,12 +84,21 @@ func (p *publisher) buildRequest(change *trackedChange) *pb.ChangeRequest {
 	if change.IsEdit() {
 		addPatches(change.Change, request)
 	}
-	if p.s.options.OmitsRoots {
-		for _, spec := range request.Add {
-			spec.Root = ""
+	p.s.parts.describeChange(change.Change, request, p.partSize)
+	for index, spec := range request.Add {
+		spec.OriginChecksum = change.Add[index].Content
+		if p.s.options.OmitsRoots {
+			spec.Root, spec.OriginChecksum = "", 0
 		}
 	}
 	return request
+}
+
+// readPartSize follows the initial load, which has no parts.
+func (p *publisher) readPartSize() {
+	if p.s.scenario.Parts && !p.s.options.OmitsRoots {
+		p.partSize = p.s.log.leader.scheduler.ListDatasets().Datasets[0].Dataset.PartSize
+	}
 }
 
 // takeSubmittable leaves the changes in the queue that remove a chunk which is not visible yet. A revert also

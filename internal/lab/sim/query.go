@@ -114,10 +114,22 @@ func (q *query) pinSnapshot() {
 		if chunk.Start > from {
 			break
 		}
-		q.chunks, from = append(q.chunks, chunk), chunk.End
+		q.chunks, from = append(q.chunks, q.selectParts(chunk)...), chunk.End
 	}
 	if len(q.chunks) > 0 {
 		q.startRead()
+	}
+}
+
+// selectParts returns the versions that the query reads for chunk.
+func (q *query) selectParts(chunk *snapshot.Chunk) []*snapshot.Chunk {
+	switch parts := q.snapshot.Parts(chunk); {
+	case len(parts) == 0:
+		return []*snapshot.Chunk{chunk}
+	case q.isLong:
+		return parts
+	default:
+		return parts[q.s.load.random.IntN(len(parts)):][:1]
 	}
 }
 

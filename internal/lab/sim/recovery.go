@@ -95,7 +95,7 @@ func (c *checker) checkRecoveredChanges(previous *snapshot.Snapshot) {
 		}
 	}
 	for chunk := range c.newest.Versions() {
-		if isVisible(chunk) && !isVisible(previous.Version(chunk.Version)) && chunk.Dataset() != c.gappedDataset {
+		if isVisible(chunk) && !chunk.IsPart() && !isVisible(previous.Version(chunk.Version)) && chunk.Dataset() != c.gappedDataset {
 			routed := &pb.RoutingChunk{Version: chunk.Version, Dataset: chunk.Dataset(), Start: chunk.Start, End: chunk.End}
 			c.unserved = c.checkNewVersion(previous, routed, c.unserved)
 		}

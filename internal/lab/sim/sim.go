@@ -60,6 +60,7 @@ type simulation struct {
 	// maxDiskAge is how far back any event of the scenario rolls a disk.
 	maxDiskAge time.Duration
 
+	parts     partTable
 	publisher *publisher
 	checker   *checker
 	load      *loadModel
@@ -100,6 +101,7 @@ func newSimulation(spec *scenario.Scenario, options Options) *simulation {
 	s := &simulation{
 		scenario: spec, settings: spec.Settings, options: options, random: spec.NewRandom("simulation"),
 		recorder: report.NewRecorder(spec, report.Promises), catalog: spec.NewCatalog(), fleet: spec.NewFleet(),
+		parts:   partTable{numbers: map[objectRange]uint32{}},
 		network: newNetwork(spec), measuredFrom: timeline.Never, workersByName: map[string]*workerHost{},
 	}
 	for _, event := range spec.Events {
@@ -177,6 +179,7 @@ func (s *simulation) describeTime() string {
 // startWarmup runs once every gateway serves the initial chunks.
 func (s *simulation) startWarmup() {
 	s.isLoaded = true
+	s.publisher.readPartSize()
 	s.load.start()
 	s.runAfter(s.scenario.Warmup, s.startMeasurement)
 }

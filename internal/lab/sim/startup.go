@@ -103,7 +103,7 @@ func (s *simulation) estimateLoadTimeout() time.Duration {
 
 // waitForInitialLoad starts the warmup once every node is ready.
 func (s *simulation) waitForInitialLoad(deadline time.Duration) {
-	isPublished := len(s.checker.unresolved) == 0 && len(s.checker.unserved) == 0 && s.publisher.call == nil
+	isPublished := len(s.checker.unresolved) == 0 && len(s.checker.unserved) == 0 && s.publisher.call == nil && s.log.leader != nil
 	hasStartingGateway := slices.ContainsFunc(s.gateways, func(host *gatewayHost) bool { return host.process.served == nil })
 	hasStartingWorker := slices.ContainsFunc(s.workers, func(host *workerHost) bool {
 		record := s.checker.newestState.WorkerByName(host.Name)

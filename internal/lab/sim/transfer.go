@@ -89,6 +89,9 @@ func (t *transfer) finish(result workercore.FetchResult) {
 	t.hasEnded, t.endedAt, result.Received = true, p.s.now, t.received
 	t.releaseConnections(t.received < t.request.Length && !result.Rejected && t.sentAt <= t.endedAt)
 	p.transfers = slices.DeleteFunc(p.transfers, func(other *transfer) bool { return other == t })
+	if result.Fault != workercore.FaultNone {
+		delete(p.holderLists, t.request.Version)
+	}
 	p.worker.RangeFinished(t.request.Version, t.request.Offset, result, p.readClock())
 }
 
@@ -96,6 +99,9 @@ func (t *transfer) finish(result workercore.FetchResult) {
 func (t *transfer) receive(any) {
 	object, exists := findObject(t.request.Order.Chunk.Url)
 	t.object = object
+	if order := t.request.Order; order.ObjectSize > 0 {
+		t.object = t.process.s.parts.findPart(objectRange{object, order.PartOffset, order.Chunk.Size})
+	}
 	switch s := t.process.s; {
 	case t.process.hasCrashed || t.hasEnded && t.endedAt < t.sentAt:
 	case s.now < s.originDownUntil:
@@ -172,12 +178,20 @@ func (t *transfer) receiveBytes(byteCount int64) {
 	p.armTimer()
 }
 
+// getWrittenObject returns the object of which the received bytes are the range at request.Offset.
+func (t *transfer) getWrittenObject() uint32 {
+	if t.peer != nil && t.request.Copy.Version != t.request.Version {
+		return t.process.s.parts.findWholeObject(t.object, t.request.Copy.Offset)
+	}
+	return t.object
+}
+
 func (t *transfer) storeBytes(byteCount int64) {
 	p, request := t.process, &t.request
 	if t.hasEnded {
 		return
 	}
-	if request.Proven && formatRoot(t.object) != request.Order.Chunk.Root {
+	if request.Proven && formatRoot(t.object) != request.Copy.Root {
 		t.finish(workercore.FetchResult{Fault: workercore.FaultInvalidProof, Message: "invalid proof", PeerID: request.Peer.Id})
 		return
 	}
@@ -198,7 +212,7 @@ func (t *transfer) storeBytes(byteCount int64) {
 	if request.Source == pb.TransferSource_TRANSFER_SOURCE_PATCH {
 		p.host.writePatch(request.Version, byteCount)
 	} else {
-		p.host.writeExtent(request.Version, extent{request.Offset + t.received, byteCount, t.object})
+		p.host.writeExtent(request.Version, extent{request.Offset + t.received, byteCount, t.getWrittenObject()})
 	}
 	t.received += byteCount
 	if t.received == request.Length {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -14,31 +15,53 @@ import (
 // forgedObject stands for bytes that a worker has altered. The origin has no such object.
 const forgedObject = 1 << 31
 
-// findPeer asks a scheduler for the holders, unless the order names its source.
+// holderList is a scheduler's answer about one copy.
+type holderList struct {
+	version uint64
+	holders []*pb.RoutingWorker
+}
+
+// findPeer asks a scheduler for the holders, unless the order names its source. A download keeps
+// the answer until a range fails, and a join asks for each part during the previous one.
 func (t *transfer) findPeer() {
 	p, s := t.process, t.process.s
 	if t.request.Peer != nil {
 		t.requestFromPeer()
 		return
 	}
-	p.runAfter(s.getRoundTrip(p.site, s.log.hosts[p.schedulerIndex].site), func() {
-		if t.hasEnded {
-			return
-		}
-		if p.stream == nil || p.isPartitionedFrom(p.stream.scheduler.host) {
-			t.reject(0, workercore.FaultTransient, "no scheduler answers the request for sources")
-			return
-		}
-		// An error means that the version has ended, and so has no holder.
-		sources, _ := p.stream.scheduler.scheduler.GetChunkSources(t.request.Copy.Version)
-		holders := slices.DeleteFunc(sources.GetPeers(), func(holder *pb.RoutingWorker) bool { return holder.Name == p.name })
-		if len(holders) == 0 {
-			t.reject(0, workercore.FaultNoPeer, "no other worker holds the version")
-			return
-		}
-		t.request.Peer = t.request.SelectPeer(holders)
-		t.requestFromPeer()
-	})
+	switch known, isKnown := p.holderLists[t.request.Version]; {
+	case known.version == t.request.Copy.Version:
+		t.selectPeer(known.holders)
+	case isKnown:
+		t.lookUpHolders()
+	default:
+		p.runAfter(s.getRoundTrip(p.site, s.log.hosts[p.schedulerIndex].site), t.lookUpHolders)
+	}
+}
+
+func (t *transfer) lookUpHolders() {
+	p := t.process
+	if t.hasEnded {
+		return
+	}
+	if p.stream == nil || p.isPartitionedFrom(p.stream.scheduler.host) {
+		t.reject(0, workercore.FaultTransient, "no scheduler answers the request for sources")
+		return
+	}
+	// An error means that the version has ended, and so has no holder.
+	sources, _ := p.stream.scheduler.scheduler.GetChunkSources(t.request.Copy.Version)
+	holders := slices.DeleteFunc(sources.GetPeers(), func(holder *pb.RoutingWorker) bool { return holder.Name == p.name || holder.Liveness == placement.Dead })
+	p.holderLists[t.request.Version] = holderList{t.request.Copy.Version, holders}
+	t.selectPeer(holders)
+}
+
+func (t *transfer) selectPeer(holders []*pb.RoutingWorker) {
+	t.request.Peer = t.request.SelectPeer(holders)
+	if t.request.Peer == nil {
+		t.reject(0, workercore.FaultNoPeer, "no other worker holds the version")
+		return
+	}
+	t.requestFromPeer()
 }
 
 func (t *transfer) requestFromPeer() {
@@ -51,7 +74,8 @@ func (t *transfer) requestFromPeer() {
 	}
 	responseSize := request.Length
 	if request.Proven {
-		responseSize = proof.GetEncodedSize(request.Order.Chunk.Size, request.Offset, request.Offset+request.Length)
+		start := request.Offset - request.Copy.Offset
+		responseSize = proof.GetEncodedSize(request.Copy.Size, start, start+request.Length)
 	}
 	t.proofBytes = responseSize - request.Length
 	requestDelay := s.drawLatency(p.site, host.Site)
@@ -86,7 +110,7 @@ func (u *upload) receive(any) {
 		s.schedule(peer.host.uplink.busyUntil, &peer.process, u, nil)
 		return
 	}
-	content, isIntact := peer.readFile(u.request.Version)
+	content, isIntact := peer.readFile(u.request.Copy.Version)
 	if !isIntact {
 		u.finishAfter(u.latency, workercore.FetchResult{Fault: workercore.FaultTransient, Message: "the peer cannot read the version", Rejected: !u.hasStarted})
 		return

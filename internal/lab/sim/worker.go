@@ -42,6 +42,8 @@ type workerProcess struct {
 	worker    *workercore.Core
 	transfers []*transfer
 	pools     []*connectionPool
+	// holderLists is indexed by the version that is being downloaded.
+	holderLists map[uint64]holderList
 	// resumeAt ends the cycle after the first connection, which a worker leaves to the late bytes of its former process.
 	resumeAt time.Duration
 	// readCounts holds the number of long reads in flight, by version.
@@ -121,9 +123,9 @@ func (h *workerHost) start() {
 	}
 	p := &workerProcess{
 		streamClient: streamClient{process: s.newProcess(h.Name, h.Site), operator: h.Operator, faults: &h.link},
-		host:         h, readCounts: map[uint64]int{},
+		host:         h, readCounts: map[uint64]int{}, holderLists: map[uint64]holderList{},
 	}
-	if !s.isPreloading() {
+	if len(config.Partials) > 0 {
 		p.resumeAt = timeline.Never
 	}
 	p.worker = workercore.New(config, p, p.readClock())

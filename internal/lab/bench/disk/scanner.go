@@ -153,6 +153,12 @@ func (s *Scanner) SumBytes(isIncluded func(worker string, version uint64) bool) 
 	return total
 }
 
+// SumFreeBytes returns the unused capacity of all workers.
+func (s *Scanner) SumFreeBytes() (total int64) {
+	_ = s.useAllDirectories(func(d *directory) error { total += d.capacity - d.bytes; return nil })
+	return total
+}
+
 type scanKind int
 
 const (

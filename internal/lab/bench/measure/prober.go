@@ -77,17 +77,30 @@ func (p *Prober) Run(ctx context.Context) error {
 		if !ctxtime.Sleep(ctx, (next.due - p.log.Now()).Duration()) {
 			return nil
 		}
-		if object := p.store.GetByVersion(next.Version); object != nil {
+		if content := p.openVersion(next.Version); content != nil {
 			group.Go(func() {
 				probe := &checker.Probe{Worker: next.Worker, Version: next.Version, Snapshot: next.snapshot, Sent: p.log.Now()}
-				probe.Result = p.readReplica(ctx, next.Replica, object)
+				probe.Result = p.readReplica(ctx, next.Replica, content)
 				p.log.Record(checker.Event{Probe: probe})
 			})
 		}
 	}
 }
 
-func (p *Prober) readReplica(ctx context.Context, replica observer.Replica, object *chunkdata.Object) string {
+// openVersion returns the bytes of a chunk or a part, or nil if its change is not acknowledged.
+func (p *Prober) openVersion(version uint64) *io.SectionReader {
+	if object := p.store.GetByVersion(version); object != nil {
+		return object.NewReader()
+	}
+	if part := p.observer.GetPart(version); part != nil {
+		if whole := p.openVersion(part.Parent); whole != nil {
+			return io.NewSectionReader(whole, part.Offset, part.Size)
+		}
+	}
+	return nil
+}
+
+func (p *Prober) readReplica(ctx context.Context, replica observer.Replica, content *io.SectionReader) string {
 	ctx, cancel := context.WithTimeout(ctx, p.scenario.Queries.Timeout)
 	defer cancel()
 	url := "https://" + p.observer.GetWorker(replica.Worker).GetAddress() + workerapi.GetVersionPath(replica.Version)
@@ -95,10 +108,10 @@ func (p *Prober) readReplica(ctx context.Context, replica observer.Replica, obje
 	if err != nil {
 		return checker.ProbeUnavailable
 	}
-	expected := make([]byte, min(probeSize, object.Size))
-	offset := object.Size - int64(len(expected))
-	_, _ = object.ReadAt(expected, offset) // The range is within the object.
-	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, object.Size-1))
+	expected := make([]byte, min(probeSize, content.Size()))
+	offset := content.Size() - int64(len(expected))
+	_, _ = content.ReadAt(expected, offset) // The range is within the object.
+	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, content.Size()-1))
 	transport := &http.Transport{TLSClientConfig: p.credentials.ClientTLS(pki.RoleWorker, replica.Worker), DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
 	if err != nil {

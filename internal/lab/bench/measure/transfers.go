@@ -93,7 +93,8 @@ func (t *Transfers) getTransfer(key transferKey) *transfer {
 
 func (t *Transfers) inferReason(key transferKey) (reason string, replicaCount int) {
 	chunk := t.observer.GetVisibleChunk(t.store.GetVersion(key.object))
-	if chunk == nil {
+	// A chunk has no replicas while it is served from parts.
+	if chunk == nil || len(chunk.Replicas) == 0 {
 		return "change", 0
 	}
 	floor := t.scenario.Datasets[t.store.Get(key.object).Dataset].Replicas

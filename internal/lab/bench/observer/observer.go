@@ -54,6 +54,8 @@ type Observer struct {
 	// visible holds the visible versions, and byStart indexes them by dataset and key.
 	visible map[uint64]*checker.Chunk
 	byStart map[string]*btree.Map[int64, *checker.Chunk]
+	// parts holds every part that a snapshot has shown. byStart has none.
+	parts map[uint64]*checker.Chunk
 	// isListed is false for a replica that was listed and no longer is.
 	isListed map[Replica]bool
 }
@@ -63,7 +65,7 @@ func New(log *eventlog.Log, clusterSettings settings.Settings, onUpdate func(Upd
 	return &Observer{
 		log: log, settings: clusterSettings, onUpdate: onUpdate,
 		workers: map[uint32]*pb.RoutingWorker{}, workersByName: map[string]*pb.RoutingWorker{}, visible: map[uint64]*checker.Chunk{},
-		byStart: map[string]*btree.Map[int64, *checker.Chunk]{}, isListed: map[Replica]bool{},
+		byStart: map[string]*btree.Map[int64, *checker.Chunk]{}, isListed: map[Replica]bool{}, parts: map[uint64]*checker.Chunk{},
 	}
 }
 
@@ -130,10 +132,13 @@ func (o *Observer) applyDelta(update *Update, state *table) []checker.Chunk {
 		chunk := &chunks[index]
 		*chunk = checker.Chunk{
 			Version: routing.Version, Dataset: routing.Dataset, Start: routing.Start, End: routing.End, Size: routing.Size,
-			VisibleFrom: routing.VisibleFrom, ReplacedAt: routing.ReplacedAt,
+			VisibleFrom: routing.VisibleFrom, ReplacedAt: routing.ReplacedAt, Parent: routing.Parent, Offset: routing.Offset,
 		}
 		for _, id := range routing.Replicas {
 			chunk.Replicas = append(chunk.Replicas, o.workers[id].GetName())
+		}
+		if chunk.Parent != 0 {
+			o.parts[chunk.Version] = chunk
 		}
 		if chunk.ReplacedAt != 0 {
 			chunk = nil
@@ -164,7 +169,9 @@ func (o *Observer) replaceChunk(update *Update, before, after *checker.Chunk) {
 		o.byStart[after.Dataset] = new(btree.Map[int64, *checker.Chunk])
 	}
 	o.visible[after.Version] = after
-	o.byStart[after.Dataset].Set(after.Start, after)
+	if after.Parent == 0 {
+		o.byStart[after.Dataset].Set(after.Start, after)
+	}
 	for _, worker := range after.Replicas {
 		if replica := (Replica{worker, after.Version}); !o.isListed[replica] {
 			o.isListed[replica], update.Listed = true, append(update.Listed, replica)
@@ -184,6 +191,13 @@ func (o *Observer) GetVisibleChunk(version uint64) *checker.Chunk {
 	o.mutex.RLock()
 	defer o.mutex.RUnlock()
 	return o.visible[version]
+}
+
+// GetPart returns a visible or retired part, or nil. The caller must not modify it.
+func (o *Observer) GetPart(version uint64) *checker.Chunk {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	return o.parts[version]
 }
 
 // FindChunks returns the visible chunks that overlap [from, to), in key order.

@@ -36,7 +36,7 @@ func hashChunk(chunk *pb.RoutingChunk) uint64 {
 		return 0
 	}
 	return xxhash.Sum64String(fmt.Sprint(chunk.Version, chunk.Dataset, chunk.Start, chunk.End, chunk.Size, chunk.Replicas, chunk.VisibleFrom, chunk.ReplacedAt,
-		string(chunk.Sha256), string(chunk.Root)))
+		chunk.Parent, chunk.Offset, string(chunk.Sha256), string(chunk.Root)))
 }
 
 // applyDelta returns false if delta does not continue the table.

@@ -64,6 +64,8 @@ type Publisher struct {
 	// initialSnapshot shows the initial load.
 	initialSnapshot uint64
 	changeCount     int
+	// partSize is zero during the initial load.
+	partSize atomic.Int64
 	// changeIDs maps an idempotency key to the ID of its change.
 	changeIDs sync.Map
 }
@@ -79,6 +81,13 @@ func New(config Config) *Publisher {
 // FinishInitialLoad must be called once, when every change so far is visible.
 func (p *Publisher) FinishInitialLoad(ctx context.Context) (err error) {
 	clear(p.adders)
+	if s := p.config.Scenario; s.Parts {
+		dataset, err := p.config.Client.GetDataset(ctx, s.Datasets[0].Name)
+		if err != nil {
+			return err
+		}
+		p.partSize.Store(dataset.GetPartSize())
+	}
 	p.initialSnapshot, err = p.config.Client.GetSnapshot(ctx)
 	return err
 }

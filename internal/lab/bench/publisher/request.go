@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/chunk/patch"
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/httporigin"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
@@ -58,15 +58,13 @@ func (p *Publisher) buildRequest(ctx context.Context, change *scenario.Change) (
 }
 
 func (p *Publisher) describeObject(ctx context.Context, object *chunkdata.Object, spec *pb.ChunkSpec) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	var tree proof.Builder
-	_, _ = io.Copy(&tree, object.NewReader()) // Neither side can fail.
-	root, _ := tree.Finish()
 	originURL := strings.TrimRight(p.config.OriginURL, "/")
 	spec.Url, spec.Format = originURL+httporigin.GetObjectPath(*object), pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
-	spec.Sha256, spec.Root = object.ComputeSHA256(), root.String()
+	described, _, err := parts.Describe(ctx, parts.Object{Chunk: spec, Stream: object.NewReader(), Content: object, KeyField: "key", PartSize: p.partSize.Load()})
+	if err != nil {
+		return fmt.Errorf("describe object %d: %w", object.Object, err)
+	}
+	proto.Merge(spec, described)
 	if object.Base == nil {
 		return nil
 	}
