@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/snapshotfile"
 	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
@@ -49,7 +50,7 @@ const DefaultMaxIdleConnections = 4096
 type Config struct {
 	// JoinToken is a token of the role gateway. It may be empty if DataDirectory holds credentials.
 	JoinToken string
-	// DataDirectory stores the credentials and the cluster ID. Empty keeps them in memory.
+	// DataDirectory stores the credentials, the cluster ID and the snapshot. Empty keeps them in memory.
 	DataDirectory string
 	// Schedulers, if not empty, replaces the token's host:port addresses.
 	Schedulers []string
@@ -85,6 +86,8 @@ type Router struct {
 	core   *gatewaycore.Core
 	stream *controlstream.GatewayStream
 	timer  *time.Timer
+	// snapshotFile is nil without a data directory.
+	snapshotFile *snapshotfile.File
 	// storedClusterID is the content of clusterIDFile, once its write has finished.
 	storedClusterID string
 	// credentials and runCtx are set before the first view that has a snapshot.
@@ -148,12 +151,18 @@ func (r *Router) Run(ctx context.Context) error {
 		return err
 	}
 	stream := controlstream.NewGatewayStream(client, (*subscription)(r))
+	var tasks sync.WaitGroup
 	r.mutex.Lock()
+	if r.config.DataDirectory != "" {
+		var stored *Snapshot
+		r.snapshotFile, stored = snapshotfile.Open(r.config.DataDirectory)
+		r.core.OfferSnapshot(stored)
+		tasks.Go(func() { r.snapshotFile.Run(ctx, r.logger) })
+	}
 	r.credentials, r.runCtx, r.stream = credentials, ctx, stream
 	r.timer = time.AfterFunc(0, (*subscription)(r).runTimers)
 	r.mutex.Unlock()
 
-	var tasks sync.WaitGroup
 	tasks.Go(func() { credentials.RunRenewal(ctx, r.logger) })
 	tasks.Go(func() { r.sweepConnections(ctx) })
 	stream.Run(ctx)

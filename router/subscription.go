@@ -67,7 +67,10 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 		}
 		// Frequent changes trigger reports that keep postponing the timer.
 		s.reads.drainCounts(s.core.CountReads)
-		s.core.Receive(update, now)
+		base := s.core.Snapshot()
+		if s.core.Receive(update, now); s.snapshotFile != nil && s.core.Snapshot() != base {
+			s.snapshotFile.RecordUpdate(base, s.core.Snapshot(), update.GetDelta())
+		}
 	})
 }
 

@@ -26,7 +26,7 @@ func newGatewayCommand() *cobra.Command {
 	}
 	var config gateway.Config
 	flags := command.Flags()
-	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for credentials (default: none, so every start needs a valid token)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for credentials and the snapshot (default: none, so every start needs a valid token)")
 	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, "127.0.0.1:8080")
 	flags.BoolVar(&config.PublicMetrics, "public-metrics", false, "serve /metrics on --listen even if that is not a loopback address")
@@ -53,6 +53,7 @@ func newGatewayCommand() *cobra.Command {
 			config.ShutdownDelay = defaultShutdownDelay
 		}
 		go runtimetuner.AdaptParallelism(ctx)
+		go runtimetuner.LimitHeapGrowth(ctx)
 		return gateway.Run(ctx, config)
 	})
 }

@@ -62,11 +62,11 @@ func TestStalledGatewayReleasesPageSlot(t *testing.T) {
 		s.pageSlots = semaphore.NewWeighted(1)
 		disconnected := make(chan struct{})
 		go func() {
-			assert.ErrorIs(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, func(*pb.GatewayUpdate) error { <-disconnected; return io.ErrClosedPipe }), io.ErrClosedPipe)
+			assert.ErrorIs(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, 0, func(*pb.GatewayUpdate) error { <-disconnected; return io.ErrClosedPipe }), io.ErrClosedPipe)
 		}()
 		synctest.Wait()
 		require.False(t, s.pageSlots.TryAcquire(1))
-		assert.NoError(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, func(*pb.GatewayUpdate) error { return nil }))
+		assert.NoError(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, 0, func(*pb.GatewayUpdate) error { return nil }))
 		close(disconnected)
 		synctest.Wait()
 		assert.True(t, s.pageSlots.TryAcquire(1))

@@ -30,9 +30,15 @@ var errSlowNode = connect.NewError(connect.CodeResourceExhausted, "the node does
 type queuedUpdate struct {
 	worker   *pb.WorkerUpdate
 	gateway  *sharedUpdate
-	snapshot *snapshot.Snapshot
+	deltas   [][]byte
+	snapshot *queuedSnapshot
 	// closeReason ends the stream after the preceding updates.
 	closeReason error
+}
+
+type queuedSnapshot struct {
+	full      *snapshot.Snapshot
+	firstPage int
 }
 
 // sharedUpdate is marshalled once for all of its streams, outside the core's mutex.
@@ -54,6 +60,10 @@ func encodeUpdate(update *pb.GatewayUpdate) *pb.GatewayUpdate {
 	if err != nil {
 		return update // Send reports the error.
 	}
+	return wrapEncodedUpdate(data)
+}
+
+func wrapEncodedUpdate(data []byte) *pb.GatewayUpdate {
 	encoded := &pb.GatewayUpdate{}
 	encoded.ProtoReflect().SetUnknown(data)
 	return encoded
@@ -152,8 +162,13 @@ func (d *driver) SendToGateway(stream schedulercore.StreamID, update *pb.Gateway
 }
 
 // SendSnapshot implements schedulercore.Output.
-func (d *driver) SendSnapshot(stream schedulercore.StreamID, full *snapshot.Snapshot) {
-	d.streams[stream].addUpdate(queuedUpdate{snapshot: full})
+func (d *driver) SendSnapshot(stream schedulercore.StreamID, full *snapshot.Snapshot, firstPage int) {
+	d.streams[stream].addUpdate(queuedUpdate{snapshot: &queuedSnapshot{full, firstPage}})
+}
+
+// SendDeltas implements schedulercore.Output.
+func (d *driver) SendDeltas(stream schedulercore.StreamID, updates [][]byte) {
+	d.streams[stream].addUpdate(queuedUpdate{deltas: updates})
 }
 
 // CloseStream implements schedulercore.Output.

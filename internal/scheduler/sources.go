@@ -141,10 +141,7 @@ func (d *driver) listVersionIDs() []uint64 {
 		additions = append(additions, change.Adds())
 	}
 	d.mutex.Unlock()
-	ids := make([]uint64, 0, routing.VersionCount())
-	for chunk := range routing.Versions() {
-		ids = append(ids, chunk.Version)
-	}
+	ids := slices.AppendSeq(make([]uint64, 0, routing.VersionCount()), routing.VersionIDs())
 	for _, version := range slices.Concat(additions...) {
 		ids = append(ids, version.ID())
 	}

@@ -91,7 +91,9 @@ func (s nodeService) StreamGateway(ctx context.Context, stream chunkschedv1conne
 		emit: func(ctx context.Context, update queuedUpdate, send func(*pb.GatewayUpdate) error) error {
 			switch {
 			case update.snapshot != nil:
-				return s.sendPages(ctx, transferKey{update.snapshot, isBinary}, send)
+				return s.sendPages(ctx, transferKey{update.snapshot.full, isBinary}, update.snapshot.firstPage, send)
+			case update.deltas != nil:
+				return sendDeltas(update.deltas, isBinary, send)
 			case isBinary && update.gateway.update.GetDelta() != nil:
 				return send(update.gateway.getEncoded())
 			default:

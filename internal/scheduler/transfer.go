@@ -6,7 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -37,11 +40,11 @@ type transfer struct {
 	stop       func()
 }
 
-// getPage takes an index at most one above any earlier one.
+// getPage returns the last page for any higher index.
 func (t *transfer) getPage(index int) (page *pb.GatewayUpdate, isLast bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if index == len(t.pages) {
+	for index >= len(t.pages) && !t.isComplete {
 		delta, _ := t.next()
 		update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}}
 		if t.isBinary {
@@ -49,7 +52,7 @@ func (t *transfer) getPage(index int) (page *pb.GatewayUpdate, isLast bool) {
 		}
 		t.pages, t.isComplete = append(t.pages, update), !delta.GetMorePages()
 	}
-	return t.pages[index], t.isComplete && index == len(t.pages)-1
+	return t.pages[min(index, len(t.pages)-1)], t.isComplete && index >= len(t.pages)-1
 }
 
 // transferTable holds the transfers that some stream is sending.
@@ -87,11 +90,13 @@ func (t *transferTable) releaseTransfer(key transferKey) {
 
 // sendPages sends a full snapshot. Each page is sent in one of a few slots, which
 // bounds the CPU time of a mass reconnect and lets all its transfers progress.
-func (s *server) sendPages(ctx context.Context, key transferKey, send func(*pb.GatewayUpdate) error) error {
-	s.metrics.fullSnapshots.Inc()
+func (s *server) sendPages(ctx context.Context, key transferKey, firstPage int, send func(*pb.GatewayUpdate) error) error {
+	if firstPage == 0 {
+		s.metrics.fullSnapshots.Inc()
+	}
 	shared := s.transfers.acquireTransfer(key)
 	defer s.transfers.releaseTransfer(key)
-	for index := 0; ; index++ {
+	for index := firstPage; ; index++ {
 		if err := s.pageSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -105,4 +110,31 @@ func (s *server) sendPages(ctx context.Context, key transferKey, send func(*pb.G
 			return err
 		}
 	}
+}
+
+// sendDeltas takes encoded updates.
+func sendDeltas(updates [][]byte, isBinary bool, send func(*pb.GatewayUpdate) error) error {
+	const fragmentBytes = 1 << 20
+	for _, data := range updates {
+		if len(data) <= schedulercore.MaxUpdateBytes {
+			update := wrapEncodedUpdate(data)
+			if !isBinary {
+				if err := proto.Unmarshal(data, update); err != nil {
+					return err
+				}
+			}
+			if err := send(update); err != nil {
+				return err
+			}
+			continue
+		}
+		for len(data) > 0 {
+			fragment := &pb.UpdateFragment{Data: data[:min(len(data), fragmentBytes)], IsLast: len(data) <= fragmentBytes}
+			if err := send(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Fragment{Fragment: fragment}}); err != nil {
+				return err
+			}
+			data = data[len(fragment.Data):]
+		}
+	}
+	return nil
 }

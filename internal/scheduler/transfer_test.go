@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -23,11 +25,11 @@ func TestOverlappingTransfersShareTheirPages(t *testing.T) {
 	for _, isBinary := range []bool{false, true} {
 		key := transferKey{full, isBinary}
 		var outer, inner []*pb.GatewayUpdate
-		require.NoError(t, s.sendPages(t.Context(), key, func(page *pb.GatewayUpdate) error {
+		require.NoError(t, s.sendPages(t.Context(), key, 0, func(page *pb.GatewayUpdate) error {
 			if outer = append(outer, page); len(outer) > 1 {
 				return nil
 			}
-			return s.sendPages(t.Context(), key, func(page *pb.GatewayUpdate) error {
+			return s.sendPages(t.Context(), key, 0, func(page *pb.GatewayUpdate) error {
 				inner = append(inner, page)
 				return nil
 			})
@@ -47,4 +49,16 @@ func TestOverlappingTransfersShareTheirPages(t *testing.T) {
 		assert.Equal(t, full.Checksum(), rebuilt.Checksum())
 		assert.Empty(t, s.transfers.transfers, "the pages must not outlive their streams")
 	}
+}
+
+func TestLargeDeltaIsSentInFragments(t *testing.T) {
+	large := bytes.Repeat([]byte("0123456"), schedulercore.MaxUpdateBytes/6)
+	var joined []byte
+	require.NoError(t, sendDeltas([][]byte{large}, true, func(update *pb.GatewayUpdate) error {
+		assert.Less(t, proto.Size(update), schedulercore.MaxUpdateBytes)
+		joined = append(joined, update.GetFragment().GetData()...)
+		assert.Equal(t, len(joined) == len(large), update.GetFragment().GetIsLast())
+		return nil
+	}))
+	assert.True(t, bytes.Equal(large, joined))
 }

@@ -95,6 +95,7 @@ type Core struct {
 	head *snapshot.Snapshot
 	// transfer is the full snapshot being received, or nil.
 	transfer  *snapshot.Snapshot
+	offer     offer
 	freshness freshness
 
 	// archivedSequence is that of pb.GatewayReport.
@@ -163,7 +164,7 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.connected, c.contactAt, c.acknowledgedAt = true, now, now
 	c.output.Send(&pb.GatewayMessage{Message: &pb.GatewayMessage_Hello{Hello: &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: c.clusterID, Applied: c.head.Number(), FeatureLevel: nodeprotocol.FeatureLevel,
-		HasNoChunks: c.current.VersionCount() == 0,
+		HasNoChunks: c.current.VersionCount() == 0, Offer: c.offer.toProto(),
 	}}})
 	c.sendReport(now)
 }
@@ -192,6 +193,10 @@ func (c *Core) Receive(update *pb.GatewayUpdate, now time.Duration) {
 		err = c.receiveWelcome(message.Welcome)
 	case *pb.GatewayUpdate_Delta:
 		err = c.receiveDelta(message.Delta, now)
+	case *pb.GatewayUpdate_AcceptedOffer:
+		err = c.receiveAcceptedOffer(message.AcceptedOffer, now)
+	case *pb.GatewayUpdate_Fragment:
+		c.contactAt, c.acknowledgedAt = now, now
 	case *pb.GatewayUpdate_Heartbeat:
 		err = c.receiveHeartbeat(message.Heartbeat, now)
 	}
@@ -267,13 +272,15 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 	base := c.head
 	if c.transfer != nil {
 		base = c.transfer
+	} else if delta.GetPageIndex() > 0 && delta.GetPageIndex() == c.offer.pageCount {
+		base = c.offer.snapshot
 	} else if !delta.GetFull() && delta.GetNumber() <= base.Number() {
 		return nil
 	}
 	next, err := c.apply(base, delta)
 	if err != nil {
 		// Hello.applied zero requests a full snapshot. Queries keep using c.current.
-		c.head = snapshot.Empty()
+		c.head, c.offer = snapshot.Empty(), offer{}
 		return err
 	}
 	c.contactAt = now
@@ -281,7 +288,7 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 		c.acknowledgedAt = now
 	}
 	if next.IsPartial() {
-		c.transfer = next
+		c.transfer, c.offer = next, offer{next, delta.GetPageIndex() + 1}
 	} else {
 		c.acceptSnapshot(next, now)
 	}
@@ -290,7 +297,7 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 
 func (c *Core) acceptSnapshot(next *snapshot.Snapshot, now time.Duration) {
 	previous := c.current
-	c.head, c.transfer = next, nil
+	c.head, c.transfer, c.offer = next, nil, offer{}
 	if next.Number() < previous.Number() {
 		return
 	}

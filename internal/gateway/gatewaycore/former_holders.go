@@ -1,7 +1,6 @@
 package gatewaycore
 
 import (
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -9,58 +8,55 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// formerHolders holds the replicas that an earlier epoch listed, and the first snapshot of a recovery did not.
+// maxFormerEpochs limits the snapshots of earlier epochs that a gateway keeps in memory.
+const maxFormerEpochs = 3
+
+// formerHolders finds the replicas that an earlier epoch listed, and the first snapshot of a recovery did not.
 // A recovery knows only the workers that reach it, and the others may still serve gateways. It is immutable.
 type formerHolders struct {
-	// Each worker is dead, so that reads try it last. It has no ID, because the new epoch may give that to another.
-	byVersion map[versionIdentity][]*snapshot.Worker
-	expiresAt time.Duration
+	recoveries []recovery
+	expiresAt  time.Duration
 }
 
-type versionIdentity struct {
-	id     uint64
-	sha256 [sha256.Size]byte
-}
-
-func identifyVersion(chunk *snapshot.Chunk) versionIdentity {
-	return versionIdentity{chunk.Version, chunk.SHA256}
+// recovery has the last snapshot of one epoch, and the first of a later one.
+type recovery struct {
+	previous, next *snapshot.Snapshot
+	// Each worker of previous is dead here, so that reads try it last. It has no ID, because the new epoch may give that to another.
+	workers map[uint32]*snapshot.Worker
 }
 
 // listWorkers accepts a nil receiver.
-func (f *formerHolders) listWorkers(chunk *snapshot.Chunk) []*snapshot.Worker {
+func (f *formerHolders) listWorkers(chunk *snapshot.Chunk) (holders []*snapshot.Worker) {
 	if f == nil {
 		return nil
 	}
-	return f.byVersion[identifyVersion(chunk)]
+	for _, r := range f.recoveries {
+		former, recovered := r.previous.Version(chunk.Version), r.next.Version(chunk.Version)
+		if former == nil || recovered == nil || former.SHA256 != chunk.SHA256 {
+			continue
+		}
+		for _, id := range former.Replicas {
+			holders = append(removeWorkerByName(holders, r.workers[id].Name), r.workers[id])
+		}
+		for _, id := range recovered.Replicas {
+			holders = removeWorkerByName(holders, r.next.Worker(id).Name)
+		}
+	}
+	return holders
 }
 
-// recordFormerHolders takes the last snapshot of one epoch, and the first of a later one.
 func (s *Selector) recordFormerHolders(previous, next *snapshot.Snapshot, now time.Duration) {
-	workers := map[uint32]*snapshot.Worker{}
+	recoveries := []recovery{{previous, next, map[uint32]*snapshot.Worker{}}}
 	for worker := range previous.Workers() {
 		detached := *worker
 		detached.ID, detached.Liveness = 0, pb.Liveness_LIVENESS_DEAD
-		workers[worker.ID] = &detached
+		recoveries[0].workers[worker.ID] = &detached
 	}
-	earlier, byVersion := s.formerHolders.Load(), map[versionIdentity][]*snapshot.Worker{}
-	var holders []*snapshot.Worker
-	for chunk := range previous.Versions() {
-		recovered := next.Version(chunk.Version)
-		if recovered == nil {
-			continue
-		}
-		holders = append(holders[:0], earlier.listWorkers(chunk)...)
-		for _, id := range chunk.Replicas {
-			holders = append(removeWorkerByName(holders, workers[id].Name), workers[id])
-		}
-		for _, id := range recovered.Replicas {
-			holders = removeWorkerByName(holders, next.Worker(id).Name)
-		}
-		if len(holders) > 0 {
-			byVersion[identifyVersion(chunk)] = slices.Clone(holders)
-		}
+	if earlier := s.formerHolders.Load(); earlier != nil {
+		// The oldest stay, because a worker that missed the first recovery is in no later snapshot.
+		recoveries = slices.Concat(earlier.recoveries[:min(len(earlier.recoveries), maxFormerEpochs-1)], recoveries)
 	}
-	s.formerHolders.Store(&formerHolders{byVersion, now + next.Settings().Retention()})
+	s.formerHolders.Store(&formerHolders{recoveries, now + next.Settings().Retention()})
 }
 
 func removeWorkerByName(workers []*snapshot.Worker, name string) []*snapshot.Worker {

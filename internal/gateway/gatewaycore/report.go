@@ -81,6 +81,7 @@ func (c *Core) sendReport(now time.Duration) {
 		Applied:            c.current.Number(),
 		ArchivedSequence:   c.archivedSequence,
 		BarrierRequested:   c.isBarrierRequested,
+		TransferNumber:     c.offer.getTransferNumber(),
 		UnreachableWorkers: unreachable,
 		ProbeRequests:      c.selector.listProbeRequests(unreachable, now),
 		WorkerFaults:       faults,

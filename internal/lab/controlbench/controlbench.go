@@ -158,10 +158,12 @@ func (r *run) measurePhase(ctx context.Context, name string, action func(context
 	defer cancel()
 	r.monitor.takeObservations()
 	startedAt, disconnectCount, loadAverage := time.Now(), r.gateways.disconnectCount.Load(), readLoadAverage()
+	receivedBytes := r.gateways.receivedBytes.Load()
 	if err := action(ctx); err != nil {
 		return fmt.Errorf("phase %s: %w", name, errors.Join(err, context.Cause(ctx)))
 	}
 	phase := &Phase{Name: name, Seconds: time.Since(startedAt).Seconds(), LoadAverage: max(loadAverage, readLoadAverage())}
+	phase.GatewayReceivedBytes = r.gateways.receivedBytes.Load() - receivedBytes
 	// The next scrape covers the end of the phase.
 	if err := sleep(ctx, scrapeInterval); err != nil {
 		return err
@@ -174,8 +176,9 @@ func (r *run) measurePhase(ctx context.Context, name string, action func(context
 		phase.GatewayPeakBytes = int64(readProcessStatus(r.realGateway.PID()).VmHWM)
 	}
 	r.report.Phases, r.commitTimes = append(r.report.Phases, phase), append(r.commitTimes, observed.commitTimes)
-	fmt.Fprintf(r.options.Progress, "%s: %.2f s; timer delay %s ms; leader %.2f cores, %d MB; %d gateway disconnects; load average %.0f\n", name, phase.Seconds,
-		formatMilliseconds(phase.TimerDelay), phase.LeaderCores, phase.LeaderPeakBytes/bytesPerMegabyte, phase.GatewayDisconnects, phase.LoadAverage)
+	fmt.Fprintf(r.options.Progress, "%s: %.2f s; timer delay %s ms; leader %.2f cores, %d MB; gateway %d MB; %d MB to gateways; %d gateway disconnects; load average %.0f\n", name, phase.Seconds,
+		formatMilliseconds(phase.TimerDelay), phase.LeaderCores, phase.LeaderPeakBytes/bytesPerMegabyte, phase.GatewayPeakBytes/bytesPerMegabyte,
+		phase.GatewayReceivedBytes/bytesPerMegabyte, phase.GatewayDisconnects, phase.LoadAverage)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2/connectproto"
 	"github.com/cespare/xxhash/v2"
@@ -17,7 +18,7 @@ import (
 )
 
 // deltaCacheSize holds the pages of a few full snapshots of 5 million chunks.
-const deltaCacheSize = 1024
+const deltaCacheSize = 4096
 
 // deltaCache maps the hash of an encoded update to its decoding and its result.
 // Every gateway receives and hashes all of its bytes, but only the first decodes
@@ -40,7 +41,8 @@ var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // cachingCodec is the Connect codec of one gateway's stream.
 type cachingCodec struct {
 	*connectproto.BinaryCodec
-	cache *deltaCache
+	cache         *deltaCache
+	receivedBytes *atomic.Int64
 	// last is the update that the stream is delivering.
 	last *cachedUpdate
 }
@@ -56,6 +58,7 @@ func (c *cachingCodec) UnmarshalRead(ctx context.Context, source io.Reader, mess
 	if _, err := buffer.ReadFrom(source); err != nil {
 		return err
 	}
+	c.receivedBytes.Add(int64(buffer.Len()))
 	hash := xxhash.Sum64(buffer.Bytes())
 	entry, isCached := c.cache.Get(hash)
 	if !isCached {

@@ -41,8 +41,8 @@ func (g *gateway) Disconnected(err error) {
 
 // gatewaySet is all emulated gateways.
 type gatewaySet struct {
-	gateways        []*gateway
-	disconnectCount atomic.Int64
+	gateways                       []*gateway
+	disconnectCount, receivedBytes atomic.Int64
 	// rejection is the first error of a delta that did not apply.
 	rejection atomic.Pointer[error]
 
@@ -51,30 +51,35 @@ type gatewaySet struct {
 	lastReceipts map[uint64]time.Time
 }
 
-// createGateways replaces the gateways, which must be stopped, by ones with no
-// state and no TLS session. It does not start them.
+// createGateways replaces the gateways, which must be stopped, by ones with only their
+// stored snapshots, and no TLS session. It does not start them.
 func (s *gatewaySet) createGateways(authority *pki.Authority, count int) error {
 	cache, err := lru.New[uint64, *cachedUpdate](deltaCacheSize)
 	if err != nil {
 		return err
 	}
+	stopped := s.gateways
 	s.gateways = nil
 	for index := range count {
 		credentials, err := authority.Issue(pki.Identity{Role: pki.RoleGateway, Name: fmt.Sprintf("emulated-gateway-%d", index+1)})
 		if err != nil {
 			return err
 		}
-		codec := &cachingCodec{BinaryCodec: connectproto.NewBinaryCodec(), cache: cache}
+		codec := &cachingCodec{BinaryCodec: connectproto.NewBinaryCodec(), cache: cache, receivedBytes: &s.receivedBytes}
 		client, err := newStreamClient(credentials, connecthttp.WithCodecs(codec))
 		if err != nil {
 			return err
 		}
-		s.gateways = append(s.gateways, s.newGateway(client, codec))
+		var stored *snapshot.Snapshot
+		if index < len(stopped) {
+			stored = stopped[index].serving.Load()
+		}
+		s.gateways = append(s.gateways, s.newGateway(client, codec, stored))
 	}
 	return nil
 }
 
-func (s *gatewaySet) newGateway(client *controlstream.Client, codec *cachingCodec) *gateway {
+func (s *gatewaySet) newGateway(client *controlstream.Client, codec *cachingCodec, stored *snapshot.Snapshot) *gateway {
 	g := &gateway{set: s}
 	logic := gatewaycore.New(gatewaycore.Config{Seed: rand.Uint64(), Apply: func(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (*snapshot.Snapshot, error) {
 		next, err := codec.applyDelta(base, delta)
@@ -87,6 +92,7 @@ func (s *gatewaySet) newGateway(client *controlstream.Client, codec *cachingCode
 		}
 		return next, err
 	}}, g, 0)
+	logic.OfferSnapshot(stored)
 	g.createdAt, g.core = time.Now(), logic
 	g.finishEvent = func(time.Duration) { g.serving.Store(logic.View().Snapshot) }
 	g.stream = controlstream.NewGatewayStream(client, g)

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
+	"github.com/fathom-archive/chunksched/internal/gateway/snapshotfile"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -41,7 +43,11 @@ func (r *run) runUnderChurn(ctx context.Context) (err error) {
 }
 
 func (r *run) runPhases(ctx context.Context) error {
-	for _, measure := range []func(context.Context) error{r.measureColdStart, r.measureMassRestart} {
+	if err := r.measureMassStart(ctx, "start_all_gateways"); err != nil {
+		return err
+	}
+	measureMassRestart := func(ctx context.Context) error { return r.measureMassStart(ctx, "restart_all_gateways") }
+	for _, measure := range []func(context.Context) error{r.measureGatewayStarts, measureMassRestart} {
 		for range r.options.RepeatCount {
 			if err := measure(ctx); err != nil {
 				return err
@@ -78,13 +84,34 @@ func (r *run) measureRecovery(ctx context.Context) error {
 	})
 }
 
-// measureColdStart times a real gateway process from its start to its readiness.
+// measureGatewayStarts starts a real gateway process without its stored snapshot, and then with it.
 // The first start includes the join.
-func (r *run) measureColdStart(ctx context.Context) error {
+func (r *run) measureGatewayStarts(ctx context.Context) error {
+	getPath := func() string { return filepath.Join(r.realGateway.DataDirectory, snapshotfile.Name) }
 	if r.realGateway != nil {
 		r.realGateway.Kill()
+		if err := os.RemoveAll(getPath()); err != nil {
+			return err
+		}
 	}
-	return r.measurePhase(ctx, "gateway_cold_start", func(ctx context.Context) error {
+	if err := r.measureGatewayStart(ctx, "gateway_cold_start"); err != nil {
+		return err
+	}
+	err := r.waitUntil(ctx, statusPollInterval, func() error {
+		if paths, _ := filepath.Glob(getPath() + ".*"); len(paths) > 0 {
+			return fmt.Errorf("the gateway is writing %s", paths[0])
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.realGateway.Kill()
+	return r.measureGatewayStart(ctx, "gateway_restart")
+}
+
+func (r *run) measureGatewayStart(ctx context.Context, name string) error {
+	return r.measurePhase(ctx, name, func(ctx context.Context) error {
 		if r.realGateway == nil {
 			added, err := r.cluster.AddNodes(localcluster.NodeSpec{Role: localcluster.RoleGateway})
 			if err != nil {
@@ -98,12 +125,12 @@ func (r *run) measureColdStart(ctx context.Context) error {
 	})
 }
 
-func (r *run) measureMassRestart(ctx context.Context) error {
+func (r *run) measureMassStart(ctx context.Context, name string) error {
 	r.gateways.stopAll()
 	if err := r.gateways.createGateways(r.cluster.Authority(), r.scenario.Gateways); err != nil {
 		return err
 	}
-	return r.measurePhase(ctx, "restart_all_gateways", func(ctx context.Context) error {
+	return r.measurePhase(ctx, name, func(ctx context.Context) error {
 		r.gateways.startAll()
 		return r.waitForGateways(ctx, func(*snapshot.Snapshot) bool { return true })
 	})

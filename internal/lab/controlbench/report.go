@@ -37,6 +37,8 @@ type Phase struct {
 	LeaderPeakBytes    int64               `json:"leader_peak_bytes"`
 	Checkpoints        int                 `json:"checkpoints"`
 	GatewayDisconnects int64               `json:"gateway_disconnects"`
+	// GatewayReceivedBytes is the sum over the emulated gateways.
+	GatewayReceivedBytes int64 `json:"gateway_received_bytes"`
 	// GatewayPeakBytes is the peak resident memory of the real gateway process, if it ran.
 	GatewayPeakBytes int64   `json:"gateway_peak_bytes"`
 	LoadAverage      float64 `json:"load_average"`

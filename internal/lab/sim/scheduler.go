@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -134,13 +136,25 @@ func (p *schedulerProcess) sendToGateway(id schedulercore.StreamID, message any)
 	}
 }
 
-func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapshot.Snapshot) {
+func (p *schedulerProcess) SendDeltas(id schedulercore.StreamID, updates [][]byte) {
+	for _, encoded := range updates {
+		update := &pb.GatewayUpdate{}
+		if err := proto.Unmarshal(encoded, update); err != nil {
+			panic(err)
+		}
+		p.SendToGateway(id, update)
+	}
+}
+
+func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapshot.Snapshot, firstPage int) {
 	if p.s.isLarge() {
 		p.sendToGateway(id, full)
 		return
 	}
 	for page := range full.Pages() {
-		p.sendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
+		if int(page.PageIndex) >= firstPage || !page.MorePages {
+			p.sendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
+		}
 	}
 }
 

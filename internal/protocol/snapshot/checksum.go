@@ -42,6 +42,9 @@ func (s *Snapshot) ExtendedChecksum() uint64 {
 	return s.entrySum.extended + hashValues(countersSeed, uint64(countIf(s.proofsRequired)))
 }
 
+// CombinedChecksum covers the fields of both checksums.
+func (s *Snapshot) CombinedChecksum() uint64 { return hashValues(s.Checksum(), s.ExtendedChecksum()) }
+
 func (s *Snapshot) writeChecksums(delta *pb.SnapshotDelta) {
 	delta.Checksum, delta.ExtendedChecksum = s.Checksum(), new(s.ExtendedChecksum())
 }

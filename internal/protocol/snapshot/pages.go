@@ -26,12 +26,12 @@ type pager struct {
 // reserveEntry makes space for one entry in p.page. It returns false once the consumer has stopped.
 func (p *pager) reserveEntry(variableBytes int) bool {
 	if p.pageBytes >= maxPageBytes {
-		number := p.page.Number
+		number, index := p.page.Number, p.page.PageIndex
 		p.page.MorePages = true
 		if !p.yield(p.page) {
 			return false
 		}
-		p.page, p.pageBytes = &pb.SnapshotDelta{Number: number, Full: true}, 0
+		p.page, p.pageBytes = &pb.SnapshotDelta{Number: number, Full: true, PageIndex: index + 1}, 0
 	}
 	p.pageBytes += entryOverheadBytes + variableBytes
 	return true

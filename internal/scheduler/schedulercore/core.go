@@ -34,8 +34,10 @@ type Output interface {
 	Forward(batch *pb.ReportBatch)
 	SendToWorker(stream StreamID, update *pb.WorkerUpdate)
 	SendToGateway(stream StreamID, update *pb.GatewayUpdate)
-	// SendSnapshot sends the snapshot's pages, in order with the other updates.
-	SendSnapshot(stream StreamID, full *snapshot.Snapshot)
+	// SendSnapshot sends the snapshot's pages from firstPage on, and at least the last, in order with the other updates.
+	SendSnapshot(stream StreamID, full *snapshot.Snapshot, firstPage int)
+	// SendDeltas sends encoded pb.GatewayUpdate messages, which can exceed MaxUpdateBytes.
+	SendDeltas(stream StreamID, updates [][]byte)
 	// CloseStream ends a stream that the core has already forgotten.
 	CloseStream(stream StreamID, reason error)
 	// Probe checks that the named worker answers at address. The driver follows
@@ -112,9 +114,8 @@ type Core struct {
 	// foreignGateway is the last refused gateway. foreignWorkers has one entry for each name, the newest last.
 	foreignGateway foreignNode
 	foreignWorkers []foreignNode
-	// sharedSnapshot, if not nil, is the recent snapshot that gateways get in full,
-	// followed by deltas, so that the driver encodes it once for a mass restart.
-	sharedSnapshot *snapshot.Snapshot
+	// sharedSnapshots are those that gateways get in full, by number.
+	sharedSnapshots []sharedSnapshot
 	// leader is nil on a follower.
 	leader *leader
 }
@@ -136,7 +137,7 @@ func New(config Config, machine *Machine, output Output, now time.Duration) *Cor
 // ReplaceMachine follows the installation of a checkpoint. It closes every stream,
 // and restarts the leader's term state if there is one.
 func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
-	c.machine, c.state, c.sharedSnapshot = machine, machine.state, nil
+	c.machine, c.state, c.sharedSnapshots = machine, machine.state, nil
 	c.commitTimes, c.barrierTimes, c.timers = timeline.Timeline{}, timeline.Timeline{}, nil
 	c.commitTimes.Record(c.state.Number(), now)
 	c.committee = committeeState{digests: map[uint64]uint64{}, leasesExpireAt: c.committee.leasesExpireAt}
@@ -149,6 +150,7 @@ func (c *Core) ReplaceMachine(machine *Machine, now time.Duration) {
 
 // Committed handles a command that the machine has just applied.
 func (c *Core) Committed(commit *Commit, now time.Duration) {
+	c.updateSharedSnapshots(commit, now)
 	if commit.Delta != nil {
 		c.commitTimes.Record(c.state.Number(), now)
 		c.commitTimes.Trim(now - c.state.Retention())

@@ -40,6 +40,7 @@ type gatewayTracker struct {
 	leasedNumber uint64
 	// renewalDeadline ends the wait for the lease of a process that requests barriers. It is zero for any other.
 	renewalDeadline time.Duration
+	transferNumber  uint64
 	// hasReported is false for a gateway that is known only from an earlier term.
 	hasReported bool
 	// firstHeardAt is the start of the gateway's process or of this term.
@@ -119,7 +120,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	}
 	tracker.site = truncateMessage(report.GetSite())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
-	tracker.hasReported = true
+	tracker.hasReported, tracker.transferNumber = true, report.GetTransferNumber()
 	if report.GetLacksParts() {
 		l.oldGateway = oldGatewayTimer{wasSeen: true, seenAt: now}
 	}

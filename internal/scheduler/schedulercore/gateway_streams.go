@@ -1,16 +1,12 @@
 package schedulercore
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-// maxSharedSnapshotAge is the number of deltas that may follow Core.sharedSnapshot.
-const maxSharedSnapshotAge = 64
 
 // These limit the streams of one name, whose processes share its rate of reports. The lower limit
 // applies to a process without a snapshot: unlike a running one, it serves nothing while it is refused.
@@ -24,6 +20,7 @@ type gatewayStream struct {
 	// isSynchronized means that the gateway has been sent the newest snapshot.
 	isSynchronized bool
 	reportQueue
+	offer *pb.SnapshotOffer
 	// reportedNumber is the applied number of the last report.
 	reportedNumber uint64
 	// lacksParts is as in pb.GatewayReport.
@@ -53,7 +50,7 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil
 	}
-	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, lacksParts: lacksParts}
+	stream := &gatewayStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, lacksParts: lacksParts, offer: hello.GetOffer()}
 	c.gateways.add(stream)
 	c.synchronizeGateway(stream)
 	return nil
@@ -80,52 +77,6 @@ func (c *Core) ReceiveGatewayReport(id StreamID, report *pb.GatewayReport, now t
 	confirmsEpoch := nodeprotocol.GetEpoch(stream.reportedNumber) < nodeprotocol.GetEpoch(report.GetApplied())
 	stream.reportedNumber = report.GetApplied()
 	c.queueGatewayReport(report, confirmsChange || confirmsEpoch, now)
-}
-
-// synchronizeGateway sends what the gateway lacks, unless this scheduler is behind
-// it or has no snapshot to publish.
-func (c *Core) synchronizeGateway(stream *gatewayStream) {
-	if c.state.IsRestoring() || c.state.Number() < stream.applied {
-		return
-	}
-	stream.isSynchronized = true
-	deltas, found := c.machine.findDeltas(stream.applied)
-	if !found {
-		c.expireSharedSnapshot()
-		if c.sharedSnapshot == nil || c.sharedSnapshot.Number() < stream.applied {
-			c.sharedSnapshot = c.machine.routing
-		}
-		c.output.SendSnapshot(stream.id, c.sharedSnapshot)
-		deltas, _ = c.machine.findDeltas(c.sharedSnapshot.Number())
-	}
-	for _, delta := range deltas {
-		c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}})
-	}
-}
-
-func (c *Core) expireSharedSnapshot() {
-	if c.sharedSnapshot == nil {
-		return
-	}
-	deltas, found := c.machine.findDeltas(c.sharedSnapshot.Number())
-	if !found || len(deltas) > maxSharedSnapshotAge {
-		c.sharedSnapshot = nil
-	}
-}
-
-func (c *Core) pushDelta(commit *Commit) {
-	c.expireSharedSnapshot()
-	update := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: commit.Delta}}
-	for _, stream := range slices.Clone(c.gateways.all) {
-		switch {
-		case !stream.isSynchronized:
-			c.synchronizeGateway(stream)
-		case commit.isOversized:
-			c.output.SendSnapshot(stream.id, commit.Snapshot)
-		default:
-			c.output.SendToGateway(stream.id, update)
-		}
-	}
 }
 
 // pushGatewayHeartbeats acknowledges the reports that this scheduler had received

@@ -44,6 +44,7 @@ type harness struct {
 
 	gatewayUpdates []*pb.GatewayUpdate
 	fullSnapshots  []uint64
+	firstPage      int
 	closed         map[schedulercore.StreamID]error
 
 	wallClockOffset time.Duration
@@ -142,8 +143,17 @@ func (h *harness) SendToGateway(_ schedulercore.StreamID, update *pb.GatewayUpda
 	h.gatewayUpdates = append(h.gatewayUpdates, update)
 }
 
-func (h *harness) SendSnapshot(_ schedulercore.StreamID, full *snapshot.Snapshot) {
+func (h *harness) SendSnapshot(_ schedulercore.StreamID, full *snapshot.Snapshot, firstPage int) {
+	h.firstPage = firstPage
 	h.fullSnapshots = append(h.fullSnapshots, full.Number())
+}
+
+func (h *harness) SendDeltas(stream schedulercore.StreamID, updates [][]byte) {
+	for _, encoded := range updates {
+		update := &pb.GatewayUpdate{}
+		require.NoError(h.t, proto.Unmarshal(encoded, update))
+		h.SendToGateway(stream, update)
+	}
 }
 
 func (h *harness) CloseStream(stream schedulercore.StreamID, reason error) { h.closed[stream] = reason }

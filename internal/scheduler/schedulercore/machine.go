@@ -3,32 +3,21 @@ package schedulercore
 import (
 	"fmt"
 	"hash/fnv"
-	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/fathom-archive/chunksched/internal/base/pipeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// Limits on the deltas kept for gateways that reconnect. A gateway that is further
-// behind gets a full snapshot.
-const (
-	maxHistoryDeltas = 256
-	maxHistoryChunks = 100_000
-)
-
-// maxDeltaBytes is below the message limit. A commit with a larger delta is sent
-// as a full snapshot, which is paged.
-const maxDeltaBytes = 3 << 20
+// MaxUpdateBytes is below the message limit. The driver sends a larger delta in fragments.
+const MaxUpdateBytes = 3 << 20
 
 // Machine is the replicated state with its routing snapshot and recent deltas.
 type Machine struct {
-	state         *placement.State
-	routing       *snapshot.Snapshot
-	history       []*pb.SnapshotDelta
-	historyChunks int
+	state   *placement.State
+	routing *snapshot.Snapshot
+	history deltaHistory
 }
 
 // Commit is an applied command.
@@ -37,15 +26,15 @@ type Commit struct {
 	Command *pb.Command
 	// Snapshot is the routing snapshot after the command.
 	Snapshot *snapshot.Snapshot
-	// isOversized means that Delta does not fit in one message.
-	isOversized bool
+	// encodedDelta is nil if a full snapshot must replace Delta.
+	encodedDelta []byte
 }
 
 // NewMachine takes ownership of the state.
 func NewMachine(current *placement.State) *Machine {
 	m := &Machine{state: current, routing: snapshot.Empty()}
 	if current.ClusterID() != "" {
-		for page := range current.RoutingPages() {
+		for page := range pipeline.Prefetch(current.RoutingPages(), 2) {
 			m.advance(page)
 		}
 	}
@@ -72,15 +61,12 @@ func (m *Machine) Apply(term uint64, command *pb.Command) *Commit {
 	if commit.ReplacesRouting {
 		*m = *NewMachine(m.state)
 	} else if delta := commit.Delta; delta != nil {
-		m.advance(delta)
-		commit.isOversized = proto.Size(delta) > maxDeltaBytes
-		m.history, m.historyChunks = append(m.history, delta), m.historyChunks+len(delta.GetChunks())
-		if commit.isOversized {
-			m.history, m.historyChunks = nil, 0
-		}
-		for len(m.history) > maxHistoryDeltas || m.historyChunks > maxHistoryChunks {
-			m.historyChunks -= len(m.history[0].GetChunks())
-			m.history[0], m.history = nil, m.history[1:]
+		base := m.routing
+		// Gateways get no commit of a recovery.
+		if m.advance(delta); m.state.IsRestoring() {
+			m.history = deltaHistory{}
+		} else {
+			commit.encodedDelta = m.history.addDelta(base, m.routing, delta)
 		}
 	}
 	commit.Snapshot = m.routing
@@ -95,16 +81,4 @@ func (m *Machine) advance(delta *pb.SnapshotDelta) {
 		panic(fmt.Sprintf("commit %d gives an invalid routing snapshot: %v", delta.GetNumber(), err))
 	}
 	m.routing = next
-}
-
-// findDeltas returns the deltas that follow number, if they are all kept.
-func (m *Machine) findDeltas(number uint64) ([]*pb.SnapshotDelta, bool) {
-	if number == m.routing.Number() {
-		return nil, true
-	}
-	index := slices.IndexFunc(m.history, func(delta *pb.SnapshotDelta) bool { return delta.GetBase() == number })
-	if index < 0 || number == 0 {
-		return nil, false
-	}
-	return m.history[index:], true
 }

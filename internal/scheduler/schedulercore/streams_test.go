@@ -50,11 +50,14 @@ func TestGatewayGetsDeltasAFullSnapshotOrNothingOlder(t *testing.T) {
 	h.runFor(5 * time.Second)
 	assert.Len(t, h.gatewayUpdates, 1, "a scheduler that is behind the gateway sends only its Welcome")
 
-	for range 300 {
-		h.commitNumber()
-	}
+	h.commitUpTo(320)
 	openStream(first)
-	assert.Equal(t, []uint64{h.machine.State().Number()}, h.fullSnapshots)
+	assert.Empty(t, h.fullSnapshots)
+
+	// Each delta lists all revoked names, so these exceed the history's bytes.
+	h.commitUpTo(1024)
+	openStream(first)
+	assert.Equal(t, []uint64{1024}, h.fullSnapshots)
 }
 
 func TestOnlyABarrierProposedAfterAReportAcknowledgesIt(t *testing.T) {
@@ -101,25 +104,66 @@ func TestSupersededSessionIsUnregisteredAndItsReportsAreIgnored(t *testing.T) {
 	assert.False(t, h.getRecord(0).IsReconciled())
 }
 
+func (h *harness) commitUpTo(number uint64) {
+	for h.machine.State().Number() < number {
+		h.commitNumber()
+	}
+}
+
+func (h *harness) offerSnapshot(offer *pb.SnapshotOffer) {
+	h.core.StreamClosed(gatewayStream)
+	hello := newHello(0)
+	h.gatewayUpdates, h.fullSnapshots, hello.Offer = nil, nil, offer
+	require.NoError(h.t, h.core.OpenGatewayStream(gatewayStream, "gateway", hello, h.now))
+}
+
 func TestRestartingGatewaysShareARecentSnapshot(t *testing.T) {
 	h := newHarness(t, 0)
-	openStream := func() {
-		h.gatewayUpdates, h.fullSnapshots = nil, nil
-		require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newHello(0), h.now))
-	}
 	shared := h.commitNumber()
-	openStream()
+	h.offerSnapshot(nil)
 	next := h.commitNumber()
-	openStream()
+	h.offerSnapshot(nil)
 	assert.Equal(t, []uint64{shared}, h.fullSnapshots)
 	require.Len(t, h.gatewayUpdates, 2)
 	assert.Equal(t, next, h.gatewayUpdates[1].GetDelta().GetNumber())
 
-	for range 100 {
-		next = h.commitNumber()
+	h.commitUpTo(100)
+	h.offerSnapshot(nil)
+	assert.Equal(t, []uint64{64}, h.fullSnapshots)
+	assert.Len(t, h.gatewayUpdates, 1+100-64)
+}
+
+func TestTransferThatAGatewayReportsCanBeContinued(t *testing.T) {
+	h := newHarness(t, 0)
+	h.commitUpTo(64)
+	h.offerSnapshot(nil)
+	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, TransferNumber: 64}, h.now)
+	h.runFor(3 * time.Second)
+	h.commitUpTo(512)
+	h.offerSnapshot(&pb.SnapshotOffer{Number: 64, PageCount: 7})
+	assert.Equal(t, []uint64{64}, h.fullSnapshots)
+	assert.Equal(t, 7, h.firstPage)
+
+	h.runFor(time.Minute)
+	h.offerSnapshot(&pb.SnapshotOffer{Number: 64, PageCount: 7})
+	assert.Equal(t, []uint64{512}, h.fullSnapshots)
+	assert.Zero(t, h.firstPage)
+}
+
+func TestStoredSnapshotNeedsTheChecksumOfItsNumber(t *testing.T) {
+	h := newHarness(t, 0)
+	offer := &pb.SnapshotOffer{Number: h.commitNumber(), Checksum: h.machine.Snapshot().CombinedChecksum()}
+	for deltaCount := range 3 {
+		h.offerSnapshot(offer)
+		assert.Empty(t, h.fullSnapshots)
+		require.Len(t, h.gatewayUpdates, 2+deltaCount)
+		assert.Same(t, offer, h.gatewayUpdates[1].GetAcceptedOffer())
+		h.commitNumber()
 	}
-	openStream()
-	assert.Equal(t, []uint64{next}, h.fullSnapshots)
+	offer.Checksum++
+	h.offerSnapshot(offer)
+	assert.Len(t, h.fullSnapshots, 1)
+	assert.Len(t, h.gatewayUpdates, 1)
 }
 
 func TestSettingsReachWorkersAsADelta(t *testing.T) {

@@ -53,7 +53,8 @@ func NewGatewayStream(client *Client, handler Handler[*pb.GatewayUpdate]) *Gatew
 		client:  client,
 		handler: handler,
 		open: func(ctx context.Context, service chunkschedv1connect.NodeServiceClient) (rpcStream[*pb.GatewayMessage, *pb.GatewayUpdate], error) {
-			return service.StreamGateway(ctx)
+			stream, err := service.StreamGateway(ctx)
+			return &fragmentJoiner{rpcStream: stream}, err
 		},
 		getSettings: func(update *pb.GatewayUpdate) *pb.Settings {
 			return cmp.Or(update.GetWelcome().GetSettings(), update.GetDelta().GetSettings())

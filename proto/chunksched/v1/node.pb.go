@@ -143,7 +143,9 @@ type Hello struct {
 	FeatureLevel uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The node has no chunk of cluster_id. A restored cluster then answers with its Welcome
 	// alone, and the node connects again with that ID.
-	HasNoChunks   bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
+	HasNoChunks bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
+	// Gateways only.
+	Offer         *SnapshotOffer `protobuf:"bytes,170,opt,name=offer,proto3" json:"offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,76 @@ func (x *Hello) GetHasNoChunks() bool {
 	return false
 }
 
+func (x *Hello) GetOffer() *SnapshotOffer {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
+// SnapshotOffer describes a snapshot that a gateway has, but does not serve.
+type SnapshotOffer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Snapshot.CombinedChecksum.
+	Checksum uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// If not zero, the gateway has only this many pages of a full snapshot.
+	PageCount     uint32 `protobuf:"varint,3,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotOffer) Reset() {
+	*x = SnapshotOffer{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotOffer) ProtoMessage() {}
+
+func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
+func (*SnapshotOffer) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SnapshotOffer) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SnapshotOffer) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *SnapshotOffer) GetPageCount() uint32 {
+	if x != nil {
+		return x.PageCount
+	}
+	return 0
+}
+
 // Welcome is the first message of a scheduler on every stream.
 type Welcome struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -232,7 +304,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +316,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +329,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Welcome) GetProtocolVersion() uint32 {
@@ -313,7 +385,7 @@ type SchedulerAddresses struct {
 
 func (x *SchedulerAddresses) Reset() {
 	*x = SchedulerAddresses{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +397,7 @@ func (x *SchedulerAddresses) String() string {
 func (*SchedulerAddresses) ProtoMessage() {}
 
 func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +410,7 @@ func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerAddresses.ProtoReflect.Descriptor instead.
 func (*SchedulerAddresses) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SchedulerAddresses) GetAddresses() []string {
@@ -376,7 +448,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +460,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +473,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -480,7 +552,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +564,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +577,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -544,7 +616,7 @@ type WitnessReport struct {
 
 func (x *WitnessReport) Reset() {
 	*x = WitnessReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +628,7 @@ func (x *WitnessReport) String() string {
 func (*WitnessReport) ProtoMessage() {}
 
 func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +641,7 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
 func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WitnessReport) GetPosition() *CatalogPosition {
@@ -613,7 +685,7 @@ type WorkerMessage struct {
 
 func (x *WorkerMessage) Reset() {
 	*x = WorkerMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +697,7 @@ func (x *WorkerMessage) String() string {
 func (*WorkerMessage) ProtoMessage() {}
 
 func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +710,7 @@ func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerMessage.ProtoReflect.Descriptor instead.
 func (*WorkerMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkerMessage) GetMessage() isWorkerMessage_Message {
@@ -698,7 +770,7 @@ type WorkerUpdate struct {
 
 func (x *WorkerUpdate) Reset() {
 	*x = WorkerUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +782,7 @@ func (x *WorkerUpdate) String() string {
 func (*WorkerUpdate) ProtoMessage() {}
 
 func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +795,7 @@ func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerUpdate.ProtoReflect.Descriptor instead.
 func (*WorkerUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkerUpdate) GetUpdate() isWorkerUpdate_Update {
@@ -824,7 +896,7 @@ type Unregistered struct {
 
 func (x *Unregistered) Reset() {
 	*x = Unregistered{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +908,7 @@ func (x *Unregistered) String() string {
 func (*Unregistered) ProtoMessage() {}
 
 func (x *Unregistered) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +921,7 @@ func (x *Unregistered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unregistered.ProtoReflect.Descriptor instead.
 func (*Unregistered) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unregistered) GetByRecovery() bool {
@@ -890,7 +962,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +974,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +987,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Assignment) GetNumber() uint64 {
@@ -1016,7 +1088,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1100,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1113,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -1105,7 +1177,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1189,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1202,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -1235,7 +1307,7 @@ type JoinedPart struct {
 
 func (x *JoinedPart) Reset() {
 	*x = JoinedPart{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1319,7 @@ func (x *JoinedPart) String() string {
 func (*JoinedPart) ProtoMessage() {}
 
 func (x *JoinedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1332,7 @@ func (x *JoinedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedPart.ProtoReflect.Descriptor instead.
 func (*JoinedPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinedPart) GetVersion() uint64 {
@@ -1345,7 +1417,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1429,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1442,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1554,7 +1626,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1638,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1651,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1615,7 +1687,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1699,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1712,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1675,7 +1747,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1759,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1772,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1741,7 +1813,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1825,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1838,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1822,7 +1894,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1906,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1919,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1880,7 +1952,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1964,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1977,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -1948,7 +2020,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2032,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2045,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -2001,7 +2073,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2085,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2098,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -2054,7 +2126,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2138,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2151,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -2109,7 +2181,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2193,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2206,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2186,6 +2258,8 @@ type GatewayUpdate struct {
 	//	*GatewayUpdate_Delta
 	//	*GatewayUpdate_Heartbeat
 	//	*GatewayUpdate_Schedulers
+	//	*GatewayUpdate_AcceptedOffer
+	//	*GatewayUpdate_Fragment
 	Update        isGatewayUpdate_Update `protobuf_oneof:"update"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2193,7 +2267,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2279,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2292,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2264,6 +2338,24 @@ func (x *GatewayUpdate) GetSchedulers() *SchedulerAddresses {
 	return nil
 }
 
+func (x *GatewayUpdate) GetAcceptedOffer() *SnapshotOffer {
+	if x != nil {
+		if x, ok := x.Update.(*GatewayUpdate_AcceptedOffer); ok {
+			return x.AcceptedOffer
+		}
+	}
+	return nil
+}
+
+func (x *GatewayUpdate) GetFragment() *UpdateFragment {
+	if x != nil {
+		if x, ok := x.Update.(*GatewayUpdate_Fragment); ok {
+			return x.Fragment
+		}
+	}
+	return nil
+}
+
 type isGatewayUpdate_Update interface {
 	isGatewayUpdate_Update()
 }
@@ -2284,6 +2376,15 @@ type GatewayUpdate_Schedulers struct {
 	Schedulers *SchedulerAddresses `protobuf:"bytes,4,opt,name=schedulers,proto3,oneof"`
 }
 
+type GatewayUpdate_AcceptedOffer struct {
+	// The complete snapshot of the Hello is this cluster's, and replaces a full transfer.
+	AcceptedOffer *SnapshotOffer `protobuf:"bytes,5,opt,name=accepted_offer,json=acceptedOffer,proto3,oneof"`
+}
+
+type GatewayUpdate_Fragment struct {
+	Fragment *UpdateFragment `protobuf:"bytes,6,opt,name=fragment,proto3,oneof"`
+}
+
 func (*GatewayUpdate_Welcome) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Delta) isGatewayUpdate_Update() {}
@@ -2291,6 +2392,63 @@ func (*GatewayUpdate_Delta) isGatewayUpdate_Update() {}
 func (*GatewayUpdate_Heartbeat) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Schedulers) isGatewayUpdate_Update() {}
+
+func (*GatewayUpdate_AcceptedOffer) isGatewayUpdate_Update() {}
+
+func (*GatewayUpdate_Fragment) isGatewayUpdate_Update() {}
+
+// UpdateFragment holds the next bytes of an encoded GatewayUpdate that exceeds the message limit.
+type UpdateFragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateFragment) Reset() {
+	*x = UpdateFragment{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateFragment) ProtoMessage() {}
+
+func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateFragment.ProtoReflect.Descriptor instead.
+func (*UpdateFragment) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *UpdateFragment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *UpdateFragment) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
 
 // GatewayReport is sent every heartbeat interval, after a Hello, and after a
 // snapshot in which a change became visible.
@@ -2329,14 +2487,16 @@ type GatewayReport struct {
 	// Workers that have failed most test reads for repair_delay, repeated while they do.
 	FailedTestReads []*WorkerFault `protobuf:"bytes,160,rep,name=failed_test_reads,json=failedTestReads,proto3" json:"failed_test_reads,omitempty"`
 	// Set by the receiving scheduler: the gateway's release cannot read parts.
-	LacksParts    bool `protobuf:"varint,190,opt,name=lacks_parts,json=lacksParts,proto3" json:"lacks_parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksParts bool `protobuf:"varint,190,opt,name=lacks_parts,json=lacksParts,proto3" json:"lacks_parts,omitempty"`
+	// The number of the full snapshot that the gateway is receiving, or zero.
+	TransferNumber uint64 `protobuf:"varint,180,opt,name=transfer_number,json=transferNumber,proto3" json:"transfer_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2508,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2521,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2483,6 +2643,13 @@ func (x *GatewayReport) GetLacksParts() bool {
 	return false
 }
 
+func (x *GatewayReport) GetTransferNumber() uint64 {
+	if x != nil {
+		return x.TransferNumber
+	}
+	return 0
+}
+
 // ServingWorkers have answered a read of the gateway since its previous list. That shows which links work.
 type ServingWorkers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2493,7 +2660,7 @@ type ServingWorkers struct {
 
 func (x *ServingWorkers) Reset() {
 	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2672,7 @@ func (x *ServingWorkers) String() string {
 func (*ServingWorkers) ProtoMessage() {}
 
 func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2685,7 @@ func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
 func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServingWorkers) GetWorkers() []uint32 {
@@ -2538,7 +2705,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2717,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2730,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2615,13 +2782,15 @@ type SnapshotDelta struct {
 	// Like checksum, for the fields of feature level 1. A scheduler of level 0 sends
 	// neither, so a snapshot that came from one fails this check and is replaced.
 	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The index of a page of a full snapshot. Schedulers of 43b8777 send zero.
+	PageIndex     uint32 `protobuf:"varint,19,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2802,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2815,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2768,6 +2937,13 @@ func (x *SnapshotDelta) GetExtendedChecksum() uint64 {
 	return 0
 }
 
+func (x *SnapshotDelta) GetPageIndex() uint32 {
+	if x != nil {
+		return x.PageIndex
+	}
+	return 0
+}
+
 // ChunkColumns holds RoutingChunks of one dataset in fewer bytes. Each
 // list but replicas has one element for each chunk. A difference wraps around at
 // 64 bits, and the first chunk follows one whose fields are all zero.
@@ -2797,7 +2973,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2985,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2998,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -2920,7 +3096,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3108,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3121,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3032,7 +3208,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3220,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3233,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3167,7 +3343,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3355,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3368,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3255,7 +3431,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3443,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3456,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3361,7 +3537,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3549,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3562,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3454,7 +3630,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3642,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3655,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -3521,7 +3697,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3533,7 +3709,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3546,7 +3722,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3571,7 +3747,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3759,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3772,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 type ProbeOriginRequest struct {
@@ -3611,7 +3787,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3799,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3812,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3661,7 +3837,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3849,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3862,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 // The fields are those of the leader's own check.
@@ -3702,7 +3878,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3890,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3903,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3770,7 +3946,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3958,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3971,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -3829,7 +4005,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +4017,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +4030,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -3876,7 +4052,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +4064,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +4077,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -3933,7 +4109,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4121,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,22 +4134,28 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xc0\x01\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xf5\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
-	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunksJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"\x9d\x02\n" +
+	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunks\x123\n" +
+	"\x05offer\x18\xaa\x01 \x01(\v2\x1c.chunksched.v1.SnapshotOfferR\x05offerJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\v\"b\n" +
+	"\rSnapshotOffer\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1d\n" +
+	"\n" +
+	"page_count\x18\x03 \x01(\rR\tpageCount\"\x9d\x02\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -4136,15 +4318,20 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
-	"\amessage\"\x82\x02\n" +
+	"\amessage\"\x86\x03\n" +
 	"\rGatewayUpdate\x122\n" +
 	"\awelcome\x18\x01 \x01(\v2\x16.chunksched.v1.WelcomeH\x00R\awelcome\x124\n" +
 	"\x05delta\x18\x02 \x01(\v2\x1c.chunksched.v1.SnapshotDeltaH\x00R\x05delta\x128\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x18.chunksched.v1.HeartbeatH\x00R\theartbeat\x12C\n" +
 	"\n" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
-	"schedulersB\b\n" +
-	"\x06update\"\xed\x06\n" +
+	"schedulers\x12E\n" +
+	"\x0eaccepted_offer\x18\x05 \x01(\v2\x1c.chunksched.v1.SnapshotOfferH\x00R\racceptedOffer\x12;\n" +
+	"\bfragment\x18\x06 \x01(\v2\x1d.chunksched.v1.UpdateFragmentH\x00R\bfragmentB\b\n" +
+	"\x06update\"=\n" +
+	"\x0eUpdateFragment\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x97\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -4164,14 +4351,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
 	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12 \n" +
 	"\vlacks_parts\x18\xbe\x01 \x01(\bR\n" +
-	"lacksPartsJ\x04\b\n" +
+	"lacksParts\x12(\n" +
+	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumberJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"*\n" +
 	"\x0eServingWorkers\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x02 \x01(\rR\treadCount\"\xe0\x05\n" +
+	"read_count\x18\x02 \x01(\rR\treadCount\"\xff\x05\n" +
 	"\rSnapshotDelta\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -4191,7 +4379,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12@\n" +
 	"\rchunk_columns\x18\x0f \x03(\v2\x1b.chunksched.v1.ChunkColumnsR\fchunkColumns\x12'\n" +
 	"\x0fproofs_required\x18\x10 \x01(\bR\x0eproofsRequired\x120\n" +
-	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01B\x14\n" +
+	"\x11extended_checksum\x18\x12 \x01(\x06H\x00R\x10extendedChecksum\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x13 \x01(\rR\tpageIndexB\x14\n" +
 	"\x12_extended_checksumJ\x04\b\x1e\x10\x1fJ\x04\b\x1f\x10 \"\xa0\x03\n" +
 	"\fChunkColumns\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12/\n" +
@@ -4333,164 +4523,169 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
 	(*Hello)(nil),                   // 2: chunksched.v1.Hello
-	(*Welcome)(nil),                 // 3: chunksched.v1.Welcome
-	(*SchedulerAddresses)(nil),      // 4: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),               // 5: chunksched.v1.Heartbeat
-	(*CatalogPosition)(nil),         // 6: chunksched.v1.CatalogPosition
-	(*WitnessReport)(nil),           // 7: chunksched.v1.WitnessReport
-	(*WorkerMessage)(nil),           // 8: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),            // 9: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),            // 10: chunksched.v1.Unregistered
-	(*Assignment)(nil),              // 11: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),         // 12: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 13: chunksched.v1.DownloadOrder
-	(*JoinedPart)(nil),              // 14: chunksched.v1.JoinedPart
-	(*WorkerReport)(nil),            // 15: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),             // 16: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 17: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 18: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 19: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 20: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 21: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 22: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 23: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 24: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 25: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 26: chunksched.v1.GatewayUpdate
-	(*GatewayReport)(nil),           // 27: chunksched.v1.GatewayReport
-	(*ServingWorkers)(nil),          // 28: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 29: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 30: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 31: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 32: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 33: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 34: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 35: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 36: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 37: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 38: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 39: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 40: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 41: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 42: chunksched.v1.HashObjectRequest
-	(*HashRangeRequest)(nil),        // 43: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 44: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 45: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 46: chunksched.v1.InspectWorkerResponse
-	nil,                             // 47: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 48: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 49: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 50: chunksched.v1.WorkerContact
-	(*WorkerStatus)(nil),            // 51: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 52: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 53: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 54: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 55: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 56: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 57: google.protobuf.Duration
-	(*Dataset)(nil),                 // 58: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 59: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 60: chunksched.v1.Liveness
-	(ObjectState)(0),                // 61: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 62: chunksched.v1.AcceptSchema
+	(*SnapshotOffer)(nil),           // 3: chunksched.v1.SnapshotOffer
+	(*Welcome)(nil),                 // 4: chunksched.v1.Welcome
+	(*SchedulerAddresses)(nil),      // 5: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),               // 6: chunksched.v1.Heartbeat
+	(*CatalogPosition)(nil),         // 7: chunksched.v1.CatalogPosition
+	(*WitnessReport)(nil),           // 8: chunksched.v1.WitnessReport
+	(*WorkerMessage)(nil),           // 9: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),            // 10: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),            // 11: chunksched.v1.Unregistered
+	(*Assignment)(nil),              // 12: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),         // 13: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 14: chunksched.v1.DownloadOrder
+	(*JoinedPart)(nil),              // 15: chunksched.v1.JoinedPart
+	(*WorkerReport)(nil),            // 16: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),             // 17: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 18: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 19: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 20: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 21: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 22: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 23: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 24: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 25: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 26: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 27: chunksched.v1.GatewayUpdate
+	(*UpdateFragment)(nil),          // 28: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),           // 29: chunksched.v1.GatewayReport
+	(*ServingWorkers)(nil),          // 30: chunksched.v1.ServingWorkers
+	(*VersionReads)(nil),            // 31: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 32: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 33: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 34: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 35: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 36: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 37: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 38: chunksched.v1.LeaderTimers
+	(*WorkerPenalty)(nil),           // 39: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 40: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 41: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 42: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 43: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 44: chunksched.v1.HashObjectRequest
+	(*HashRangeRequest)(nil),        // 45: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 46: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 47: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 48: chunksched.v1.InspectWorkerResponse
+	nil,                             // 49: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 50: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 51: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 52: chunksched.v1.WorkerContact
+	(*WorkerStatus)(nil),            // 53: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 54: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 55: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 56: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 57: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 58: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 59: google.protobuf.Duration
+	(*Dataset)(nil),                 // 60: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 61: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 62: chunksched.v1.Liveness
+	(ObjectState)(0),                // 63: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 64: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	49, // 0: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	50, // 1: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
-	6,  // 2: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	6,  // 3: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
-	2,  // 4: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	15, // 5: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	3,  // 6: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	11, // 7: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	5,  // 8: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	10, // 9: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	4,  // 10: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	12, // 11: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	51, // 12: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	49, // 13: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	52, // 14: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	13, // 15: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	53, // 16: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	54, // 17: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	32, // 18: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	21, // 19: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	14, // 20: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	55, // 21: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	17, // 22: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	18, // 23: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	19, // 24: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	16, // 25: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	7,  // 26: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 27: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 28: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	56, // 29: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	32, // 30: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	24, // 31: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	13, // 32: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 33: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	27, // 34: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	3,  // 35: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	30, // 36: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	5,  // 37: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	4,  // 38: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	29, // 39: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	57, // 40: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	16, // 41: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	16, // 42: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	16, // 43: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	28, // 44: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	16, // 45: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	49, // 46: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	58, // 47: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	32, // 48: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	33, // 49: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	31, // 50: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	59, // 51: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	60, // 52: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	59, // 53: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	38, // 54: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	15, // 55: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	27, // 56: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	35, // 57: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	61, // 58: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	59, // 59: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	62, // 60: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	47, // 61: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	48, // 62: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	37, // 63: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	53, // 64: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	53, // 65: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	53, // 66: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	24, // 67: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	8,  // 68: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	25, // 69: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	20, // 70: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	22, // 71: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	34, // 72: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	40, // 73: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	42, // 74: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	43, // 75: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	45, // 76: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	9,  // 77: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	26, // 78: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	21, // 79: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	23, // 80: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	39, // 81: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	41, // 82: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	35, // 83: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	44, // 84: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	46, // 85: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	77, // [77:86] is the sub-list for method output_type
-	68, // [68:77] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	3,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
+	51, // 1: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	52, // 2: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	7,  // 3: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
+	7,  // 4: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	2,  // 5: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
+	16, // 6: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	4,  // 7: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	12, // 8: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	6,  // 9: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	11, // 10: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	5,  // 11: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	13, // 12: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	53, // 13: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	51, // 14: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	54, // 15: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	14, // 16: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	55, // 17: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	56, // 18: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	34, // 19: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	22, // 20: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	15, // 21: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	57, // 22: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	18, // 23: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	19, // 24: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	20, // 25: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	17, // 26: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	8,  // 27: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 28: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 29: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	58, // 30: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	34, // 31: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	25, // 32: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	14, // 33: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 34: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	29, // 35: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	4,  // 36: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	32, // 37: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	6,  // 38: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	5,  // 39: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	3,  // 40: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	28, // 41: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	31, // 42: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	59, // 43: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	17, // 44: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	17, // 45: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	17, // 46: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	30, // 47: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	17, // 48: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	51, // 49: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	60, // 50: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	34, // 51: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	35, // 52: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	33, // 53: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	61, // 54: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	62, // 55: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	61, // 56: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	40, // 57: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	16, // 58: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	29, // 59: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	37, // 60: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	63, // 61: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	61, // 62: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	64, // 63: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	49, // 64: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	50, // 65: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	39, // 66: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	55, // 67: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	55, // 68: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	55, // 69: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	25, // 70: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	9,  // 71: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	26, // 72: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	21, // 73: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	23, // 74: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	36, // 75: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	42, // 76: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	44, // 77: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	45, // 78: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	47, // 79: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	10, // 80: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	27, // 81: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	22, // 82: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	24, // 83: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	41, // 84: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	43, // 85: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	37, // 86: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	46, // 87: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	48, // 88: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	80, // [80:89] is the sub-list for method output_type
+	71, // [71:80] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4499,36 +4694,38 @@ func file_chunksched_v1_node_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
-	file_chunksched_v1_node_proto_msgTypes[6].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[7].OneofWrappers = []any{
 		(*WorkerMessage_Hello)(nil),
 		(*WorkerMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[7].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[8].OneofWrappers = []any{
 		(*WorkerUpdate_Welcome)(nil),
 		(*WorkerUpdate_Assignment)(nil),
 		(*WorkerUpdate_Heartbeat)(nil),
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[23].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
 		(*GatewayUpdate_Schedulers)(nil),
+		(*GatewayUpdate_AcceptedOffer)(nil),
+		(*GatewayUpdate_Fragment)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[28].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[38].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[30].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,61 @@
+package schedulercore
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// The history holds a quarter of the bytes of a full snapshot, and at least minHistoryBytes.
+// Beyond that, a gateway applies a full snapshot faster than the deltas.
+const (
+	minHistoryBytes        = 4 << 20
+	historyBytesPerVersion = 20
+	// historyEntryBytes stands for the cost of keeping and sending one more message.
+	historyEntryBytes = 128
+)
+
+// deltaHistory holds the recent deltas for gateways that reconnect or restart.
+type deltaHistory struct {
+	// updates are encoded pb.GatewayUpdate messages, whose elements are never modified. Each applies to its element of bases.
+	updates   [][]byte
+	bases     []snapshotIdentity
+	byteCount int
+}
+
+type snapshotIdentity struct{ number, checksum uint64 }
+
+func identifySnapshot(s *snapshot.Snapshot) snapshotIdentity {
+	return snapshotIdentity{s.Number(), s.CombinedChecksum()}
+}
+
+// addDelta returns the encoded update from base to next, or nil if it is too large to be kept.
+func (h *deltaHistory) addDelta(base, next *snapshot.Snapshot, delta *pb.SnapshotDelta) []byte {
+	update, limit := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}}, max(minHistoryBytes, historyBytesPerVersion*next.VersionCount())
+	encoded, err := proto.Marshal(update)
+	if err != nil || len(encoded)+historyEntryBytes > limit {
+		*h = deltaHistory{}
+		return nil
+	}
+	h.updates, h.bases = append(h.updates, encoded), append(h.bases, identifySnapshot(base))
+	for h.byteCount += len(encoded) + historyEntryBytes; h.byteCount > limit; h.updates, h.bases = h.updates[1:], h.bases[1:] {
+		h.byteCount -= len(h.updates[0]) + historyEntryBytes
+	}
+	return encoded
+}
+
+// findDeltas returns the deltas that follow snapshot `number`, if they are all kept, and that snapshot's checksum.
+func (m *Machine) findDeltas(number uint64) (updates [][]byte, checksum uint64, found bool) {
+	if number == m.routing.Number() {
+		return nil, m.routing.CombinedChecksum(), true
+	}
+	index, found := slices.BinarySearchFunc(m.history.bases, number, func(base snapshotIdentity, number uint64) int { return cmp.Compare(base.number, number) })
+	if !found || number == 0 {
+		return nil, 0, false
+	}
+	return m.history.updates[index:], m.history.bases[index].checksum, true
+}
