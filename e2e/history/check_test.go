@@ -25,6 +25,12 @@ const (
 	ruleLostVersion      = "P1: a listed version stays readable for max_query_duration"
 	ruleStaleAnswer      = "P13: a query starts on a recent snapshot"
 	ruleRepeatedDownload = "no worker downloads a copy that it has"
+	ruleWrongRange       = "P1, P6: a range of bytes or keys has the submitted content"
+	ruleForgedAnswer     = "P10: a forging worker neither falsifies nor fails a read"
+	ruleFloor            = "P3: a version becomes visible only at its floor"
+	ruleBudget           = "P5: a worker stays within its budget"
+	ruleCapacity         = "P7: a worker stays within its capacity"
+	rulePermanentPart    = "no part outlives its retention"
 )
 
 type checker struct {
@@ -41,6 +47,10 @@ func (c *checker) checkRule(rule string, holds bool, format string, values ...an
 	}
 }
 
+func (c *checker) recordPeak(name string, value, limit int64) {
+	c.counts[name] = max(c.counts[name], int(100*value/limit))
+}
+
 func checkHistory(h *history) *checker {
 	c := &checker{model: buildModel(h), counts: map[string]int{}, violations: map[string][]string{}}
 	c.checkWrites()
@@ -51,6 +61,9 @@ func checkHistory(h *history) *checker {
 	c.checkVersionReads()
 	c.checkSnapshotOrder()
 	c.checkDownloads()
+	c.checkRangeReads()
+	c.checkFiles()
+	c.checkBudgets()
 	return c
 }
 
@@ -108,8 +121,7 @@ func (c *checker) checkVersionReads() {
 		hasIntactReplica := slices.ContainsFunc(r.Replicas, func(worker string) bool {
 			return !slices.ContainsFunc(c.Faults, func(f fault) bool {
 				// A listing can name a worker whose loss the schedulers have not yet recorded.
-				lostFiles := f.Name == faultEmptied || f.Name == faultRolledBack
-				return f.Target == worker && (f.overlaps(r.Read.interval) || lostFiles && f.overlaps(interval{r.ListedAt - graceWindow, r.Read.End}))
+				return f.Target == worker && (f.overlaps(r.Read.interval) || f.losesFiles() && f.overlaps(interval{r.ListedAt - graceWindow, r.Read.End}))
 			})
 		})
 		isExcused := !hasIntactReplica || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,11 @@ type cluster struct {
 	// hasPreconditions is false for a release without --based-on and allow_stale, in which the checks must find losses.
 	hasPreconditions bool
 	revokedNames     []string
+	// hasRewrites selects a larger fleet, and publishers of chunks that are placed in parts.
+	hasRewrites bool
+	// contents maps the SHA-256 of each submitted file to its bytes.
+	contents     sync.Map
+	forgeryCount atomic.Int64
 	// ctx ends with the test, or at the first failure of the harness.
 	ctx   context.Context
 	abort context.CancelFunc
@@ -66,6 +72,19 @@ func (c *cluster) createNodes(role string, count int) (nodes []*node) {
 		nodes = append(nodes, n)
 	}
 	return nodes
+}
+
+// createWorkers includes two workers that rewrites fill.
+func (c *cluster) createWorkers() []*node {
+	capacities := slices.Repeat([]int64{200e6}, workerCount)
+	if c.hasRewrites {
+		capacities = append(slices.Repeat([]int64{200e6}, rewriteWorkerCount-2), 1e6, 2e6)
+	}
+	workers := c.createNodes(roleWorker, len(capacities))
+	for index, worker := range workers {
+		worker.capacityBytes = capacities[index]
+	}
+	return workers
 }
 
 const originName = roleOrigin + "-1"
@@ -93,12 +112,15 @@ func (c *cluster) configureOrigin(store string) {
 	}
 }
 
-func startCluster(t *testing.T, program, store string) *cluster {
+func startCluster(t *testing.T, program, store string, options ...func(*cluster)) *cluster {
 	c := &cluster{t: t, program: program, directory: t.TempDir(), logDirectory: t.ArtifactDir(), recorder: recorder{startedAt: time.Now()}}
 	c.ctx, c.abort = context.WithCancel(t.Context())
 	c.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}, Timeout: waitTimeout}
+	for _, option := range options {
+		option(c)
+	}
 	c.configureOrigin(store)
-	c.schedulers, c.workers, c.gateways = c.createNodes(roleScheduler, 3), c.createNodes(roleWorker, workerCount), c.createNodes(roleGateway, gatewayCount)
+	c.schedulers, c.workers, c.gateways = c.createNodes(roleScheduler, 3), c.createWorkers(), c.createNodes(roleGateway, gatewayCount)
 	t.Cleanup(func() {
 		c.killNodes(c.listNodes()...)
 		c.client.CloseIdleConnections()
@@ -110,13 +132,13 @@ func startCluster(t *testing.T, program, store string) *cluster {
 	}
 	c.requireCommand("init --dir pki --schedulers %s", strings.Join(peers, ","))
 	for _, n := range c.schedulers {
-		n.arguments = fmt.Sprintf("--credentials credentials --advertise-address %s --peers %s --origin %s --set cycle=100ms --set heartbeat_interval=500ms "+
-			"--set repair_delay=10s --set grace_window=%s --set max_query_duration=%s", n.proxyAddress, strings.Join(peers, ","), c.originURL, graceWindow, maxQueryDuration)
+		n.arguments = fmt.Sprintf("--credentials credentials --advertise-address %s --peers %s --origin %s --set cycle=%s --set heartbeat_interval=500ms "+
+			"--set repair_delay=10s --set grace_window=%s --set max_query_duration=%s", n.proxyAddress, strings.Join(peers, ","), c.originURL, cycle, graceWindow, maxQueryDuration)
 	}
 	for _, n := range slices.Concat(c.origins, c.workers, c.gateways) {
 		n.arguments = "--join " + string(c.requireCommand("token create --dir pki --role %s --name %s", n.role, n.name).stdout)
 		if n.role == roleWorker {
-			n.arguments += " --capacity 200MB --download-budget 200kB/s --advertise-address " + n.proxyAddress
+			n.arguments += fmt.Sprintf(" --capacity %dB --download-budget %dB/s --advertise-address %s", n.capacityBytes, budgetBytesPerSecond, n.proxyAddress)
 		}
 	}
 	c.hasPreconditions = bytes.Contains(c.requireCommand("chunk put --help").stdout, []byte("--based-on"))
@@ -188,7 +210,14 @@ type responseHead struct {
 }
 
 func (c *cluster) fetchURL(url string) (responseHead, []byte, error) {
+	return c.fetchRange(url, "")
+}
+
+func (c *cluster) fetchRange(url, byteRange string) (responseHead, []byte, error) {
 	request, _ := http.NewRequestWithContext(c.ctx, http.MethodGet, url, nil)
+	if byteRange != "" {
+		request.Header.Set("Range", byteRange)
+	}
 	response, err := c.client.Do(request)
 	if err != nil {
 		return responseHead{}, nil, err

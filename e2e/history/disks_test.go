@@ -14,14 +14,15 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 // pinnedChunk has a replica on every worker, so the planner has no reason to move it.
 var pinnedChunk = chunk{Job: -1, Slots: slotRange{0, 1}, PaddingBytes: 1000}
 
 func (c *cluster) publishPinnedChunk() {
-	c.checkError(os.WriteFile(filepath.Join(c.directory, "pinned.jsonl"), pinnedChunk.buildRows(pinnedChunk.Slots), 0o600))
-	c.requireCommand("dataset create pinned --replicas %d", workerCount)
+	c.checkError(os.WriteFile(filepath.Join(c.directory, "pinned.jsonl"), c.registerContent(pinnedChunk), 0o600))
+	c.requireCommand("dataset create pinned --replicas %d", len(c.workers))
 	c.requireCommand("chunk put pinned pinned.jsonl --range %s --wait", pinnedChunk.Slots.formatKeys())
 }
 
@@ -30,7 +31,7 @@ func (c *cluster) scanDisk(worker *node) map[string]fs.FileInfo {
 	files := map[string]fs.FileInfo{}
 	_ = filepath.Walk(worker.getPath("disk"), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() && info.Size() < 1<<20 {
-			if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte(`{"key":`)) {
+			if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte(`{"key":`)) || filepath.Base(filepath.Dir(path)) == "chunks" {
 				files[hashBytes(content)] = info
 			}
 		}
@@ -55,9 +56,21 @@ func (c *cluster) getDownloadedBytes(worker *node) (total int) {
 	return total
 }
 
+var splitChunks = regexp.MustCompile(` [1-9]\d* chunks? served in parts`)
+
 func (c *cluster) waitUntilIdle() {
+	logAt := c.getTime() + 15*time.Second
 	c.waitForStatus("no work remains", func(status clusterStatus) bool {
-		return status.AliveWorkers == workerCount && status.PendingChanges+status.ChunksBelowFloor+status.Downloads == 0
+		if status.PendingChanges > 0 && c.getTime() > logAt {
+			logAt = never
+			for _, report := range c.parseChanges(c.runCommand("change list --json")) {
+				if report.State == statePending {
+					c.t.Logf("still pending: %s", c.runCommand("change status %d", report.ID).stdout)
+				}
+			}
+		}
+		return status.AliveWorkers == len(c.workers) && status.PendingChanges+status.ChunksBelowFloor+status.Downloads == 0 &&
+			!splitChunks.Match(c.requireCommand("status").stdout)
 	})
 }
 

@@ -227,11 +227,21 @@ const faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack = "
 // faultWithoutSchedulers leaves a node its connections to all other roles.
 const faultWithoutSchedulers = "without-schedulers"
 
+// faultForging alters a worker's answers, and faultDamaged the files of a gateway.
+const faultForging, faultDamaged = "forging", "damaged"
+
 // runNodeFaults breaks one of nodes at a time, so that each chunk keeps a reachable replica.
 func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []*node) {
 	names := append([]string{faultWithoutSchedulers}, shuffleElements(random, []string{faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack})...)
+	if c.hasRewrites {
+		names = slices.Insert(names, 0, map[string]string{roleWorker: faultForging, roleGateway: faultDamaged}[nodes[0].role])
+		copy(names[1:], shuffleElements(random, names[1:]))
+	}
 	for index := 0; sleepFor(ctx, 2*time.Second); index++ {
 		n, name := chooseElement(random, nodes), names[index%len(names)]
+		if c.hasRewrites && n.role == roleWorker {
+			n = c.findNewestHolder()
+		}
 		c.recordFault(name, n.name, func() {
 			c.injectNodeFault(n, name)
 			c.waitUntilReady(n)
@@ -239,7 +249,7 @@ func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []
 		if n.role == roleWorker {
 			sleepFor(ctx, time.Second)
 			c.waitForStatus("every chunk has its floor", func(status clusterStatus) bool {
-				return status.ChunksBelowFloor == 0 && status.AliveWorkers == workerCount
+				return status.ChunksBelowFloor == 0 && status.AliveWorkers == len(c.workers)
 			})
 			for _, worker := range nodes {
 				c.scanDisk(worker)
@@ -259,6 +269,11 @@ func (c *cluster) injectNodeFault(n *node, name string) {
 	case faultKilled:
 		c.killNodes(n)
 		sleepFor(c.ctx, time.Second)
+		c.startNodes(n)
+	case faultForging:
+		c.forgeAnswers(n, graceWindow)
+	case faultDamaged:
+		c.killNodes(n)
 		c.startNodes(n)
 	case faultEmptied:
 		c.emptyDisks(n)

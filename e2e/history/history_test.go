@@ -55,12 +55,21 @@ func compileProgram(t *testing.T, flags ...string) string {
 	return program
 }
 
-// Each seed distributes the faults among six clusters. It fixes the faults and their order, but not the timing.
 func TestHistoryKeepsPromises(t *testing.T) {
+	runHistories(t, []string{storeFile, storeS3, storeFile, storeS3, storeFile, storeFile})
+}
+
+func TestHistoryOfPartsKeepsPromises(t *testing.T) {
+	runHistories(t, []string{storeFile, storeS3, storeFile, storeFile}, enableRewrites)
+}
+
+// runHistories distributes each seed's faults among one cluster for each of stores.
+// A seed fixes the faults and their order, but not the timing.
+func runHistories(t *testing.T, stores []string, options ...func(*cluster)) {
+	t.Parallel()
 	program, pattern := buildProgram(t), regexp.MustCompile(*faultPattern)
 	selected := slices.DeleteFunc(slices.Clone(schedulerFaults), func(f schedulerFault) bool { return !pattern.MatchString(f.name) })
 	require.NotEmpty(t, selected, "faults that match -faults")
-	stores := []string{storeFile, storeS3, storeFile, storeS3, storeFile, storeFile}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		faults := shuffleElements(rand.New(rand.NewPCG(seed, 0)), slices.Repeat(selected, *roundCount))
 		clusterCount := min(len(faults), len(stores))
@@ -68,7 +77,7 @@ func TestHistoryKeepsPromises(t *testing.T) {
 			share := faults[index*len(faults)/clusterCount : (index+1)*len(faults)/clusterCount]
 			t.Run(fmt.Sprintf("seed-%d-%d-%s", seed, index, stores[index]), func(t *testing.T) {
 				t.Parallel()
-				c := startCluster(t, program, stores[index])
+				c := startCluster(t, program, stores[index], options...)
 				c.recordRun(rand.New(rand.NewPCG(seed, uint64(index+1))), share)
 				c.requireValidHistory()
 			})
@@ -87,7 +96,12 @@ func (c *cluster) requireValidHistory() {
 	for rule, messages := range verdict.violations {
 		c.t.Errorf("%d violations of %q:\n%.3000s", len(messages), rule, strings.Join(messages[:min(3, len(messages))], "\n"))
 	}
-	for _, rule := range []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload} {
+	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload}
+	if c.hasRewrites {
+		rules = append(rules, ruleWrongRange, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity)
+		c.t.Logf("forged %d responses", c.forgeryCount.Load())
+	}
+	for _, rule := range rules {
 		assert.Positive(c.t, verdict.counts[rule], "cases of %q", rule)
 	}
 }
@@ -112,8 +126,17 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	for _, worker := range c.workers {
 		c.scanDisk(worker)
 	}
-	for range 3 {
-		startTask(&writers, func(random *rand.Rand) { c.runPublisher(writeContext, random) })
+	publishers := []func(context.Context, *rand.Rand){c.runPublisher, c.runPublisher, c.runPublisher}
+	if c.hasRewrites {
+		publishers = append(publishers[:0], c.runRewriter, c.runOpaqueRewriter)
+		for _, gateway := range c.gateways {
+			startTask(&readers, func(random *rand.Rand) { c.runRangeReader(readContext, random, gateway) })
+		}
+		readers.Go(func() { c.runFloorScanner(readContext) })
+		readers.Go(func() { c.runSpaceScanner(readContext) })
+	}
+	for _, publish := range publishers {
+		startTask(&writers, func(random *rand.Rand) { publish(writeContext, random) })
 	}
 	startTask(&writers, func(random *rand.Rand) { c.runAdministrator(writeContext, random) })
 	startTask(&writers, func(random *rand.Rand) { c.runNodeFaults(writeContext, random, c.workers) })
@@ -130,6 +153,10 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 		c.recordIdleRecovery()
 	}
 	c.waitForGateways()
+	if c.hasRewrites {
+		c.t.Logf("%d files of parts", len(c.listPartFiles()))
+		c.recordRemainingParts()
+	}
 	stopReaders()
 	readers.Wait()
 	c.readSetting()

@@ -57,6 +57,10 @@ func buildValidHistory() *history {
 	h.addJob(30, 10, "")
 	h.addJob(40, 20, "cancelled")
 	h.addRead(60, 40, 2).Failure = "stale_snapshot"
+	h.KeyRangeReads = []keyRangeRead{{h.Reads[0], 1, 3, hashBytes(h.Jobs[0].Chunks[0].buildKeyRows(1, 3))}}
+	h.FloorScans = []floorScan{{buildInterval(70), 1, floor}}
+	h.SpaceScans = []spaceScan{{UsedBytes: 1000, CapacityBytes: 1000}}
+	h.Transfers = []transfer{{"worker-1", 0, budgetBytesPerSecond}, {"worker-1", time.Second, budgetBytesPerSecond}, {"worker-1", 4 * time.Second, budgetBytesPerSecond}}
 	return h
 }
 
@@ -115,6 +119,19 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"marked answer without allow_stale", ruleStaleAnswer, func(h *history) { h.Reads[0].IsStale = true }},
 		{"file is written again", ruleRepeatedDownload, func(h *history) { h.DiskScans[1].Generation = 0 }},
 		{"download adds no file", ruleRepeatedDownload, func(h *history) { h.IdleDownloads[0].NewContentBytes = 0 }},
+		{"key range lacks its last key", ruleWrongRange, func(h *history) { h.KeyRangeReads[0].ToKey++ }},
+		{"key range is from another version", ruleWrongRange, func(h *history) { h.KeyRangeReads[0].Read.Snapshot = 20 }},
+		{"byte range has other bytes", ruleWrongRange, func(h *history) { h.ByteRangeReads = []byteRangeRead{{}} }},
+		{"byte range fails with one worker", ruleWrongRange, func(h *history) {
+			h.ByteRangeReads = []byteRangeRead{{Read: read{interval: buildInterval(70), Failure: "chunk_unavailable"}, ListedAt: time.Minute}}
+		}},
+		{"forged bytes are served", ruleForgedAnswer, func(h *history) {
+			h.Faults[1].Name, h.ByteRangeReads = faultForging, []byteRangeRead{{Read: read{interval: buildInterval(70)}}}
+		}},
+		{"one part has two copies", ruleFloor, func(h *history) { h.FloorScans[0].MinHolderCount-- }},
+		{"budget is exceeded by a quarter", ruleBudget, func(h *history) { h.Transfers[1].ByteCount += budgetBytesPerSecond / 2 }},
+		{"capacity is exceeded", ruleCapacity, func(h *history) { h.SpaceScans[0].UsedBytes++ }},
+		{"part is never deleted", rulePermanentPart, func(h *history) { h.RemainingParts = []string{"part"} }},
 	} {
 		h := buildValidHistory()
 		mutation.apply(h)

@@ -89,14 +89,21 @@ func (c *cluster) forwardConnection(inbound net.Conn, target *node, delayedReadI
 	}
 	defer outbound.Close()
 	getSource, getTarget := sync.OnceValue(func() string { return c.findDialer(inbound) }), func() string { return target.name }
+	target.connections.Store(inbound, nil)
+	defer target.connections.Delete(inbound)
+	if target.isForging.Load() {
+		if inbound, outbound, err = c.interceptConnection(inbound, outbound, getSource(), target); err != nil {
+			return
+		}
+	}
 	go func() {
-		c.copyBytes(inbound, outbound, getTarget, getSource, -1)
+		c.copyBytes(inbound, outbound, getTarget, getSource, -1, c.newResponseMeter(getSource, target.name))
 		inbound.Close()
 	}()
-	c.copyBytes(outbound, inbound, getSource, getTarget, delayedReadIndex)
+	c.copyBytes(outbound, inbound, getSource, getTarget, delayedReadIndex, func(int) {})
 }
 
-func (c *cluster) copyBytes(destination, source net.Conn, getSender, getReceiver func() string, delayedReadIndex int) {
+func (c *cluster) copyBytes(destination, source net.Conn, getSender, getReceiver func() string, delayedReadIndex int, countBytes func(int)) {
 	buffer := make([]byte, 32<<10)
 	for index := 0; ; index++ {
 		isDelayed := index == delayedReadIndex
@@ -105,6 +112,7 @@ func (c *cluster) copyBytes(destination, source net.Conn, getSender, getReceiver
 			sleepFor(c.ctx, 100*time.Millisecond)
 		}
 		size, err := source.Read(buffer)
+		countBytes(size)
 		if isDelayed {
 			sleepFor(c.ctx, 2*time.Second+rand.N(5*time.Second))
 		}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 )
@@ -28,7 +29,12 @@ type node struct {
 	process   *exec.Cmd
 	pid       atomic.Int64
 	// generation counts the replacements of the disk.
-	generation int
+	generation    int
+	capacityBytes int64
+	// isForging makes the proxy alter a worker's answers on new connections.
+	isForging atomic.Bool
+	// connections has a net.Conn key for each connection that the proxy has accepted.
+	connections sync.Map
 }
 
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, name) }

@@ -55,7 +55,7 @@ func (c *cluster) prepareJob(j *job) *job {
 	for index := range j.Chunks {
 		added := &j.Chunks[index]
 		added.Job = j.ID
-		rows, path := added.buildRows(added.Slots), fmt.Sprintf("events/imported-%d-%d.jsonl", j.ID, index)
+		rows, path := c.registerContent(*added), fmt.Sprintf("events/imported-%d-%d.jsonl", j.ID, index)
 		if j.Kind == jobPut {
 			input = rows
 			break

@@ -19,12 +19,13 @@ import (
 // sendQuery fills r with the outcome of a GET of path, and returns the body.
 func (c *cluster) sendQuery(r *read, gateway *node, path string) []byte {
 	r.Gateway, r.Start = gateway.name, c.getTime()
-	response, body, err := c.fetchURL("http://" + gateway.listenAddress + path)
+	response, body, err := c.fetchRange("http://"+gateway.listenAddress+path, r.ByteRange)
+	r.entityTag = response.Header.Get("ETag")
 	r.End, r.IsStale = c.getTime(), response.Header.Get("Chunksched-Stale") == "true"
 	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
 	if err != nil {
 		r.Failure = err.Error()
-	} else if response.StatusCode != http.StatusOK {
+	} else if response.StatusCode != http.StatusOK && (r.ByteRange == "" || response.StatusCode != http.StatusPartialContent) {
 		var problem struct{ Code, Detail string }
 		_ = json.Unmarshal(body, &problem)
 		r.Failure, r.Detail = cmp.Or(problem.Code, strconv.Itoa(response.StatusCode)), problem.Detail
@@ -74,7 +75,9 @@ func hashSlots(rows []byte, slots slotRange) (hashes []string) {
 func (c *cluster) runReader(ctx context.Context, random *rand.Rand, gateway *node, allowStale bool) {
 	for sleepFor(ctx, 30*time.Millisecond) {
 		slots := c.getUsedSlots()
-		if random.IntN(10) > 0 {
+		if c.hasRewrites {
+			slots.To = 2 * groupSlots
+		} else if random.IntN(10) > 0 {
 			slots.From = slots.To - 1 - random.IntN(activeGroupCount*groupSlots)
 			slots.To = slots.From + 1 + random.IntN(slots.To-slots.From)
 		}

@@ -37,13 +37,22 @@ type chunk struct {
 	Job          int
 	Slots        slotRange
 	PaddingBytes int
+	// RepeatCount is the number of rows of each key after its first.
+	RepeatCount int
 }
 
-func (c chunk) buildRows(slots slotRange) (rows []byte) {
+func (c chunk) buildRows(slots slotRange) []byte {
+	return c.buildKeyRows(slots.From*slotKeys, slots.To*slotKeys)
+}
+
+func (c chunk) buildKeyRows(fromKey, toKey int) (rows []byte) {
 	padding := make([]byte, c.PaddingBytes/2)
-	for key := max(slots.From, c.Slots.From) * slotKeys; key < min(slots.To, c.Slots.To)*slotKeys; key++ {
-		_, _ = rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, c.Job, key))).Read(padding)
-		rows = fmt.Appendf(rows, `{"key":%d,"job":%d,"padding":"%x"}`+"\n", key, c.Job, padding)
+	for key := max(fromKey, c.Slots.From*slotKeys); key < min(toKey, c.Slots.To*slotKeys); key++ {
+		generator := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, c.Job, key)))
+		for range 1 + c.RepeatCount {
+			_, _ = generator.Read(padding)
+			rows = fmt.Appendf(rows, `{"key":%d,"job":%d,"padding":"%x"}`+"\n", key, c.Job, padding)
+		}
 	}
 	return rows
 }
@@ -135,6 +144,22 @@ type versionRead struct {
 	HasListedBytes bool
 }
 
+// byteRangeRead fetches a range of a chunk that an earlier listing had.
+type byteRangeRead struct {
+	Read     read
+	ListedAt time.Duration
+	Version  uint64
+	// HasSubmittedBytes also covers the listed size and the ETag.
+	HasSubmittedBytes bool
+}
+
+// keyRangeRead fetches the rows of the keys [FromKey, ToKey).
+type keyRangeRead struct {
+	Read           read
+	FromKey, ToKey int
+	Hash           string
+}
+
 type read struct {
 	interval
 	Gateway                        string
@@ -146,6 +171,9 @@ type read struct {
 	// SlotHashes has the SHA-256 of the rows of each slot. Together they cover every byte of the answer.
 	SlotHashes []string
 	Chunks     []listedChunk
+	// ByteRange is the request's Range header.
+	ByteRange string `json:",omitempty"`
+	entityTag string
 }
 
 // fault lasts until its nodes work again.
@@ -155,6 +183,8 @@ type fault struct {
 	// Target is a node's name, or roleScheduler.
 	Target string
 }
+
+func (f fault) losesFiles() bool { return f.Name == faultEmptied || f.Name == faultRolledBack }
 
 // revocationProbe is a call with a name whose revocation was acknowledged earlier.
 type revocationProbe struct {
@@ -191,6 +221,12 @@ type history struct {
 	Faults                      []fault
 	DiskScans                   []diskScan
 	IdleDownloads               []idleDownload
+	ByteRangeReads              []byteRangeRead
+	KeyRangeReads               []keyRangeRead
+	FloorScans                  []floorScan
+	SpaceScans                  []spaceScan
+	Transfers                   []transfer
+	RemainingParts              []string
 }
 
 type recorder struct {

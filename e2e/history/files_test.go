@@ -1,0 +1,154 @@
+//go:build linux
+
+package history
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+const floor = 3
+
+// floorScan follows the first listing of a version.
+type floorScan struct {
+	// interval contains the version's publication and the scan.
+	interval
+	Version uint64
+	// MinHolderCount is the number of workers that have its rarest byte, in a whole copy or in a part.
+	MinHolderCount int
+}
+
+// spaceScan has the bytes of chunks and unfinished downloads that a worker had at one moment.
+type spaceScan struct {
+	Worker                   string
+	At                       time.Duration
+	UsedBytes, CapacityBytes int64
+}
+
+func (n *node) listFiles(directories ...string) (paths []string) {
+	for _, directory := range directories {
+		matches, _ := filepath.Glob(n.getPath("disk/data/" + directory + "/*"))
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+func (c *cluster) runFloorScanner(ctx context.Context) {
+	var previous []listedVersion
+	var previousStart time.Duration
+	for sleepFor(ctx, 20*time.Millisecond) {
+		start := c.getTime()
+		versions, isComplete := c.listVersions(c.gateways[gatewayCount-1], false)
+		if !isComplete {
+			continue
+		}
+		for _, version := range versions {
+			if !slices.ContainsFunc(previous, func(v listedVersion) bool { return v.Version == version.Version }) {
+				count := c.countHoldersOfRarestByte(c.getContent(version.SHA256))
+				appendRecord(c, &c.history.FloorScans, floorScan{interval{previousStart - graceWindow, c.getTime()}, version.Version, count})
+			}
+		}
+		previous, previousStart = versions, start
+	}
+}
+
+// countHoldersOfRarestByte lists all files before it reads one, so that few downloads can finish during the scan.
+func (c *cluster) countHoldersOfRarestByte(content []byte) int {
+	var pathsByWorker [][]string
+	for _, worker := range c.workers {
+		pathsByWorker = append(pathsByWorker, worker.listFiles("chunks"))
+	}
+	// Both maps are keyed by a file's name, which is its hash.
+	offsets, sizes, holderCounts := map[string]int{}, map[string]int{}, make([]byte, max(1, len(content)))
+	for _, paths := range pathsByWorker {
+		isHeld := make([]bool, len(content))
+		for _, path := range paths {
+			name := filepath.Base(path)
+			if sizes[name] == 0 {
+				file, _ := os.ReadFile(path)
+				offsets[name], sizes[name] = bytes.LastIndex(content, file), len(file)
+			}
+			for index := offsets[name]; index >= 0 && index < offsets[name]+sizes[name]; index++ {
+				if !isHeld[index] {
+					isHeld[index] = true
+					holderCounts[index]++
+				}
+			}
+		}
+	}
+	return int(slices.Min(holderCounts))
+}
+
+// runSpaceScanner records each new maximum. A scan is not atomic, but the files of two scans all existed between them.
+func (c *cluster) runSpaceScanner(ctx context.Context) {
+	previousSizes, peaks := map[string]int64{}, map[*node]int64{}
+	for sleepFor(ctx, 200*time.Millisecond) {
+		sizes := map[string]int64{}
+		for _, worker := range c.workers {
+			scan := spaceScan{Worker: worker.name, At: c.getTime(), CapacityBytes: worker.capacityBytes}
+			for _, path := range worker.listFiles("chunks", "partial") {
+				if info, err := os.Stat(path); err == nil {
+					sizes[path] = info.Size()
+					scan.UsedBytes += min(info.Size(), previousSizes[path])
+				}
+			}
+			if scan.UsedBytes > peaks[worker] {
+				peaks[worker] = scan.UsedBytes
+				appendRecord(c, &c.history.SpaceScans, scan)
+			}
+		}
+		previousSizes = sizes
+	}
+}
+
+// listPartFiles returns the files of parts: those whose hash no publisher has submitted.
+func (c *cluster) listPartFiles() (paths []string) {
+	for _, worker := range c.workers {
+		paths = append(paths, slices.DeleteFunc(worker.listFiles("chunks"), func(path string) bool { return c.getContent(filepath.Base(path)) != nil })...)
+	}
+	return paths
+}
+
+// recordRemainingParts gives an idle cluster its retention, and as long again, to delete every part.
+func (c *cluster) recordRemainingParts() {
+	for deadline := c.getTime() + 2*(graceWindow+maxQueryDuration); len(c.listPartFiles()) > 0 && c.getTime() < deadline; {
+		if !sleepFor(c.ctx, time.Second) {
+			return
+		}
+	}
+	c.history.RemainingParts = c.listPartFiles()
+}
+
+func (c *checker) checkFiles() {
+	for _, scan := range c.FloorScans {
+		// The schedulers count a worker's copies until they learn of its loss.
+		lossCount := len(slices.DeleteFunc(slices.Clone(c.Faults), func(f fault) bool {
+			return !strings.HasPrefix(f.Target, roleWorker) || !f.losesFiles() || !f.overlaps(scan.interval)
+		}))
+		c.checkRule(ruleFloor, scan.MinHolderCount+lossCount >= floor, "%+v", scan)
+	}
+	for _, scan := range c.SpaceScans {
+		c.checkRule(ruleCapacity, scan.UsedBytes <= scan.CapacityBytes, "%+v", scan)
+		c.recordPeak("peak percent of a capacity", scan.UsedBytes, scan.CapacityBytes)
+	}
+	c.checkRule(rulePermanentPart, len(c.RemainingParts) == 0, "%v", c.RemainingParts)
+}
+
+// findNewestHolder returns the worker that has last finished a download of a rewritten chunk or of its parts.
+func (c *cluster) findNewestHolder() *node {
+	holder, newest := c.workers[rand.IntN(len(c.workers))], time.Time{}
+	for _, worker := range c.workers {
+		for _, path := range worker.listFiles("chunks") {
+			if info, err := os.Stat(path); err == nil && info.Size() > rewritePaddingBytes/2 && info.ModTime().After(newest) {
+				holder, newest = worker, info.ModTime()
+			}
+		}
+	}
+	return holder
+}

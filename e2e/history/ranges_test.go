@@ -1,0 +1,130 @@
+//go:build linux
+
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+)
+
+// registerContent returns the bytes of added, and keeps them for getContent.
+func (c *cluster) registerContent(added chunk) []byte {
+	content := added.buildRows(added.Slots)
+	c.contents.Store(hashBytes(content), content)
+	return content
+}
+
+// getContent returns nil unless a publisher has submitted a file with that hash.
+func (c *cluster) getContent(sha256 string) []byte {
+	value, _ := c.contents.Load(sha256)
+	content, _ := value.([]byte)
+	return content
+}
+
+type listedVersion struct {
+	listedChunk
+	URL      string
+	Size     int
+	listedAt time.Duration
+}
+
+// listVersions returns the chunks of every dataset. isComplete is false if a listing failed.
+func (c *cluster) listVersions(gateway *node, allowStale bool) (versions []listedVersion, isComplete bool) {
+	for _, dataset := range []string{"events", "pinned", opaqueDataset} {
+		var answer read
+		var listing struct{ Chunks []listedVersion }
+		_ = json.Unmarshal(c.sendQuery(&answer, gateway, fmt.Sprintf("/v1/datasets/%s/chunks?allow_gaps=true&allow_stale=%t", dataset, allowStale)), &listing)
+		if answer.Failure != "" && answer.Failure != "unknown_dataset" {
+			return nil, false
+		}
+		for _, listed := range listing.Chunks {
+			listed.listedAt = answer.Start
+			versions = append(versions, listed)
+		}
+	}
+	return versions, true
+}
+
+// runRangeReader reads random byte ranges of current and replaced versions, and key ranges that end inside a slot.
+func (c *cluster) runRangeReader(ctx context.Context, random *rand.Rand, gateway *node) {
+	var retained []listedVersion
+	for sleepFor(ctx, 40*time.Millisecond) {
+		current, _ := c.listVersions(gateway, true)
+		retained = slices.DeleteFunc(append(retained, current...), func(v listedVersion) bool { return c.getTime() > v.listedAt+maxQueryDuration })
+		for _, versions := range [][]listedVersion{current, retained} {
+			if len(versions) > 0 {
+				c.readByteRange(random, gateway, chooseElement(random, versions))
+			}
+		}
+		r := keyRangeRead{Read: read{AllowStale: true}, FromKey: groupSlots*slotKeys + random.IntN(groupSlots*slotKeys)}
+		r.ToKey = r.FromKey + 1 + random.IntN(slotKeys)
+		r.Hash = hashBytes(c.sendQuery(&r.Read, gateway, fmt.Sprintf("/v1/datasets/events/rows?from=%d&to=%d&allow_gaps=true&allow_stale=true", r.FromKey, r.ToKey)))
+		appendRecord(c, &c.history.KeyRangeReads, r)
+	}
+}
+
+func (c *cluster) readByteRange(random *rand.Rand, gateway *node, version listedVersion) {
+	r := byteRangeRead{Read: read{AllowStale: true}, ListedAt: version.listedAt, Version: version.Version}
+	if content := c.getContent(version.SHA256); len(content) == version.Size {
+		start := random.IntN(len(content))
+		end := min(len(content), start+1+random.IntN(1<<random.IntN(22)))
+		r.Read.ByteRange = fmt.Sprintf("bytes=%d-%d", start, end-1)
+		body := c.sendQuery(&r.Read, gateway, strings.TrimPrefix(version.URL, "http://"+gateway.listenAddress))
+		r.HasSubmittedBytes = r.Read.Failure == "" && bytes.Equal(body, content[start:end]) && strings.Trim(r.Read.entityTag, `"`) == version.SHA256
+	}
+	appendRecord(c, &c.history.ByteRangeReads, r)
+}
+
+func (c *checker) checkRangeReads() {
+	for _, r := range c.KeyRangeReads {
+		c.checkRule(ruleFailedQuery, r.Read.Failure == "" || c.isUnavoidable(r.Read), "%+v", r)
+		if r.Read.Failure != "" {
+			continue
+		}
+		var expected []byte
+		for key := r.FromKey; key < r.ToKey; key++ {
+			expected = append(expected, c.findWrite(key/slotKeys, r.Read.Snapshot).content.buildKeyRows(key, key+1)...)
+		}
+		c.checkRule(c.selectRangeRule(r.Read), r.Hash == hashBytes(expected) || c.mayPrecedeItsChange(r.Read), "%+v", r)
+	}
+	for _, r := range c.ByteRangeReads {
+		// Replaced versions are not repaired, and a listing does not name the holders of parts.
+		mayHaveNoCopy := c.countFaultyWorkers(r.Read.interval, r.ListedAt-graceWindow) >= floor
+		isExcused := mayHaveNoCopy || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
+		c.checkRule(c.selectRangeRule(r.Read), r.HasSubmittedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
+	}
+}
+
+// mayPrecedeItsChange reports whether r may be the first answer that shows a change to which a recovery gave a later number.
+func (c *checker) mayPrecedeItsChange(r read) bool {
+	for _, other := range c.changes {
+		if other.Snapshot > r.Snapshot+epochGap && other.lifetime.Start < r.End && r.Snapshot < other.visibleFrom {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *checker) selectRangeRule(r read) string {
+	if slices.ContainsFunc(c.Faults, func(f fault) bool { return f.Name == faultForging && f.overlaps(r.interval) }) {
+		return ruleForgedAnswer
+	}
+	return ruleWrongRange
+}
+
+// countFaultyWorkers counts the workers with any fault during period, or with a loss of files between lossesFrom and its end.
+func (c *checker) countFaultyWorkers(period interval, lossesFrom time.Duration) int {
+	workers := map[string]bool{}
+	for _, f := range c.Faults {
+		if strings.HasPrefix(f.Target, roleWorker) && (f.overlaps(period) || f.losesFiles() && f.overlaps(interval{lossesFrom, period.End})) {
+			workers[f.Target] = true
+		}
+	}
+	return len(workers)
+}
