@@ -28,9 +28,9 @@ type windowController struct {
 	roundStart time.Time
 	sum        openSample
 	count      int
-	// latencyBeforeGrowth is zero unless the previous round ended with a growth.
-	latencyBeforeGrowth time.Duration
-	nextGrowthRound     int
+	// latencyBeforeGrowth is zero once the growth at the end of growthRound has been judged.
+	latencyBeforeGrowth          time.Duration
+	growthRound, nextGrowthRound int
 }
 
 // openSample has the times of one open.
@@ -57,11 +57,15 @@ func (c *windowController) recordOpen(round int, sample openSample, openCount in
 func (c *windowController) adjustSize(openCount int, elapsed time.Duration) {
 	latency, previousLatency := c.sum.latency/time.Duration(c.count), c.latencyBeforeGrowth
 	c.latencyBeforeGrowth = 0
+	hasLatencyGrown := previousLatency > 0 && latency.Seconds() > maxLatencyFactor*previousLatency.Seconds()
 	switch {
-	case previousLatency > 0 && latency.Seconds() > maxLatencyFactor*previousLatency.Seconds(), c.sum.idle > maxIdleDuration*time.Duration(c.count):
+	case hasLatencyGrown && c.round == c.growthRound+1:
+		// The first round also pays for new connections, so the second decides.
+		c.latencyBeforeGrowth = previousLatency
+	case hasLatencyGrown, c.sum.idle > maxIdleDuration*time.Duration(c.count):
 		c.size, c.nextGrowthRound = max(c.size/windowGrowthFactor, minWindowSize), c.round+growthDelayRounds
 	case c.sum.wait.Seconds() > minWaitShare*elapsed.Seconds() && c.round >= c.nextGrowthRound && openCount >= c.size && c.size < maxWindowSize:
-		c.size, c.latencyBeforeGrowth = c.size*windowGrowthFactor, latency
+		c.size, c.latencyBeforeGrowth, c.growthRound = c.size*windowGrowthFactor, latency, c.round
 	}
 }
 
