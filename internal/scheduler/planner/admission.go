@@ -130,6 +130,7 @@ func (p *Planner) postponeChange(current *changeTask, reason string, delay time.
 func (p *Planner) startChange(current *changeTask) {
 	p.proposeOnChange(current, placement.OpStartChange, "")
 	p.setStarted(current, true)
+	current.startedUnderLoad = p.recordCorrectionLoad(current)
 	p.grantSpares(current)
 	p.admission.clearStarved(current)
 	p.inheritExtras(current)

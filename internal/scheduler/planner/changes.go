@@ -45,6 +45,8 @@ type changeTask struct {
 	retryAt time.Duration
 	// inheritedExtras holds the extra replicas of its additions that replace hot chunks.
 	inheritedExtras map[placement.Version]int
+	// startedUnderLoad is the result of recordCorrectionLoad.
+	startedUnderLoad bool
 	// hadExtras means that an earlier start gave it some.
 	hadExtras bool
 
@@ -219,6 +221,10 @@ func (p *Planner) setStarted(current *changeTask, isStarted bool) {
 	for _, version := range largestFirst {
 		task := p.getTask(version)
 		p.markDirty(task)
+		// A recovery leaves a change unstarted, with its parts.
+		for _, part := range version.Parts() {
+			p.markDirty(p.getTask(part))
+		}
 		if isStarted {
 			task.change, task.isReady = current, task.isReady && task.change == current
 			p.reserveReplicas(task, version.Floor())

@@ -39,12 +39,14 @@ type Planner struct {
 	// visitsLeft counts down the workers that the current step may still examine.
 	visitsLeft int
 
-	fleet       fleet
-	admission   admission
-	hotspots    hotspots
-	balancer    balancer
-	siteMover   siteMover
-	splitBudget splitBudget
+	fleet     fleet
+	admission admission
+	hotspots  hotspots
+	balancer  balancer
+	siteMover siteMover
+
+	splitBudget    splitBudget
+	correctionLoad correctionLoad
 
 	// tasks has an entry for each version that is not settled.
 	tasks map[placement.Version]*task

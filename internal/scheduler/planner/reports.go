@@ -156,7 +156,8 @@ func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
 		task.failureMessage = entry.lastError
 	}
 	isAtOrigin := failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS
-	if isAtOrigin && failureCount > maxBlamedWorkers {
+	// A worker that restarts while downloads are paused refuses those that it had.
+	if isAtOrigin && (failureCount > maxBlamedWorkers || p.settings.PauseDownloads && !entry.isLocal) {
 		p.postponeTask(task, task.describeFailure(), p.settings.SilenceTimeout())
 		return
 	}

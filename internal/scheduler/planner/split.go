@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -16,6 +18,10 @@ const (
 	// Parts move every byte twice, so they must be minSplitSpeedup times as fast, and save minSplitCycles.
 	minSplitSpeedup = 2
 	minSplitCycles  = 1.5
+	// Parts and joins triple the budget that a correction takes, so none is split while the others need over
+	// maxCorrectionLoad of the fleet's. That is a mean over loadWindowTransfers mean transfers.
+	maxCorrectionLoad   = 0.1
+	loadWindowTransfers = 8
 	// maxPartSpaceShare limits the parts, retained ones included, as a share of the free space.
 	maxPartSpaceShare = 0.25
 )
@@ -31,6 +37,23 @@ type splitBudget struct {
 	// plannedCharge is the space for the parts that this step creates. previousCharge is that
 	// of the last step, whose replicas this one assigns.
 	plannedCharge, previousCharge int64
+}
+
+// correctionLoad is the exponentially decayed sum, as of updatedAt, of the bytes that small corrections need.
+type correctionLoad struct {
+	byteCount float64
+	updatedAt time.Duration
+}
+
+// recordCorrectionLoad adds a change that starts, and reports whether those before it exceed maxCorrectionLoad.
+func (p *Planner) recordCorrectionLoad(current *changeTask) (isHigh bool) {
+	load, window := &p.correctionLoad, loadWindowTransfers*p.fleet.model.transferSeconds
+	load.byteCount, load.updatedAt = load.byteCount*math.Exp((load.updatedAt-p.now).Seconds()/window), p.now
+	isHigh = load.byteCount > maxCorrectionLoad*window*p.fleet.getTotalRate()
+	if current.reason == smallChange && !current.isAppend {
+		load.byteCount += current.transferShare * float64(current.footprint)
+	}
+	return isHigh
 }
 
 func (p *Planner) isSplittable(task *task) bool {
@@ -67,7 +90,8 @@ func (p *Planner) updateSplitBudget() {
 // splitIfFaster reports whether it has split the version instead of accepting the offer for a whole copy.
 func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
 	b, version, cycle := &p.splitBudget, task.version, p.fleet.model.cycleSeconds
-	if b.rate == 0 || r.reason != smallChange || r.isExtra || r.hasFloorWithDraining || whole.node == nil || !p.isSplittable(task) || p.isHostStalled(version) {
+	delaysChange := r.reason == smallChange && !r.isExtra && !r.hasFloorWithDraining
+	if b.rate == 0 || !delaysChange || whole.node == nil || !p.isSplittable(task) || task.change.startedUnderLoad || p.isHostStalled(version) {
 		return false
 	}
 	var largestSize, charge int64

@@ -92,7 +92,7 @@ func (p *Planner) needsComparison(entry *download) bool {
 
 // markStragglers decides on each late download of the version.
 func (p *Planner) markStragglers(task *task, c *replicaSummary) {
-	hasMarked := false
+	var hasMarked, hasSlowTransfer bool
 	for _, worker := range c.incoming {
 		entry := p.findDownload(task.version, worker)
 		if entry == nil || !p.needsComparison(entry) || p.now < task.replaceAfter {
@@ -105,11 +105,12 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 			task.drawsAtRandom = task.drawsAtRandom || entry.isInherited
 		}
 		hasMarked = hasMarked || entry.isStraggler
+		hasSlowTransfer = hasSlowTransfer || entry.isStraggler && !entry.isLocal
 	}
 	if !hasMarked {
 		return
 	}
-	if task.version.Phase() == catalog.Visible || len(c.holders)+len(c.drainingHolders) == 0 {
+	if hasSlowTransfer && (task.version.Phase() == catalog.Visible || len(c.holders)+len(c.drainingHolders) == 0) {
 		// When the origin is slow for everyone, a replacement gains nothing.
 		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
 		task.replacementCount++
