@@ -184,8 +184,10 @@ func (c *Checker) checkListing(listing timedListing) {
 	hasReplicas := c.findPublication(number).number == number
 	expected := c.findChunks(listing.Dataset, listing.From, listing.To, number)
 	isEqual := slices.EqualFunc(expected, listing.Chunks, func(version *versionState, chunk Chunk) bool {
+		// A listing names the holders of the first part.
+		holders := append(version.getPartsIn(number), version)[0].getReplicasIn(number)
 		return version.Version == chunk.Version && version.Start == chunk.Start && version.End == chunk.End && version.Size == chunk.Size &&
-			(!hasReplicas || slices.Equal(version.getReplicasIn(number), slices.Sorted(slices.Values(chunk.Replicas))))
+			(!hasReplicas || slices.Equal(holders, slices.Sorted(slices.Values(chunk.Replicas))))
 	})
 	if !isEqual {
 		c.report(ruleConflictingListing, listing.finished, "%s lists %v for %s [%d, %d), which differs from the published snapshot %d",

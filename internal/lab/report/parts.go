@@ -16,6 +16,8 @@ type Parts struct {
 	ChunkCount int `json:"chunks"`
 	// WholeCopySeconds lasts from a chunk's submission until its whole copies are listed.
 	WholeCopySeconds Distribution `json:"whole_copy_seconds"`
+	// RepairSeconds is apart from that of whole copies, because a join ends it early.
+	RepairSeconds Distribution `json:"repair_seconds"`
 	// BytesPeak and FreeSpaceSharePeak include retained parts.
 	BytesPeak          int64   `json:"bytes_peak"`
 	FreeSpaceSharePeak float64 `json:"free_space_share_peak"`

@@ -33,8 +33,8 @@ type placement struct {
 	belowFloorSeconds, unavailableSeconds float64
 	bytesRequired                         int64
 	// The totals cover the workers that have not departed.
-	totalListedBytes, totalCapacity   int64
-	repairs, joinerFills, wholeCopies []float64
+	totalListedBytes, totalCapacity                int64
+	repairs, partRepairs, joinerFills, wholeCopies []float64
 }
 
 type visibleChunk struct {
@@ -226,11 +226,12 @@ func (p *placement) countChunk(chunk *visibleChunk, sign int) {
 }
 
 func (p *placement) finishRepairs(chunk *visibleChunk) {
+	repairs := &p.repairs
+	if chunk.isPart {
+		repairs = &p.partRepairs
+	}
 	for _, lostAt := range p.losses[chunk] {
-		// A join soon ends the repair of a part, which would flatter the distribution.
-		if !chunk.isPart {
-			p.repairs = append(p.repairs, (p.now - lostAt).Seconds())
-		}
+		*repairs = append(*repairs, (p.now - lostAt).Seconds())
 	}
 	delete(p.losses, chunk)
 }
@@ -267,7 +268,7 @@ func (p *placement) finish(report *Report, now time.Duration) {
 	for version := range p.splitSince {
 		p.finishJoin(version)
 	}
-	report.Parts.WholeCopySeconds = Summarize(p.wholeCopies)
+	report.Parts.WholeCopySeconds, report.Parts.RepairSeconds = Summarize(p.wholeCopies), Summarize(p.partRepairs)
 	report.RepairSeconds, report.JoinerFillSeconds = Summarize(p.repairs), Summarize(p.joinerFills)
 	report.ChunksBelowFloor, report.BytesRequired = p.belowFloorCount, p.bytesRequired
 	report.BelowFloorChunkSeconds, report.UnavailableChunkSeconds = p.belowFloorSeconds, p.unavailableSeconds

@@ -275,9 +275,11 @@ events:
 				assert.NotEqual(t, editedDataset, change.Dataset().Name())
 			}
 			assert.LessOrEqual(t, c.getState().PendingChangeCount(), 6)
-			// The corrections retire 6 kB/s. The bound allows three seconds beyond the retention.
+			// The corrections retire 6 kB/s of whole copies, and at most as much of parts. The bound allows three seconds beyond the retention.
 			usage := c.getState().Totals()
-			assert.LessOrEqual(t, usage.Bytes[placement.Retired]+usage.Bytes[placement.Dropping], int64(6000*(retention.Seconds()+3)))
+			limit := int64(6000 * (retention.Seconds() + 3))
+			assert.LessOrEqual(t, usage.Bytes[placement.Retired]+usage.Bytes[placement.Dropping]-usage.RetiredPartSize, limit)
+			assert.LessOrEqual(t, usage.RetiredPartSize, limit)
 			require.NoError(t, c.finish())
 		})
 	}

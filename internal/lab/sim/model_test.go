@@ -44,7 +44,7 @@ func TestEditMovesItsPatchAndItsRevertMovesNothing(t *testing.T) {
 	assertPromisesKept(t, result)
 	assert.EqualValues(t, 3*100_000, result.BytesMoved)
 	assert.Equal(t, result.BytesMoved, result.OriginBytes)
-	assert.InDelta(t, 3.8+publicationSeconds, result.BurstSeconds.Max, 1, "the build takes 2 s, and the handshakes and slow start 0.8 s")
+	assert.InDelta(t, 4+publicationSeconds, result.BurstSeconds.Max, 1, "the build takes 2 s, and the patch two handshakes and three flights")
 	assert.InDelta(t, 3+publicationSeconds, result.RevertSeconds.Max, 1, "reading the retained copy takes 2 s")
 	assert.Greater(t, slices.Min(result.TimeOverBoundSamples), 1.0)
 }

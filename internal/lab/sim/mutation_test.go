@@ -172,7 +172,7 @@ events:
 
 	assert.Less(t, unmutated.RetiredBytesPeak, int64(90e6))
 	assert.Less(t, unmutated.CorrectionSeconds.Max, 5.0)
-	assert.Greater(t, mutated.RetiredBytesPeak, int64(130e6))
+	assert.Greater(t, mutated.RetiredBytesPeak+mutated.Parts.BytesPeak, int64(130e6))
 	assert.Greater(t, mutated.CorrectionSeconds.Max, 60.0)
 	assert.Greater(t, mutated.UnfinishedChanges, 30)
 }

@@ -138,14 +138,14 @@ func (c *testCluster) findUnfinishedWork() error {
 }
 
 // measureSpace returns the bytes that each running worker that is not draining has
-// beside its listed copies.
+// beside its listed copies, and those that wait for a join.
 func (c *testCluster) measureSpace() map[*workerHost]int64 {
 	space := map[*workerHost]int64{}
 	for _, host := range c.listRunningWorkers() {
 		if record := c.getState().WorkerByName(host.Name); record.IsZero() {
 			space[host] = host.Class.Capacity
 		} else if !record.IsDraining() {
-			space[host] = host.Class.Capacity - record.Usage().Bytes[placement.Listed]
+			space[host] = host.Class.Capacity - record.Usage().Bytes[placement.Listed] - record.Usage().Bytes[placement.Confirmed]
 		}
 	}
 	return space
@@ -193,16 +193,26 @@ func (c *testCluster) checkChunk(version placement.Version, space map[*workerHos
 	}
 	var holders []*workerHost
 	operators := map[string]bool{}
+	expectedState := placement.Listed
+	if version.HasParts() {
+		expectedState = placement.Confirmed
+	}
 	for replica := range version.Replicas() {
 		host := c.workersByName[replica.Worker().Name()]
-		if replica.State() != placement.Listed || (host.process != nil && !host.disk.files[version.ID()].isIntact()) {
+		_, isMember := space[host]
+		// Until the join, a draining worker can neither list nor drop its whole copy.
+		awaitsJoin := version.HasParts() && !isMember && replica.State() == placement.Retired
+		if replica.State() != expectedState && !awaitsJoin || (host.process != nil && !host.disk.files[version.ID()].isIntact()) {
 			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State(), host.disk.files[version.ID()])
 		}
-		if _, isMember := space[host]; isMember {
+		if isMember {
 			holders, operators[host.Operator] = append(holders, host), true
 		}
 	}
 	if len(operators) >= version.Floor() {
+		if version.HasParts() {
+			return errors.New("its whole copies have their floor, and its parts are not retired")
+		}
 		if version.ReplicaCount() > version.Floor() {
 			return fmt.Errorf("it has %d replicas, and its floor is %d", version.ReplicaCount(), version.Floor())
 		}
@@ -210,7 +220,7 @@ func (c *testCluster) checkChunk(version placement.Version, space map[*workerHos
 	}
 	for _, host := range c.workers {
 		freeBytes, isMember := space[host]
-		if isMember && freeBytes >= version.Size() && !slices.Contains(holders, host) && (len(holders) < version.Floor() || !operators[host.Operator]) {
+		if isMember && freeBytes >= version.Size() && !slices.Contains(holders, host) && (len(holders) < version.Floor() && !version.HasParts() || !operators[host.Operator]) {
 			return fmt.Errorf("it has %d replicas at %d operators, its floor is %d, and %s has space", len(holders), len(operators), version.Floor(), host.Name)
 		}
 	}
@@ -221,7 +231,7 @@ func (c *testCluster) checkChunk(version placement.Version, space map[*workerHos
 // replicas of dead and draining workers, and each of a floor of operators has a
 // worker that could hold all of it.
 func (c *testCluster) checkChanges(space map[*workerHost]int64) (errs []error) {
-	unplacedBytes := c.getState().Totals().Bytes[placement.Listed]
+	unplacedBytes := c.getState().Totals().Bytes[placement.Listed] + c.getState().Totals().Bytes[placement.Confirmed]
 	for host, freeBytes := range space {
 		unplacedBytes -= host.Class.Capacity - freeBytes
 	}

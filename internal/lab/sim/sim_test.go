@@ -96,7 +96,7 @@ func TestChaosScenarioIsDeterministic(t *testing.T) {
 // TestEveryAction checks that each action has its effect and breaks no promise.
 func TestEveryAction(t *testing.T) {
 	getCorrectionTime := func(r *report.Report) float64 { return r.CorrectionSeconds.Max }
-	getRepairCount := func(r *report.Report) float64 { return float64(r.RepairSeconds.Count) }
+	getRepairCount := func(r *report.Report) float64 { return float64(r.RepairSeconds.Count + r.Parts.RepairSeconds.Count) }
 	getFailureCount := func(r *report.Report) float64 { return float64(r.Queries.Failed) }
 	getBurstCount := func(r *report.Report) float64 { return float64(r.BurstSeconds.Count) }
 	getLatency := func(r *report.Report) float64 { return r.Queries.LatencySeconds.Max }
