@@ -52,6 +52,9 @@ func newChunkListCommand() *cobra.Command {
 					workers = append(workers, replica.Worker)
 				}
 			}
+			if chunk.PartCount > 0 {
+				workers = []string{fmt.Sprintf("(in %d parts)", chunk.PartCount)}
+			}
 			output.addRow(formatRange(chunk.Chunk), chunk.Version, units.FormatSize(chunk.Chunk.GetSize()), strings.Join(workers, ","))
 		}
 		return output.flush()

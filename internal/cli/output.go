@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -57,8 +58,7 @@ func convertMessage(message proto.Message) map[string]any {
 				items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
 			}
 			object[string(field.Name())] = items
-		case field.Message() == (*pb.Patch)(nil).ProtoReflect().Descriptor(), field.Message() == (*pb.ArchiveStatus)(nil).ProtoReflect().Descriptor():
-			// Their url would pass for that of the enclosing message.
+		case isNestedMessage(field.Message()), field.HasOptionalKeyword():
 			if reflected.Has(field) {
 				object[string(field.Name())] = convertValue(field, value)
 			}
@@ -69,6 +69,13 @@ func convertMessage(message proto.Message) map[string]any {
 		}
 	}
 	return object
+}
+
+// isNestedMessage holds for the submessages that have a field with the name of one of their parent's.
+func isNestedMessage(descriptor protoreflect.MessageDescriptor) bool {
+	return slices.ContainsFunc([]proto.Message{(*pb.Patch)(nil), (*pb.ArchiveStatus)(nil), (*pb.PartsStatus)(nil)}, func(message proto.Message) bool {
+		return message.ProtoReflect().Descriptor() == descriptor
+	})
 }
 
 // convertMessages returns a non-nil list, so that none prints as [].

@@ -63,3 +63,10 @@ func TestQuerySucceedsOnlyWithACompleteAnswer(t *testing.T) {
 	assert.ErrorIs(t, err, client.ErrIncomplete)
 	assert.NotContains(t, output, "]")
 }
+
+func TestJSONKeepsPartsApartFromTheOtherFields(t *testing.T) {
+	status := convertMessage(&pb.GetStatusResponse{UsedBytes: 28, Parts: &pb.PartsStatus{UsedBytes: 9}})
+	assert.EqualValues(t, 28, status["used_bytes"])
+	assert.Subset(t, status["parts"], map[string]any{"used_bytes": int64(9)})
+	assert.NotContains(t, convertMessage(&pb.Dataset{}), "parts", "the default is not false")
+}

@@ -55,12 +55,13 @@ func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkS
 }
 
 // parseParts returns nil unless the parts of requested are valid for version, whose format is resolved.
+// If that is still unknown, applySetRoot keeps them only for an opaque object.
 func parseParts(version Version, requested *pb.ChunkSpec) (parts []Version) {
 	if len(requested.GetParts()) == 0 {
 		return nil
 	}
 	chunk := version.ToSpec()
-	if chunk.Parts, chunk.PartsDigest = requested.GetParts(), requested.GetPartsDigest(); version.NeedsRoot() || chunkparts.Validate(chunk) != nil {
+	if chunk.Parts, chunk.PartsDigest = requested.GetParts(), requested.GetPartsDigest(); !version.HasRoot() || chunkparts.Validate(chunk) != nil {
 		return nil
 	}
 	for index := range chunk.GetParts() {

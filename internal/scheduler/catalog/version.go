@@ -220,6 +220,10 @@ func (c *Catalog) applySetRoot(effect *pb.SetRoot) error {
 	}
 	expectedFormat := version.dataset.GetExpectedFormat()
 	isMismatch := version.Format() == formatUnknown && expectedFormat != formatUnknown && effect.GetFormat() != expectedFormat
+	if version.isUndecided() && version.Format() == formatUnknown && effect.GetFormat() != formatOpaque {
+		// The publisher has described its parts without validating that format.
+		c.removeDetails(version)
+	}
 	if version.phase == Visible && !version.HasRoot() {
 		version.dataset.chunksWithoutRoot--
 	}

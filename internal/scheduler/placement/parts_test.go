@@ -237,3 +237,15 @@ func TestOnlyValidAndBoundedDescriptionsAllowASplit(t *testing.T) {
 	setParts(true)
 	assert.True(t, canSplit(newChunk()))
 }
+
+func TestChunkWithoutAFormatKeepsItsPartsOnlyIfItIsOpaque(t *testing.T) {
+	for _, detected := range []pb.ChunkFormat{pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES} {
+		f := placementtest.New(t, nil)
+		f.RunCycle(&pb.Operation{Kind: placement.OpEnableParts})
+		chunk := f.NewChunk(0, 9, 30)
+		chunk.Format = pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED
+		version := splitAddition(f, f.Put(placementtest.AddParts(chunk, 3)))
+		f.RunCycle(&pb.Operation{Kind: placement.OpSetRoot, Version: version.ID(), Root: version.RootBytes(), Format: detected})
+		assert.Equal(t, detected == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, version.HasParts())
+	}
+}
