@@ -58,7 +58,9 @@ func convertMessage(message proto.Message) map[string]any {
 				items[itemIndex] = convertValue(field, value.List().Get(itemIndex))
 			}
 			object[string(field.Name())] = items
-		case isNestedMessage(field.Message()), field.HasOptionalKeyword():
+		case field.HasOptionalKeyword() && field.Kind() == protoreflect.BoolKind && !reflected.Has(field):
+			// Its default need not be false.
+		case isNestedMessage(field.Message()):
 			if reflected.Has(field) {
 				object[string(field.Name())] = convertValue(field, value)
 			}
