@@ -6,8 +6,13 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/fathom-archive/chunksched/internal/lab/report"
+	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
+
+// A correction in parts is over a hundred downloads. A scenario with more than maxSplitCount
+// corrections therefore runs twice: in full with whole copies, and with that many in parts.
+const maxSplitCount = 5000
 
 // The limits are the targets of docs/performance.md.
 func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
@@ -31,12 +36,21 @@ func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 			assert.Positive(t, result.CorrectionSeconds.Count)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		checkScenario := func(t *testing.T, spec *scenario.Scenario) *report.Report {
 			t.Parallel()
-			result := runScenario(t, loadScenario(t, name), Options{})
+			result := runScenario(t, spec, Options{})
 			assertPromisesKept(t, result)
 			assert.Zero(t, result.Queries.FailedAvoidable)
+			assert.LessOrEqual(t, result.Parts.FreeSpaceSharePeak, 0.25)
 			checkReport(t, result)
-		})
+			return result
+		}
+		spec := loadScenario(t, name)
+		if spec.Corrections.Rate*spec.Duration.Seconds() > maxSplitCount {
+			shortened := loadScenario(t, name)
+			spec.Parts, shortened.Duration = false, convertSeconds(maxSplitCount/spec.Corrections.Rate)
+			t.Run(name+" in parts", func(t *testing.T) { assert.Positive(t, checkScenario(t, shortened).Parts.ChunkCount) })
+		}
+		t.Run(name, func(t *testing.T) { checkScenario(t, spec) })
 	}
 }
