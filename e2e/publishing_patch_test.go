@@ -47,6 +47,14 @@ func TestPublishedPatchesCoverEditsGrowthMergesAndSplits(t *testing.T) {
 	putContent(formattest.BuildRandomRows(5100, 9000, 0), "--range 5100:9000")
 	requirePatched(buildVersion(9000, 2), "--range 0:9000 --replace 0:9000")
 
+	var attestedCount, hashedBytes float64
+	for _, scheduler := range dev.listNodes("scheduler") {
+		attestedCount += sumMetric(t, scheduler, "attested_objects_total")
+		hashedBytes += sumMetric(t, scheduler, "object_check_bytes_total")
+	}
+	assert.GreaterOrEqual(t, attestedCount, 4.0)
+	assert.Zero(t, hashedBytes)
+
 	const objects = "cluster/data/origin/objects/"
 	var manifest strings.Builder
 	for start, content := range map[int]string{0: buildVersion(4500, 3), 4500: formattest.BuildRandomRows(4500, 9000, 0)} {

@@ -35,12 +35,12 @@ The command needs no cluster.`,
 			return err
 		}
 		fields := map[string]any{
-			"size": chunk.Size, "sha256": chunk.Sha256, "blake3": chunk.Root,
+			"size": chunk.Size, "sha256": chunk.Sha256, "blake3": chunk.Root, "origin_checksum": fmt.Sprintf("%016x", chunk.OriginChecksum),
 			"patch_size": chunk.Patch.Size, "base_sha256": strings.Join(chunk.Patch.BaseSha256, " "),
 		}
 		return printResult(command.OutOrStdout(), *asJSON, fields, func(output table) {
 			output.addLine("%s has %s", *outputPath, describePatchSize(chunk.Patch.Size, chunk.Size))
-			for _, name := range []string{"size", "sha256", "blake3", "patch_size", "base_sha256"} {
+			for _, name := range []string{"size", "sha256", "blake3", "origin_checksum", "patch_size", "base_sha256"} {
 				output.addRow(name, fields[name])
 			}
 		})
