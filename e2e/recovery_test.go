@@ -303,7 +303,7 @@ func TestRevertWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 			dev, revertMachines := w.startRevertibleCluster()
 			gateway := w.revertWithoutArchive(dev, revertMachines, changeDisk)
 			w.getStatus()
-			assert.Contains(t, w.runFailingCommand("chunk list events"), "has not confirmed the catalog")
+			assert.Contains(t, w.runFailingCommand("chunk list events"), "cannot prove that its catalog is current")
 			_, _, err := fetchRows(gateway, 100)
 			require.Error(t, err)
 			w.waitUntilStatusNames("no lease is renewed")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -152,7 +153,10 @@ func readProven[Response any](ctx context.Context, s *server, read func(now time
 	if errors.Is(err, consensus.ErrNotLeader) {
 		return response, err
 	}
-	return response, cmp.Or(s.waitUntilArchived(ctx, 0), err)
+	if failure := s.waitForSequence(ctx, 0); failure != nil {
+		return response, connect.Errorf(connect.CodeUnavailable, "the leader cannot prove that its catalog is current: %v", failure)
+	}
+	return response, err
 }
 
 func (s apiService) CreateDataset(ctx context.Context, request *pb.CreateDatasetRequest) (*pb.CreateDatasetResponse, error) {

@@ -60,8 +60,10 @@ func (s *server) waitForSequence(ctx context.Context, sequence uint64) error {
 				s.core.RequestArchiveWrite(sequence, now)
 				progress, failure, isLeader = s.watchProgress(), s.core.GetArchiveFailure(), s.leadership != nil
 				hasAwaitedWrite = true
-			} else if !hasAwaitedWrite && !s.core.RequestProof(startedAt.Sub(s.startTime), now) {
-				progress, isLeader = s.watchProgress(), s.leadership != nil
+			} else if !hasAwaitedWrite {
+				if isProven, obstacle := s.core.RequestProof(startedAt.Sub(s.startTime), now); !isProven {
+					progress, failure, isLeader = s.watchProgress(), obstacle, s.leadership != nil
+				}
 			}
 		})
 		switch elapsed := time.Since(startedAt); {

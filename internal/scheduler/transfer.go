@@ -18,6 +18,8 @@ const (
 	// so that slow gateways cannot occupy all slots.
 	pageSlotTimeout = 100 * time.Millisecond
 	maxPageSlots    = 8
+	// unsharedPageCount is the number of pages that a transfer keeps until it has a second stream.
+	unsharedPageCount = 16
 )
 
 type transferKey struct {
@@ -33,11 +35,11 @@ type transfer struct {
 	streamCount int
 	isBinary    bool
 
-	mutex      sync.Mutex
-	pages      []*pb.GatewayUpdate
-	isComplete bool
-	next       func() (*pb.SnapshotDelta, bool)
-	stop       func()
+	mutex                sync.Mutex
+	pages                []*pb.GatewayUpdate
+	isComplete, isShared bool
+	next                 func() (*pb.SnapshotDelta, bool)
+	stop                 func()
 }
 
 // getPage returns the last page for any higher index.
@@ -51,8 +53,19 @@ func (t *transfer) getPage(index int) (page *pb.GatewayUpdate, isLast bool) {
 			update = encodeUpdate(update)
 		}
 		t.pages, t.isComplete = append(t.pages, update), !delta.GetMorePages()
+		if count := len(t.pages); !t.isShared && count > unsharedPageCount {
+			t.pages[count-1-unsharedPageCount] = nil
+		}
 	}
 	return t.pages[min(index, len(t.pages)-1)], t.isComplete && index >= len(t.pages)-1
+}
+
+// sharePages fails if a page has been discarded.
+func (t *transfer) sharePages() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isShared = t.isShared || len(t.pages) <= unsharedPageCount
+	return t.isShared
 }
 
 // transferTable holds the transfers that some stream is sending.
@@ -68,22 +81,26 @@ func (t *transferTable) acquireTransfer(key transferKey) *transfer {
 		t.transfers = map[transferKey]*transfer{}
 	}
 	shared := t.transfers[key]
-	if shared == nil {
-		shared = &transfer{isBinary: key.isBinary}
-		shared.next, shared.stop = iter.Pull(key.full.Pages())
+	if shared == nil || !shared.sharePages() {
+		pages := key.full.Pages()
+		if key.isBinary {
+			pages = key.full.TransientPages()
+		}
+		shared = &transfer{isBinary: key.isBinary, isShared: shared != nil}
+		shared.next, shared.stop = iter.Pull(pages)
 		t.transfers[key] = shared
 	}
 	shared.streamCount++
 	return shared
 }
 
-func (t *transferTable) releaseTransfer(key transferKey) {
+func (t *transferTable) releaseTransfer(key transferKey, shared *transfer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	shared := t.transfers[key]
-	shared.streamCount--
-	if shared.streamCount == 0 {
-		shared.stop()
+	if shared.streamCount--; shared.streamCount > 0 {
+		return
+	}
+	if shared.stop(); t.transfers[key] == shared {
 		delete(t.transfers, key)
 	}
 }
@@ -95,7 +112,7 @@ func (s *server) sendPages(ctx context.Context, key transferKey, firstPage int, 
 		s.metrics.fullSnapshots.Inc()
 	}
 	shared := s.transfers.acquireTransfer(key)
-	defer s.transfers.releaseTransfer(key)
+	defer s.transfers.releaseTransfer(key, shared)
 	for index := firstPage; ; index++ {
 		if err := s.pageSlots.Acquire(ctx, 1); err != nil {
 			return err

@@ -13,15 +13,35 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func TestOverlappingTransfersShareTheirPages(t *testing.T) {
-	s := newUnstartedServer(t)
+func buildSnapshot(t *testing.T, chunkCount int64) *snapshot.Snapshot {
 	delta := &pb.SnapshotDelta{Number: 1, Datasets: []*pb.Dataset{{Name: "events"}}}
-	for key := range int64(80_000) {
+	for key := range chunkCount {
 		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{Version: uint64(key + 1), Dataset: "events", Start: key, End: key + 1})
 	}
 	full, err := snapshot.Empty().Advance(delta)
 	require.NoError(t, err)
+	return full
+}
 
+func TestResumedTransferGetsThePagesThatAnotherHasDiscarded(t *testing.T) {
+	s, key := newUnstartedServer(t), transferKey{full: buildSnapshot(t, 150_000)}
+	var first, resumed []uint32
+	require.NoError(t, s.sendPages(t.Context(), key, 0, func(page *pb.GatewayUpdate) error {
+		if first = append(first, page.GetDelta().PageIndex); page.GetDelta().MorePages {
+			return nil
+		}
+		require.Nil(t, s.transfers.transfers[key].pages[2])
+		return s.sendPages(t.Context(), key, 2, func(page *pb.GatewayUpdate) error {
+			resumed = append(resumed, page.GetDelta().PageIndex)
+			return nil
+		})
+	}))
+	assert.Equal(t, first[2:], resumed)
+	assert.Empty(t, s.transfers.transfers)
+}
+
+func TestOverlappingTransfersShareTheirPages(t *testing.T) {
+	s, full := newUnstartedServer(t), buildSnapshot(t, 80_000)
 	for _, isBinary := range []bool{false, true} {
 		key := transferKey{full, isBinary}
 		var outer, inner []*pb.GatewayUpdate

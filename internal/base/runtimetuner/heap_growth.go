@@ -9,7 +9,7 @@ import (
 )
 
 // minGrowthBytes leaves Go's default in force for a heap below that size.
-const minGrowthBytes = 64 << 20
+const minGrowthBytes = 32 << 20
 
 // LimitHeapGrowth lets the heap grow between collections only by the bytes that the collector scans,
 // until ctx ends. Data without pointers then needs no headroom, and the collector's work for each

@@ -270,11 +270,12 @@ func (c *Core) receiveDelta(delta *pb.SnapshotDelta, now time.Duration) error {
 		return err
 	}
 	base := c.head
-	if c.transfer != nil {
+	switch {
+	case c.transfer != nil:
 		base = c.transfer
-	} else if delta.GetPageIndex() > 0 && delta.GetPageIndex() == c.offer.pageCount {
+	case delta.GetPageIndex() > 0 && delta.GetPageIndex() == c.offer.pageCount:
 		base = c.offer.snapshot
-	} else if !delta.GetFull() && delta.GetNumber() <= base.Number() {
+	case !delta.GetFull() && delta.GetNumber() <= base.Number():
 		return nil
 	}
 	next, err := c.apply(base, delta)

@@ -199,7 +199,7 @@ func (f *File) rewriteFile(full *snapshot.Snapshot) error {
 
 func writePages(writer io.Writer, full *snapshot.Snapshot) (size int64, err error) {
 	var buffer []byte
-	for page := range full.Pages() {
+	for page := range full.TransientPages() {
 		if buffer, err = appendRecord(buffer[:0], page); err == nil {
 			_, err = writer.Write(buffer)
 		}

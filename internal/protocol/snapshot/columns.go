@@ -10,11 +10,25 @@ import (
 )
 
 // columnWriter appends chunks to the last pb.ChunkColumns of a page.
-type columnWriter struct{ previous Chunk }
+type columnWriter struct {
+	previous Chunk
+	// spare, if not nil, has arrays that the next columns may overwrite.
+	spare *pb.ChunkColumns
+}
+
+func (w *columnWriter) newColumns(dataset string) *pb.ChunkColumns {
+	c := w.spare
+	w.spare = nil
+	return &pb.ChunkColumns{
+		Dataset: dataset, VersionDifferences: c.GetVersionDifferences()[:0], Gaps: c.GetGaps()[:0], LengthDifferences: c.GetLengthDifferences()[:0],
+		Sizes: c.GetSizes()[:0], VisibleFromDifferences: c.GetVisibleFromDifferences()[:0], ReplacedAt: c.GetReplacedAt()[:0],
+		ReplicaCounts: c.GetReplicaCounts()[:0], Replicas: c.GetReplicas()[:0], Digests: c.GetDigests()[:0], Formats: c.GetFormats()[:0],
+	}
+}
 
 func (w *columnWriter) appendChunk(page *pb.SnapshotDelta, chunk *Chunk) {
 	if len(page.ChunkColumns) == 0 || w.previous.dataset != chunk.dataset {
-		page.ChunkColumns, w.previous = append(page.ChunkColumns, &pb.ChunkColumns{Dataset: chunk.Dataset()}), Chunk{}
+		page.ChunkColumns, w.previous = append(page.ChunkColumns, w.newColumns(chunk.Dataset())), Chunk{}
 	}
 	c, previous := page.ChunkColumns[len(page.ChunkColumns)-1], &w.previous
 	c.VersionDifferences = append(c.VersionDifferences, int64(chunk.Version-previous.Version))

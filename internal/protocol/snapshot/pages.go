@@ -17,10 +17,11 @@ const (
 
 // pager splits the entries of a full snapshot into pages.
 type pager struct {
-	page      *pb.SnapshotDelta
-	pageBytes int
-	yield     func(*pb.SnapshotDelta) bool
-	columns   columnWriter
+	page        *pb.SnapshotDelta
+	pageBytes   int
+	yield       func(*pb.SnapshotDelta) bool
+	columns     columnWriter
+	isTransient bool
 }
 
 // reserveEntry makes space for one entry in p.page. It returns false once the consumer has stopped.
@@ -30,6 +31,9 @@ func (p *pager) reserveEntry(variableBytes int) bool {
 		p.page.MorePages = true
 		if !p.yield(p.page) {
 			return false
+		}
+		if count := len(p.page.ChunkColumns); p.isTransient && count > 0 {
+			p.columns.spare = p.page.ChunkColumns[count-1]
 		}
 		p.page, p.pageBytes = &pb.SnapshotDelta{Number: number, Full: true, PageIndex: index + 1}, 0
 	}
@@ -47,9 +51,14 @@ func (p *pager) addChunk(chunk *Chunk) bool {
 
 // Pages returns the full snapshot as pages of about 1 MiB at most. Datasets and
 // workers precede the chunks that name them.
-func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] {
+func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] { return s.iteratePages(false) }
+
+// TransientPages is Pages with little garbage: each page is valid only until the next.
+func (s *Snapshot) TransientPages() iter.Seq[*pb.SnapshotDelta] { return s.iteratePages(true) }
+
+func (s *Snapshot) iteratePages(isTransient bool) iter.Seq[*pb.SnapshotDelta] {
 	return func(yield func(*pb.SnapshotDelta) bool) {
-		p := pager{yield: yield, page: &pb.SnapshotDelta{
+		p := pager{yield: yield, isTransient: isTransient, page: &pb.SnapshotDelta{
 			Number: s.number, Full: true, Settings: s.config.message, RevokedNodes: s.config.revokedNodes,
 			HistoryStart: s.historyStart, LastVersion: s.lastVersion, ProofsRequired: s.proofsRequired,
 		}}

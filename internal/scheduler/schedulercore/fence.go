@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -105,16 +106,22 @@ func (l *leader) requestAcknowledgement(now time.Duration) {
 }
 
 // RequestProof reports whether a proof of being current has begun at since or later, and otherwise starts one.
-func (c *Core) RequestProof(since, now time.Duration) bool {
+// The error is the reason, if any, for which that is unlikely to succeed.
+func (c *Core) RequestProof(since, now time.Duration) (bool, error) {
 	l := c.leader
-	if l == nil || l.fence.hasConflict {
-		return false
+	if l == nil {
+		return false, ErrNotLeader
 	}
-	isProven := l.fence.provenAt >= since || !l.needsEvidence(now)
-	if !isProven && l.archive.requestedAt < since {
+	if !l.fence.hasConflict && (l.fence.provenAt >= since || !l.needsEvidence(now)) {
+		return true, nil
+	}
+	if l.archive.requestedAt < since {
 		l.archive.pollAt = min(l.archive.pollAt, now)
 	}
-	return isProven
+	if reason := l.explainFence(now); reason != "" {
+		return false, errors.New(reason)
+	}
+	return false, nil
 }
 
 // recordProof takes evidence that the catalog has every record that was published before startedAt.
