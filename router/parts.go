@@ -102,7 +102,7 @@ func (s *partStream) Read(buffer []byte) (int, error) {
 		if err == nil || err == io.EOF { //nolint:errorlint // A wrapped EOF is a broken connection.
 			return byteCount, err
 		}
-		s.answerStream.closeStream()
+		s.closeStream()
 		s.err = s.switchToWholeCopy(err)
 		if byteCount > 0 {
 			return byteCount, nil
