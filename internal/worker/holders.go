@@ -2,12 +2,19 @@ package worker
 
 import (
 	"context"
+	"net/http"
 	"sync"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+// Below minPreconnectDelay, an early connection saves too little to be worth a request.
+const minPreconnectDelay = 5 * time.Millisecond
 
 // holderLookup lets concurrent ranges share one request for the holders of a version or a part.
 type holderLookup struct {
@@ -28,13 +35,22 @@ func (f *fetcher) findHolders(ctx context.Context, cache *sourceCache, version u
 	return lookup.holders, err
 }
 
-// prefetchNextHolders keeps the next part's ranges from holding their budget during a lookup.
-func (f *fetcher) prefetchNextHolders(ctx context.Context, cache *sourceCache, request workercore.FetchRequest) {
-	parts := request.Order.Parts
-	for index := 1; index < len(parts) && request.Offset == request.Copy.Offset; index++ {
-		if parts[index-1].Version == request.Copy.Version {
-			go f.findHolders(ctx, cache, parts[index].Version) //nolint:errcheck // The part's first range repeats a failed lookup.
-		}
+// prepareNextPart follows the response to a range of a join, which took responseDelay with its handshakes. It looks up
+// the next part's holder and, if holders are distant, opens one connection to it for each range.
+func (f *fetcher) prepareNextPart(ctx context.Context, cache *sourceCache, next workercore.FetchRequest, responseDelay time.Duration) {
+	ctx, cancel := newLookupContext(ctx)
+	defer cancel()
+	// The part's own ranges repeat and report whatever fails here.
+	peer, err := f.selectPeer(ctx, cache, next)
+	if err != nil || responseDelay < minPreconnectDelay {
+		return
+	}
+	request, err := http.NewRequestWithContext(workerdial.WithName(ctx, peer.Name), http.MethodHead, "https://"+peer.Address+workerapi.ProbePath, nil)
+	if err != nil {
+		return
+	}
+	if response, err := f.peers.HTTP.Do(request); err == nil {
+		response.Body.Close()
 	}
 }
 
@@ -42,7 +58,6 @@ func (f *fetcher) selectPeer(ctx context.Context, cache *sourceCache, request wo
 	if request.Peer != nil {
 		return request.Peer, nil
 	}
-	f.prefetchNextHolders(ctx, cache, request)
 	holders, err := f.findHolders(ctx, cache, request.Copy.Version)
 	if err != nil {
 		return nil, &origin.Error{Rejected: true, Err: err}

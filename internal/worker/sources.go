@@ -192,6 +192,10 @@ func (f *fetcher) openPeerRange(ctx context.Context, cache *sourceCache, request
 	if err != nil {
 		return nil, 0, err
 	}
+	if next, found := request.GetNextPartRequest(); found {
+		startedAt := time.Now()
+		defer func() { go f.prepareNextPart(ctx, cache, next, time.Since(startedAt)) }()
+	}
 	ctx = workerdial.WithName(ctx, peer.Name)
 	peerURL := "https://" + peer.Address
 	if request.Proven {

@@ -30,15 +30,19 @@ type connectionPool struct {
 	window int64
 }
 
+func (p *workerProcess) getPool(peer *workerProcess) *connectionPool {
+	p.pools = slices.DeleteFunc(p.pools, func(pool *connectionPool) bool { return pool.closesAt <= p.s.now })
+	index := slices.IndexFunc(p.pools, func(pool *connectionPool) bool { return pool.peer == peer })
+	if index < 0 {
+		index, p.pools = len(p.pools), append(p.pools, &connectionPool{peer: peer})
+	}
+	return p.pools[index]
+}
+
 // openConnections sets t.pool, and returns the delay until it can carry the request.
 func (t *transfer) openConnections() time.Duration {
 	p, now := t.process, t.process.s.now
-	p.pools = slices.DeleteFunc(p.pools, func(pool *connectionPool) bool { return pool.closesAt <= now })
-	index := slices.IndexFunc(p.pools, func(pool *connectionPool) bool { return pool.peer == t.peer })
-	if index < 0 {
-		index, p.pools = len(p.pools), append(p.pools, &connectionPool{peer: t.peer})
-	}
-	t.pool = p.pools[index]
+	t.pool = p.getPool(t.peer)
 	share := max(minConnectionShare, int64(p.host.Class.DownloadBudget*p.s.settings.Cycle.Seconds())/connectionsPerBudget)
 	t.connectionCount = max(1, (t.request.Length+share/2)/share)
 	// A range that lacks only a few connections is hardly slower.

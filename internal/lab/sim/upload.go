@@ -44,15 +44,22 @@ func (t *transfer) lookUpHolders() {
 	if t.hasEnded {
 		return
 	}
-	if p.stream == nil || p.isPartitionedFrom(p.stream.scheduler.host) {
+	holders, isAnswered := p.listHolders(t.request.Copy.Version)
+	if !isAnswered {
 		t.reject(0, workercore.FaultTransient, "no scheduler answers the request for sources")
 		return
 	}
-	// An error means that the version has ended, and so has no holder.
-	sources, _ := p.stream.scheduler.scheduler.GetChunkSources(t.request.Copy.Version)
-	holders := slices.DeleteFunc(sources.GetPeers(), func(holder *pb.RoutingWorker) bool { return holder.Name == p.name || holder.Liveness == placement.Dead })
 	p.holderLists[t.request.Version] = holderList{t.request.Copy.Version, holders}
 	t.selectPeer(holders)
+}
+
+func (p *workerProcess) listHolders(version uint64) (holders []*pb.RoutingWorker, isAnswered bool) {
+	if p.stream == nil || p.isPartitionedFrom(p.stream.scheduler.host) {
+		return nil, false
+	}
+	// An error means that the version has ended, and so has no holder.
+	sources, _ := p.stream.scheduler.scheduler.GetChunkSources(version)
+	return slices.DeleteFunc(sources.GetPeers(), func(holder *pb.RoutingWorker) bool { return holder.Name == p.name || holder.Liveness == placement.Dead }), true
 }
 
 func (t *transfer) selectPeer(holders []*pb.RoutingWorker) {
@@ -84,6 +91,27 @@ func (t *transfer) requestFromPeer() {
 	t.responseDelay = t.roundTrip
 	t.sentAt = s.now + t.openConnections()
 	s.schedule(t.sentAt+requestDelay, &t.peer.process, u, nil)
+	t.connectToNextHolder()
+}
+
+// connectToNextHolder opens as many connections for the next part of a join as t uses, from t's response on.
+func (t *transfer) connectToNextHolder() {
+	p, s := t.process, t.process.s
+	next, found := t.request.GetNextPartRequest()
+	if !found {
+		return
+	}
+	holders, _ := p.listHolders(next.Copy.Version)
+	holder := next.SelectPeer(holders)
+	if holder == nil || s.workersByName[holder.Name].process == nil {
+		return
+	}
+	host := s.workersByName[holder.Name]
+	pool := p.getPool(host.process)
+	if pool.connectionCount == 0 {
+		pool.window, pool.readyAt = initialWindow, t.sentAt+t.roundTrip+(handshakeRoundTrips+1)*s.getRoundTrip(p.site, host.Site)
+	}
+	pool.connectionCount, pool.closesAt = min(pool.connectionCount+t.connectionCount, connectionsPerBudget), s.now+peerIdleTimeout
 }
 
 // upload is the response of a peer, which sends what its own budget allows.

@@ -63,13 +63,11 @@ func (c *Core) beginFetch(d *download, length, overhead int64, now time.Duration
 	}
 	request := FetchRequest{Version: d.version, Order: d.order, Offset: f.offset, Length: length, Source: d.getTransferSource(), Copy: d.getPeerCopy()}
 	if f.isFromPeer {
-		request.Peer, request.peerFailureCount, request.Proven = d.source.plannedPeer, d.retries.peerFailureCount, overhead > 0
+		request.Peer, request.peerFailureCount, request.Proven = d.source.plannedPeer, d.retries.peerFailureCount, c.isProven(d)
 		if f.part = d.getNextPart(); f.part != nil {
 			request.Peer, request.peerFailureCount, f.attempt = nil, f.part.failureCount, f.part.failureCount
 		}
-		request.site = c.spec.Site
-		// The product's high bits keep two workers from selecting the same holder of every part.
-		request.firstPeerIndex = int((c.session.id ^ request.Copy.Version) * 0x9e3779b97f4a7c15 >> 40)
+		request.site, request.session = c.spec.Site, c.session.id
 		// The origin has not been tried yet, so a slow peer is worth leaving.
 		f.hasFixedDeadline = request.Peer != nil || f.part != nil
 	}

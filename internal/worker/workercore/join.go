@@ -1,6 +1,7 @@
 package workercore
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -79,4 +80,15 @@ func (c *Core) judgeHolder(f *fetch, result FetchResult, now time.Duration) {
 	case !f.isCancelled():
 		part.failureCount, part.needsProbe, d.lastError = part.failureCount+1, true, truncateMessage(result.Message)
 	}
+}
+
+// GetNextPartRequest returns a request whose Copy.Version and SelectPeer are those of the part that follows r's.
+// A range holds its budget during lookups and handshakes, so the driver should make them in advance.
+func (r FetchRequest) GetNextPartRequest() (next FetchRequest, found bool) {
+	parts := r.Order.Parts
+	index := slices.IndexFunc(parts, func(part *pb.JoinedPart) bool { return part.Version == r.Copy.Version })
+	if index < 0 || index+1 == len(parts) {
+		return next, false
+	}
+	return FetchRequest{Copy: PeerCopy{Version: parts[index+1].Version}, session: r.session, site: r.site}, true
 }

@@ -118,6 +118,19 @@ func TestFailedJoinBlamesTheObjectAndNoHolder(t *testing.T) {
 func TestSelectPeerTriesEachHolderInOrderOfPreference(t *testing.T) {
 	holders := []*pb.RoutingWorker{{Id: 2, Site: "a", Quarantined: true}, {Id: 1, Site: "b"}, {Id: 0, Site: "a"}}
 	for index := range 9 {
-		assert.EqualValues(t, index%3, FetchRequest{firstPeerIndex: index / 3, peerFailureCount: index, site: "a"}.SelectPeer(holders).Id)
+		assert.EqualValues(t, index%3, FetchRequest{session: uint64(index / 3), peerFailureCount: index, site: "a"}.SelectPeer(holders).Id)
 	}
+}
+
+func TestJoinOnALowBudgetTakesOneRequestForEachPart(t *testing.T) {
+	const budget, size = 20_000, 400_000
+	h := newHarness(t, 1<<40, budget).startWorker()
+	count := parts.GetCount(size, budget)
+	h.measureDownload(1, addParts(newOrder(1, size, reasonChange), count))
+	assert.Len(t, h.requests, count)
+	assert.Less(t, h.countTransferredBytes(0, h.now), int64(size*1.01))
+	h.transfers = nil
+	h.advanceTime(2 * h.settings.Cycle)
+	h.measureDownload(2, newPeerOrder(2, size))
+	assert.Less(t, h.countTransferredBytes(0, h.now), int64(size*1.03))
 }

@@ -48,9 +48,10 @@ type FetchRequest struct {
 	Copy PeerCopy
 	// Peer is the order's source. If it is nil, the driver calls SelectPeer.
 	Peer *pb.RoutingWorker
-	// firstPeerIndex spreads the workers that read one copy over its holders.
-	firstPeerIndex, peerFailureCount int
-	site                             string
+	// session spreads the workers that read one copy over its holders.
+	session          uint64
+	peerFailureCount int
+	site             string
 	// Proven asks the peer for a proof under Copy.Root. The budget covers it.
 	Proven bool
 }
@@ -77,7 +78,8 @@ func (r FetchRequest) SelectPeer(holders []*pb.RoutingWorker) *pb.RoutingWorker 
 		}
 		return 0
 	}
-	firstIndex := r.firstPeerIndex % len(holders)
+	// The product's high bits keep two workers from selecting the same holder of every part.
+	firstIndex := int((r.session^r.Copy.Version)*0x9e3779b97f4a7c15>>40) % len(holders)
 	ranked := slices.Concat(holders[firstIndex:], holders[:firstIndex])
 	slices.SortStableFunc(ranked, func(a, b *pb.RoutingWorker) int { return getRank(a) - getRank(b) })
 	return ranked[r.peerFailureCount%len(ranked)]

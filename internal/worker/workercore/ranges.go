@@ -3,6 +3,8 @@ package workercore
 import (
 	"slices"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
 )
 
 // This file divides a download into ranges (journal/ranges-in-flight.md).
@@ -108,15 +110,37 @@ func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 			return
 		}
 		available := min(c.getAllowance(now)-reserved, maxCharge, max(freeShare, minCharge))
-		length, overhead := next.end-next.start, int64(0)
-		if c.isProven(d) {
-			overhead = getMaxProofSize(min(length, max(available, minCharge)))
-		}
+		length, overhead := next.end-next.start, c.getProofSize(d, next.start, min(next.end-next.start, max(available, minCharge)))
 		needed := min(length+overhead, minCharge)
 		if available < needed {
 			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(reserved+needed, now))
 			return
 		}
-		c.beginFetch(d, min(length, available-overhead), overhead, now)
+		if length+overhead > available {
+			length = min(length, c.fitRange(d, next.start, available))
+			overhead = c.getProofSize(d, next.start, length)
+		}
+		c.beginFetch(d, length, overhead, now)
 	}
+}
+
+// getProofSize is exact for a short range, where getMaxProofSize would waste much of a low budget.
+func (c *Core) getProofSize(d *download, offset, length int64) int64 {
+	switch {
+	case !c.isProven(d):
+		return 0
+	case length > efficientRangeSize:
+		return getMaxProofSize(length)
+	}
+	source := d.getPeerCopy()
+	return proof.GetEncodedSize(source.Size, offset-source.Offset, offset-source.Offset+length) - length
+}
+
+// fitRange returns the length of a range at offset that takes at most charge. A proof has whole leaves, so it ends with one.
+func (c *Core) fitRange(d *download, offset, charge int64) int64 {
+	if !c.isProven(d) {
+		return charge
+	}
+	length := charge - getMaxProofSize(charge)
+	return length - (offset-d.getPeerCopy().Offset+length)%proof.LeafSize
 }
