@@ -249,3 +249,16 @@ func TestChunkWithoutAFormatKeepsItsPartsOnlyIfItIsOpaque(t *testing.T) {
 		assert.Equal(t, detected == pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, version.HasParts())
 	}
 }
+
+func TestUnfinishedJoinDoesNotBlockADrain(t *testing.T) {
+	f, version, workers := newVisibleParts(t)
+	f.Place(version, workers[3])
+	f.RunCycle(f.NewOperation(placement.OpRetire, version, workers[3]))
+	f.SetLiveness(workers[0], placement.Suspect)
+	f.AdvanceWatermark()
+	f.ExpiredNumber = f.Number()
+	drop := f.NewOperation(placement.OpDrop, version, workers[3])
+	assert.False(t, f.TryCycle(drop), "the parts are below their floor")
+	f.SetLiveness(workers[0], placement.Alive)
+	assert.True(t, f.TryCycle(drop))
+}

@@ -103,10 +103,18 @@ func (s *State) CanDrop(version Version, replica Replica, expiredNumber uint64) 
 	// A worker can have more copies outside the catalog than are recorded at once, and so
 	// completes its inventory only after deletions.
 	isInventorySufficient := replica.Worker().reconciled || version.Dataset().IsZero()
-	isSurplusCopy := replica.State() == Retired && (version.Phase() != catalog.Visible || version.CountEligible(Listed) >= version.Floor())
+	isSurplusCopy := replica.State() == Retired && (version.Phase() != catalog.Visible || version.hasListedFloor())
 	return isSurplusCopy && isInventorySufficient && !s.Settings().AreDeletionsPaused() && !s.IsFormerHistoryRetained(expiredNumber) &&
 		replica.Since() <= expiredNumber &&
 		replica.Since() <= s.watermark
+}
+
+// hasListedFloor counts one copy of each part as a replica.
+func (v Version) hasListedFloor() bool {
+	if v.HasParts() {
+		return !slices.ContainsFunc(v.Parts(), func(part Version) bool { return !part.hasListedFloor() })
+	}
+	return v.CountEligible(Listed) >= v.Floor()
 }
 
 // recordUnknownCopy retires a copy that the records lack.
