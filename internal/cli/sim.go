@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
 	"github.com/fathom-archive/chunksched/internal/lab/sim"
 )
 
@@ -34,8 +36,11 @@ status is not zero if a promise was violated.`,
 		if err != nil {
 			return err
 		}
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		go runtimetuner.AdaptHeapGoal(ctx)
 		printedAt := time.Now()
-		result, err := sim.Run(command.Context(), spec, sim.Options{NewPlanner: newPlanner, Progress: func(elapsed, total time.Duration) {
+		result, err := sim.Run(ctx, spec, sim.Options{NewPlanner: newPlanner, Progress: func(elapsed, total time.Duration) {
 			if time.Since(printedAt) >= simProgressInterval {
 				printedAt = time.Now()
 				fmt.Fprintf(command.ErrOrStderr(), "simulated %s of %s\n", elapsed.Round(time.Second), total)

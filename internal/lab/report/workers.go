@@ -109,14 +109,21 @@ func (r *Recorder) ListVersions(worker int) []uint64 {
 	return versions
 }
 
+// Version describes a visible version. Dataset is an index into the scenario's.
+type Version struct {
+	ID      uint64
+	Size    int64
+	Dataset int
+}
+
 // ListUnrepairedVersions returns the visible versions that are below their floor
 // after a permanent loss, in no particular order.
-func (r *Recorder) ListUnrepairedVersions() []uint64 {
+func (r *Recorder) ListUnrepairedVersions() []Version {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	versions := make([]uint64, 0, len(r.placement.losses))
+	versions := make([]Version, 0, len(r.placement.losses))
 	for chunk := range r.placement.losses {
-		versions = append(versions, chunk.version)
+		versions = append(versions, Version{chunk.version, chunk.size, int(chunk.dataset)})
 	}
 	return versions
 }

@@ -27,30 +27,44 @@ const (
 	headroomShare = 0.05
 )
 
-type workKind string
+type workKind uint8
 
 const (
-	workChange   workKind = "change"
-	workRepair   workKind = "repair of version"
-	workJoin     workKind = "join of version"
-	workDrain    workKind = "drain of worker"
-	workDeletion workKind = "deletion of version"
+	workChange workKind = iota
+	workRepair
+	workJoin
+	workDrain
+	workDeletion
+	workKindCount
 )
+
+func (k workKind) String() string {
+	return [...]string{"change", "repair of version", "join of version", "drain of worker", "deletion of version"}[k]
+}
 
 // workKey identifies a piece of work. id is a change ID, a version or a worker's number.
 type workKey struct {
-	kind workKind
-	id   uint64
-	// holder is the worker of a deletion.
-	holder string
+	id uint64
+	// holder is the index of the worker of a deletion.
+	holder int32
+	kind   workKind
+}
+
+func compareWork(a, b workProgress) int {
+	if a.id != b.id {
+		return cmp.Compare(a.id, b.id)
+	}
+	return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.holder, b.holder))
 }
 
 type workProgress struct {
+	workKey
 	// waited counts the time in which the work was possible.
 	waited time.Duration
 	// limit is the highest that any sample has given it.
-	limit      time.Duration
-	isReported bool
+	limit time.Duration
+	// isPossible means that the work's own conditions hold.
+	isPossible, isReported bool
 	// These are the backlog and the total of moved bytes when it was first possible.
 	firstBacklogBytes, firstMovedBytes int64
 }
@@ -61,8 +75,7 @@ type progressSample struct {
 	healthy []*workerHost
 	// isScheduling means that a quorum and over two thirds of the workers were healthy.
 	isScheduling bool
-	// isPossible holds all unfinished work, and whether its own conditions hold.
-	isPossible map[workKey]bool
+	unfinished   []workProgress
 	// backlogBytes is what all of it has to download, and distinctBytes one replica of that.
 	backlogBytes, distinctBytes, largestBytes int64
 	highestFloor                              int
@@ -85,7 +98,7 @@ func (h *workerHost) getFaultEnd() time.Duration {
 }
 
 func (c *checker) sampleProgress(since time.Duration) *progressSample {
-	s, sample := c.s, &progressSample{isPossible: map[workKey]bool{}}
+	s, sample := c.s, &progressSample{}
 	memberCount, healthyCount := 0, 0
 	for _, host := range s.workers {
 		if host.hasLeft {
@@ -103,20 +116,17 @@ func (c *checker) sampleProgress(since time.Duration) *progressSample {
 	for _, dataset := range s.scenario.Datasets {
 		sample.highestFloor = max(sample.highestFloor, c.newestState.Dataset(dataset.Name).Replicas())
 	}
-	for _, version := range s.recorder.ListUnrepairedVersions() {
-		chunk := c.newest.Version(version)
-		sample.addBacklog(chunk.Size, 1)
-		// The recorder knows only the scenario's floor, and no node knows of a copy that nothing has read.
-		hasScenarioFloor := c.newestState.Dataset(chunk.Dataset()).Replicas() >= s.scenario.Datasets[s.scenario.FindDataset(chunk.Dataset())].Replicas
-		hasUndetectedLoss := slices.ContainsFunc(chunk.Replicas, func(id uint32) bool { return c.workersByID[id].disk.files[version].isCorrupt })
-		sample.isPossible[workKey{kind: workRepair, id: version}] = hasScenarioFloor && !hasUndetectedLoss
-	}
+	c.sampleRepairs(sample)
 	for _, version := range s.recorder.ListSplitVersions() {
 		sample.addBacklog(c.getVersion(version).size, sample.highestFloor)
-		sample.isPossible[workKey{kind: workJoin, id: version}] = true
+		sample.addWork(workKey{kind: workJoin, id: version}, true)
 	}
+	isSampled := map[uint64]bool{}
 	for _, change := range c.unresolved {
-		c.sampleChange(sample, change)
+		if !isSampled[change.id] {
+			isSampled[change.id] = true
+			c.sampleChange(sample, change)
+		}
 	}
 	return sample
 }
@@ -133,27 +143,54 @@ func (c *checker) sampleWorker(sample *progressSample, host *workerHost, isHealt
 		}
 	}
 	if isDraining {
-		sample.isPossible[workKey{kind: workDrain, id: uint64(host.Index + 1)}] = isHealthy
+		sample.addWork(workKey{kind: workDrain, id: uint64(host.Index + 1)}, isHealthy)
 	}
 	if !isHealthy || c.s.now < host.audit.rediscoveredAt+c.s.settings.Retention() {
 		return
 	}
 	for version, retainedUntil := range host.audit.retainedUntil {
-		if retainedUntil < c.s.now && host.disk.files[version].state == fileComplete {
-			sample.isPossible[workKey{kind: workDeletion, id: version, holder: host.Name}] = true
+		if retainedUntil >= c.s.now {
+			continue
+		}
+		if state := host.disk.files.get(version).state; state == fileComplete {
+			sample.addWork(workKey{kind: workDeletion, id: version, holder: int32(host.Index)}, true)
+		} else if state == fileAbsent {
+			host.endRetention(version)
 		}
 	}
 }
 
 func (c *checker) sampleChange(sample *progressSample, change *trackedChange) {
-	key := workKey{kind: workChange, id: change.id}
-	if _, isSampled := sample.isPossible[key]; isSampled {
-		return
-	}
 	for _, chunk := range change.Add {
 		sample.addBacklog(chunk.Size, sample.highestFloor)
 	}
-	sample.isPossible[key] = !slices.ContainsFunc(change.Remove, func(removed scenario.Chunk) bool { return c.unresolved[removed.Object] != nil })
+	hasPredecessor := slices.ContainsFunc(change.Remove, func(removed scenario.Chunk) bool { return c.unresolved[removed.Object] != nil })
+	sample.addWork(workKey{kind: workChange, id: change.id}, !hasPredecessor)
+}
+
+func (c *checker) sampleRepairs(sample *progressSample) {
+	// The recorder knows only the scenario's floor, and no node knows of a copy that nothing has read.
+	var hasScenarioFloor []bool
+	for _, dataset := range c.s.scenario.Datasets {
+		hasScenarioFloor = append(hasScenarioFloor, c.newestState.Dataset(dataset.Name).Replicas() >= dataset.Replicas)
+	}
+	hasUndetectedLoss := map[uint64]bool{}
+	for _, host := range c.s.workers {
+		for version := range host.audit.lostCopies {
+			isListed := slices.ContainsFunc(listVisibleReplicas(c.newest, version), func(id uint32) bool { return c.workersByID[id] == host })
+			hasUndetectedLoss[version] = hasUndetectedLoss[version] || isListed && host.disk.files.get(version).isCorrupt
+		}
+	}
+	unrepaired := c.s.recorder.ListUnrepairedVersions()
+	sample.unfinished = slices.Grow(sample.unfinished, len(unrepaired)+len(c.unresolved))
+	for _, version := range unrepaired {
+		sample.addBacklog(version.Size, 1)
+		sample.addWork(workKey{kind: workRepair, id: version.ID}, hasScenarioFloor[version.Dataset] && !hasUndetectedLoss[version.ID])
+	}
+}
+
+func (p *progressSample) addWork(key workKey, isPossible bool) {
+	p.unfinished = append(p.unfinished, workProgress{workKey: key, isPossible: isPossible})
 }
 
 func (p *progressSample) addBacklog(size int64, replicaCount int) {
@@ -193,9 +230,9 @@ func (c *checker) computeTransferLimit(byteCount int64, rate float64) time.Durat
 }
 
 // computeLimits returns the time that each kind of work may take without a backlog. It
-// omits the kinds that were not possible in the sample's interval.
-func (c *checker) computeLimits(sample *progressSample) map[workKind]time.Duration {
-	s, current, limits := c.s, c.s.settings, map[workKind]time.Duration{}
+// is zero for the kinds that were not possible in the sample's interval.
+func (c *checker) computeLimits(sample *progressSample) (limits [workKindCount]time.Duration) {
+	s, current := c.s, c.s.settings
 	if !sample.isScheduling || len(sample.healthy) == 0 || c.newestState.IsRestoring() {
 		return limits
 	}
@@ -222,11 +259,18 @@ func (c *checker) computeLimits(sample *progressSample) map[workKind]time.Durati
 }
 
 func (c *checker) checkProgress(sample *progressSample, interval time.Duration) {
-	limits, unfinished := c.computeLimits(sample), make(map[workKey]workProgress, len(sample.isPossible))
-	var overdue []workKey
-	for key, isPossible := range sample.isPossible {
-		progress := c.unfinishedWork[key]
-		if limit, hasLimit := limits[key.kind]; hasLimit && isPossible {
+	limits, previous := c.computeLimits(sample), c.unfinishedWork
+	c.unfinishedWork = sample.unfinished
+	slices.SortFunc(c.unfinishedWork, compareWork)
+	for index, sampled := range c.unfinishedWork {
+		progress := &c.unfinishedWork[index]
+		for len(previous) > 0 && compareWork(previous[0], sampled) < 0 {
+			previous = previous[1:]
+		}
+		if len(previous) > 0 && previous[0].workKey == sampled.workKey {
+			*progress = previous[0]
+		}
+		if limit := limits[sampled.kind]; limit > 0 && sampled.isPossible {
 			if progress.limit == 0 {
 				progress.firstBacklogBytes, progress.firstMovedBytes = sample.backlogBytes, c.movedBytes
 			}
@@ -237,16 +281,9 @@ func (c *checker) checkProgress(sample *progressSample, interval time.Duration) 
 			progress.limit = max(progress.limit, limit+c.computeTransferLimit(precedingBytes, sample.totalRate))
 		}
 		if progress.waited > progress.limit && !progress.isReported {
-			progress.isReported, overdue = true, append(overdue, key)
+			progress.isReported = true
+			c.addViolation("P11", "the %s %d has not ended in %s with a quorum and enough healthy workers; the limit is %s",
+				progress.kind, progress.id, progress.waited, progress.limit.Round(time.Millisecond))
 		}
-		unfinished[key] = progress
-	}
-	c.unfinishedWork = unfinished
-	slices.SortFunc(overdue, func(a, b workKey) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.id, b.id), cmp.Compare(a.holder, b.holder))
-	})
-	for _, key := range overdue {
-		c.addViolation("P11", "the %s %d has not ended in %s with a quorum and enough healthy workers; the limit is %s",
-			key.kind, key.id, unfinished[key].waited, unfinished[key].limit.Round(time.Millisecond))
 	}
 }

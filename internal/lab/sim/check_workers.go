@@ -15,13 +15,15 @@ import (
 // workerAudit is the checker's knowledge of one worker.
 type workerAudit struct {
 	// records holds the versions that the published assignments charge to the worker.
-	records       map[uint64]struct{}
+	records       versionMap[bool]
 	recordedBytes int64
 	// needsObjectRead holds that field of the latest order of each assigned record.
 	needsObjectRead map[uint64]bool
 	// retainedUntil holds, for each unlisted version, the latest end of a query on a
 	// snapshot that lists it.
 	retainedUntil map[uint64]time.Duration
+	// retiredBytes is the size of the whole copies among those.
+	retiredBytes int64
 	// lostCopies holds the complete copies that an injected fault destroyed.
 	lostCopies map[uint64]lostCopy
 
@@ -49,8 +51,8 @@ type wireRecord struct {
 
 func newWorkerAudit() workerAudit {
 	return workerAudit{
-		records: map[uint64]struct{}{}, needsObjectRead: map[uint64]bool{},
-		retainedUntil: map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{},
+		needsObjectRead: map[uint64]bool{},
+		retainedUntil:   map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{},
 	}
 }
 
@@ -64,7 +66,7 @@ func (c *checker) recordLostCopy(host *workerHost, version uint64, isDiskReplace
 
 // reportLostCopies tells the recorder which listed replicas the worker lacks.
 func (c *checker) reportLostCopies(host *workerHost) {
-	c.s.recorder.LoseCopies(host.Index, func(version uint64) bool { return !host.disk.files[version].isIntact() }, c.s.now)
+	c.s.recorder.LoseCopies(host.Index, func(version uint64) bool { return !host.disk.files.get(version).isIntact() }, c.s.now)
 }
 
 // checkWireBytes counts bytes that the worker sends or receives now.
@@ -103,7 +105,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 	audit := &host.audit
 	hasNewDownload := false
 	for _, entry := range assignment.Entries {
-		_, isRecorded := audit.records[entry.Version]
+		isRecorded := audit.records.get(entry.Version)
 		if entry.State == placement.Assigned {
 			audit.needsObjectRead[entry.Version] = entry.Download.GetNeedsObjectRead()
 		} else {
@@ -112,17 +114,17 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 		switch {
 		case entry.State != placement.Gone && !isRecorded:
 			c.registerPart(entry.Version)
-			audit.records[entry.Version] = struct{}{}
+			audit.records.set(entry.Version, true)
 			audit.recordedBytes += c.getVersion(entry.Version).size
 			hasNewDownload = hasNewDownload || entry.State == placement.Assigned
 			if entry.State == placement.Retired {
 				audit.rediscoveredAt = c.s.now
 			}
 		case entry.State == placement.Gone && isRecorded:
-			delete(audit.records, entry.Version)
+			audit.records.set(entry.Version, false)
 			audit.recordedBytes -= c.getVersion(entry.Version).size
 			// A report of the loss may predate an old disk that has the damaged file again.
-			isUndetected := host.disk.files[entry.Version].state == fileComplete
+			isUndetected := host.disk.files.get(entry.Version).state == fileComplete
 			if _, isLost := audit.lostCopies[entry.Version]; isLost && !isUndetected && assignment.Status.GetLiveness() != placement.Dead {
 				audit.lostCopies[entry.Version] = lostCopy{isKnown: true}
 			}
@@ -136,7 +138,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 			audit.lostCopies[version] = lostCopy{isKnown: true}
 		}
 	}
-	isDrained := assignment.Status.GetDraining() && assignment.Status.GetReconciled() && len(audit.records) == 0
+	isDrained := assignment.Status.GetDraining() && assignment.Status.GetReconciled() && audit.records.length == 0
 	if isDrained && !host.hasLeft {
 		host.leave()
 	}
@@ -145,7 +147,7 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 // sumRequiredBytes returns the disk space that the worker's records need: one file for each content.
 func (c *checker) sumRequiredBytes(host *workerHost) (byteCount int64) {
 	isCounted := map[uint32]bool{}
-	for id := range host.audit.records {
+	for id := range host.audit.records.all() {
 		if version := c.getVersion(id); !isCounted[version.content] {
 			byteCount, isCounted[version.content] = byteCount+version.size, true
 		}
@@ -181,7 +183,7 @@ func (c *checker) checkListings(previous *snapshot.Snapshot, delta *pb.SnapshotD
 		before, after := listVisibleReplicas(previous, version), listVisibleReplicas(c.newest, version)
 		for _, id := range before {
 			if !slices.Contains(after, id) {
-				c.workersByID[id].audit.retainedUntil[version] = c.retainedUntil
+				c.workersByID[id].retainCopy(version, c.retainedUntil)
 			}
 		}
 		for _, id := range after {
@@ -193,13 +195,13 @@ func (c *checker) checkListings(previous *snapshot.Snapshot, delta *pb.SnapshotD
 }
 
 func (c *checker) checkListing(host *workerHost, version uint64) {
-	delete(host.audit.retainedUntil, version)
+	host.endRetention(version)
 	if !c.canCountCopy(host, version) {
 		c.addViolation("P1", "snapshot %d lists version %d on %s, which has no complete copy", c.newest.Number(), version, host.Name)
 	}
 	if host.hasLeft {
 		c.s.recorder.LoseWorker(host.Index, c.s.now)
-	} else if !host.disk.files[version].isIntact() {
+	} else if !host.disk.files.get(version).isIntact() {
 		c.reportLostCopies(host)
 	}
 }
@@ -207,7 +209,7 @@ func (c *checker) checkListing(host *workerHost, version uint64) {
 // canCountCopy reports whether the worker has the version's bytes, or had them
 // until a fault of which the scheduler cannot yet know.
 func (c *checker) canCountCopy(host *workerHost, version uint64) bool {
-	if content := host.disk.files[version]; content.isIntact() {
+	if content := host.disk.files.get(version); content.isIntact() {
 		return content.object == c.getVersion(version).content
 	}
 	lost, isLost := host.audit.lostCopies[version]
@@ -230,16 +232,36 @@ func (c *checker) checkFloor(chunk *snapshot.Chunk, floor int) {
 	}
 }
 
-// measureRetiredBytes also forgets the unlistings that no deletion can violate.
-func (c *checker) measureRetiredBytes(host *workerHost) (retiredBytes int64) {
-	for version, retainedUntil := range host.audit.retainedUntil {
-		content, exists := host.disk.files[version]
-		if content.state != filePartial && !isPartObject(content.object) {
-			retiredBytes += content.size
-		}
-		if !exists && c.s.now >= retainedUntil {
-			delete(host.audit.retainedUntil, version)
+// getRetiredSize returns what the file adds to workerAudit.retiredBytes while it is retained.
+func (f file) getRetiredSize() int64 {
+	if f.state == filePartial || isPartObject(f.object) {
+		return 0
+	}
+	return f.size
+}
+
+func (h *workerHost) retainCopy(version uint64, until time.Duration) {
+	if h.hasLeft {
+		return
+	}
+	if _, isRetained := h.audit.retainedUntil[version]; !isRetained {
+		h.audit.retiredBytes += h.disk.files.get(version).getRetiredSize()
+	}
+	h.audit.retainedUntil[version] = until
+}
+
+func (h *workerHost) endRetention(version uint64) {
+	if _, isRetained := h.audit.retainedUntil[version]; isRetained {
+		h.audit.retiredBytes -= h.disk.files.get(version).getRetiredSize()
+		delete(h.audit.retainedUntil, version)
+	}
+}
+
+// observeWrite keeps retiredBytes when a version's file changes.
+func (a *workerAudit) observeWrite(version uint64, previous, content file) {
+	if growth := content.getRetiredSize() - previous.getRetiredSize(); growth != 0 {
+		if _, isRetained := a.retainedUntil[version]; isRetained {
+			a.retiredBytes += growth
 		}
 	}
-	return retiredBytes
 }

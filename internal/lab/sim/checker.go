@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
@@ -36,7 +37,7 @@ type checker struct {
 	changeTracker
 	// decisionSequences has the catalog sequence of each decided change, by ID.
 	decisionSequences map[uint64]uint64
-	unfinishedWork    map[workKey]workProgress
+	unfinishedWork    []workProgress
 	// movedBytes is the total that workers have received.
 	movedBytes int64
 }
@@ -111,10 +112,15 @@ func (c *checker) addPublication(published *snapshot.Snapshot) {
 	}
 	added := &publication{coveredUntil: timeline.Never, checksum: published.Checksum(), isRestoring: c.newestState.IsRestoring(), snapshot: published}
 	c.publications[published.Number()], c.retained, c.newest = added, append(c.retained, added), published
-	for c.retained[0].coveredUntil < c.s.now {
+	for len(c.retained) > 1 && !c.isAwaited(c.retained[0]) {
 		c.retained[0].snapshot = nil
 		c.retained = c.retained[1:]
 	}
+}
+
+// isAwaited reports whether a gateway that lags by less than the grace window has yet to reach the snapshot.
+func (c *checker) isAwaited(known *publication) bool {
+	return known.coveredUntil >= c.s.now && slices.ContainsFunc(c.s.gateways, func(host *gatewayHost) bool { return host.servedNumber < known.snapshot.Number() })
 }
 
 func (c *checker) observeDelta(delta *pb.SnapshotDelta) {
@@ -180,7 +186,7 @@ func (c *checker) measureGauges() report.Gauges {
 	gauges := report.Gauges{WatermarkLag: c.newestState.Number() - c.newestState.Watermark()}
 	for _, host := range c.s.workers {
 		if !host.hasLeft {
-			gauges.RetiredBytes += c.measureRetiredBytes(host)
+			gauges.RetiredBytes += host.audit.retiredBytes
 			gauges.PartBytes += host.disk.partBytes
 			gauges.FreeBytes += host.Class.Capacity - host.disk.usedBytes
 		}

@@ -30,12 +30,12 @@ func (f file) isIntact() bool { return f.state == fileComplete && !f.isCorrupt }
 // disk is a worker's data directory.
 type disk struct {
 	diskFaults
-	files map[uint64]file
+	files versionMap[file]
 	// scratch holds, by version, the bytes of a download that a crash discards.
 	scratch map[uint64]scratchFile
 	// usedBytes includes partBytes.
 	usedBytes, partBytes int64
-	// referenceCounts holds the number of versions that use the file of each object.
+	// referenceCounts holds the number of versions that use the file of each object, where that differs from the preload.
 	referenceCounts map[file]int32
 	clusterID       string
 	number          uint64
@@ -63,18 +63,15 @@ type undoRecord struct {
 // writeFile replaces a file, or removes it if content is the zero value.
 func (h *workerHost) writeFile(version uint64, content file) {
 	d, s := &h.disk, h.s
-	previous := d.files[version]
+	previous := d.files.get(version)
 	if s.maxDiskAge > 0 {
 		for len(d.undoLog) > 0 && d.undoLog[0].changedAt < s.now-s.maxDiskAge {
 			d.undoLog = d.undoLog[1:]
 		}
 		d.undoLog = append(d.undoLog, undoRecord{s.now, version, previous})
 	}
-	if content.state == fileAbsent {
-		delete(d.files, version)
-	} else {
-		d.files[version] = content
-	}
+	d.files.set(version, content)
+	h.audit.observeWrite(version, previous, content)
 	h.addUsedBytes(d.addReferences(previous, -1) + d.addReferences(content, 1))
 }
 
@@ -96,10 +93,16 @@ func (d *disk) countReferences(content file, count int32) int64 {
 	}
 	// A partial file that is being deleted has only some of the object's bytes.
 	key := file{size: content.size, object: content.object}
-	previousCount := d.referenceCounts[key]
-	if d.referenceCounts[key] += count; previousCount+count == 0 {
+	// A preloaded object has the number of its version.
+	isPreloaded := d.files.isPreloaded(uint64(key.object)) && d.files.getPreloaded(uint64(key.object)).size == key.size
+	previousCount, isCounted := d.referenceCounts[key]
+	if isPreloaded && !isCounted {
+		previousCount = 1
+	}
+	if d.referenceCounts[key] = previousCount + count; previousCount+count == 0 && !isPreloaded {
 		delete(d.referenceCounts, key)
-	} else if previousCount > 0 {
+	}
+	if previousCount > 0 && previousCount+count > 0 {
 		return 0
 	}
 	return int64(count) * content.size
@@ -114,7 +117,7 @@ func (h *workerHost) addUsedBytes(byteCount int64) {
 
 // writeExtent stores downloaded bytes. The partial file has those without a gap before them.
 func (h *workerHost) writeExtent(version uint64, written extent) {
-	previous, scratch := h.disk.files[version], h.disk.scratch[version]
+	previous, scratch := h.disk.files.get(version), h.disk.scratch[version]
 	if previous.isIntact() {
 		// Overwriting a complete copy destroys it as a deletion does.
 		h.s.checker.checkDeletion(h, version)
@@ -157,13 +160,15 @@ func (h *workerHost) removeScratch(version uint64) {
 
 // replaceDisk gives a stopped worker other files, by version.
 func (h *workerHost) replaceDisk(files map[uint64]file) {
-	for version, previous := range h.disk.files {
+	for version, previous := range h.disk.files.all() {
+		h.audit.observeWrite(version, previous, file{})
 		if previous.state == fileComplete && !files[version].isIntact() {
 			h.s.checker.recordLostCopy(h, version, true)
 		}
 	}
-	h.disk.files, h.disk.usedBytes, h.disk.partBytes, h.disk.undoLog, h.disk.referenceCounts = files, 0, 0, nil, nil
+	h.disk.files, h.disk.usedBytes, h.disk.partBytes, h.disk.undoLog, h.disk.referenceCounts = versionMap[file]{changed: files, length: len(files)}, 0, 0, nil, nil
 	for version, content := range files {
+		h.audit.observeWrite(version, file{}, content)
 		h.disk.usedBytes += h.disk.addReferences(content, 1)
 		if content.state == fileComplete && content.isCorrupt {
 			// An inventory reads no chunk, so only a later read finds the damage.
@@ -181,7 +186,7 @@ func (h *workerHost) emptyDisk() {
 
 // rollBackDisk restores the files that the disk had age ago, or when it was last replaced.
 func (h *workerHost) rollBackDisk(age time.Duration) {
-	files := maps.Clone(h.disk.files)
+	files := maps.Collect(h.disk.files.all())
 	for _, record := range slices.Backward(h.disk.undoLog) {
 		if record.changedAt < h.s.now-age {
 			break

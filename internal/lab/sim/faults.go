@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -113,15 +112,15 @@ func (h *workerHost) injectCrash(event scenario.Event) {
 // damaged event.Count or the targets have no more.
 func (s *simulation) corruptReplicas(event scenario.Event) {
 	listIntactVersions := func(worker int) []uint64 {
-		return slices.DeleteFunc(s.recorder.ListVersions(worker), func(version uint64) bool { return !s.workers[worker].disk.files[version].isIntact() })
+		return slices.DeleteFunc(s.recorder.ListVersions(worker), func(version uint64) bool { return !s.workers[worker].disk.files.get(version).isIntact() })
 	}
 	for _, replica := range scenario.SelectReplicas(event, s.fleet.SelectWorkers(event, s.catalog, fleetObserver{s}), listIntactVersions) {
 		host := s.workers[replica.Worker]
-		intact := host.disk.files[replica.Version]
+		intact := host.disk.files.get(replica.Version)
 		damaged := intact
 		damaged.isCorrupt = true
-		for _, version := range slices.Sorted(maps.Keys(host.disk.files)) {
-			if host.disk.files[version] == intact {
+		for _, version := range host.disk.files.listVersions() {
+			if host.disk.files.get(version) == intact {
 				host.writeFile(version, damaged)
 				s.checker.recordLostCopy(host, version, false)
 				s.checker.reportLostCopies(host)
@@ -176,7 +175,7 @@ func (o fleetObserver) IsEligible(worker int) bool {
 }
 
 func (o fleetObserver) IsDownloading(worker int) bool {
-	for _, content := range o.s.workers[worker].disk.files {
+	for _, content := range o.s.workers[worker].disk.files.all() {
 		if content.state == filePartial {
 			return true
 		}

@@ -58,7 +58,7 @@ func (c *testCluster) requireFloorsOnDisk() {
 		for version := range c.getState().Versions() {
 			intactCount := 0
 			for _, id := range listVisibleReplicas(c.checker.newest, version.ID()) {
-				if host := c.checker.workersByID[id]; host.process != nil && host.disk.files[version.ID()].isIntact() {
+				if host := c.checker.workersByID[id]; host.process != nil && host.disk.files.get(version.ID()).isIntact() {
 					intactCount++
 				}
 			}

@@ -128,7 +128,7 @@ func (m *loadModel) updateRates() {
 			worker.capacity = host.Class.QueryCapacity * host.getSpeed()
 		}
 		if host.isServing() {
-			worker.coldShare = float64(len(host.audit.records))
+			worker.coldShare = float64(host.audit.records.length)
 			totalCount += worker.coldShare
 		}
 	}

@@ -286,7 +286,7 @@ func TestStalledWorkViolatesP11(t *testing.T) {
 		workDrain:    {"drain_workers, count: 1", placement.OpRetire},
 		workDeletion: {"correct_chunks, count: 1", placement.OpDrop},
 	} {
-		t.Run(string(kind), func(t *testing.T) {
+		t.Run(kind.String(), func(t *testing.T) {
 			t.Parallel()
 			spec := buildScenario(t, test.event)
 			spec.Corrections.Rate, spec.Queries.Rate, spec.Settle = 0, 1, 3*time.Minute
@@ -298,7 +298,7 @@ func TestStalledWorkViolatesP11(t *testing.T) {
 			skipOperations.Scale = ScaleLarge
 			_, mutated := runMutation(t, spec, skipOperations)
 			require.Positive(t, *mutated.Violations["P11"])
-			assert.Contains(t, mutated.ViolationExamples[0], "the "+string(kind))
+			assert.Contains(t, mutated.ViolationExamples[0], "the "+kind.String())
 		})
 	}
 }

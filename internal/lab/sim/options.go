@@ -101,5 +101,5 @@ func (i Inspector) CountViolations() int { return i.s.checker.violationCount }
 // HasCopy reports whether the named worker's disk has a complete, intact copy.
 func (i Inspector) HasCopy(worker string, version uint64) bool {
 	host := i.s.workersByName[worker]
-	return host != nil && host.disk.files[version].isIntact()
+	return host != nil && host.disk.files.get(version).isIntact()
 }

@@ -21,6 +21,8 @@ type preloader struct {
 	state     *placement.State
 	workerIDs []uint32
 	batches   []preloadBatch
+	// versions holds those of each worker.
+	versions [][]uint32
 	// ideal replaces the balanced placement if the planner is a baseline.
 	ideal *baseline.Ideal
 }
@@ -29,12 +31,12 @@ type preloadBatch struct {
 	change *pb.Change
 	chunks []scenario.Chunk
 	// holders has the workers of each added chunk, one floor after another.
-	holders []*workerHost
+	holders []int32
 }
 
 func (s *simulation) preloadCluster() error {
 	adviseHugePages(estimateHeapBytes(s.catalog.CountChunks()))
-	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: placement.New()}
+	p := &preloader{s: s, placer: s.fleet.NewPlacer(), state: placement.New(), versions: make([][]uint32, len(s.workers))}
 	initialize := &pb.Command{CommandVersion: placement.CommandVersion, Command: &pb.Command_Initialize{Initialize: &pb.Initialize{ClusterId: clusterID, Settings: s.settings.ToProto()}}}
 	for _, command := range []*pb.Command{initialize, s.buildDatasetCommand(p.state)} {
 		if err := p.state.Apply(0, command).Err; err != nil {
@@ -79,7 +81,7 @@ func (s *simulation) preloadCluster() error {
 }
 
 // estimateHeapBytes is about the peak heap of a run with chunkCount chunks.
-func estimateHeapBytes(chunkCount int) int { return 256<<20 + 2500*chunkCount }
+func estimateHeapBytes(chunkCount int) int { return 256<<20 + 3500*chunkCount }
 
 func (p *preloader) submitBatch(dataset scenario.Dataset, chunks []scenario.Chunk) error {
 	request := (&scenario.Change{Dataset: dataset.Name, Add: chunks}).BuildRequest(describeObject)
@@ -118,14 +120,20 @@ func (p *preloader) placeBatch(batch *preloadBatch) error {
 		if err := p.s.scenario.CheckHolders(chunk, holders); err != nil {
 			return err
 		}
+		if version != chunk.Content {
+			return fmt.Errorf("the preloaded object %d has version %d, expected the same number", chunk.Content, version)
+		}
 		for _, holder := range holders {
-			host := p.s.workers[holder]
-			host.disk.files[version] = file{size: chunk.Size, object: uint32(chunk.Content), state: fileComplete}
-			host.disk.usedBytes += host.disk.addReferences(host.disk.files[version], 1)
-			batch.holders = append(batch.holders, host)
+			p.s.workers[holder].disk.usedBytes += chunk.Size
+			p.versions[holder], batch.holders = append(p.versions[holder], uint32(version)), append(batch.holders, int32(holder))
 		}
 	}
 	return nil
+}
+
+func (t *changeTracker) getCompleteFile(id uint64) file {
+	version := t.getVersion(id)
+	return file{size: version.size, object: version.content, state: fileComplete}
 }
 
 func (p *preloader) findHolders(version uint64, chunk scenario.Chunk) []int {
@@ -149,10 +157,9 @@ func (p *preloader) registerWorkers() error {
 	var registrations, admissions []*pb.Operation
 	for _, host := range p.s.workers {
 		p.s.checker.checkDiskUse(host)
-		host.audit.records, host.audit.recordedBytes = make(map[uint64]struct{}, len(host.disk.files)), host.disk.usedBytes
-		for version := range host.disk.files {
-			host.audit.records[version] = struct{}{}
-		}
+		versions := slices.Clone(p.versions[host.Index])
+		host.disk.files, host.audit.recordedBytes = newPreloadedMap(versions, p.s.checker.getCompleteFile), host.disk.usedBytes
+		host.audit.records, p.versions[host.Index] = newPreloadedMap(versions, func(uint64) bool { return true }), nil
 		host.start()
 		status := host.process.worker.GetStatus()
 		registrations = append(registrations, &pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{
@@ -176,8 +183,8 @@ func (p *preloader) publishBatch(batch preloadBatch) error {
 	floor := len(batch.holders) / int(batch.change.AddedCount)
 	incarnation := p.state.Worker(p.workerIDs[0]).Incarnation()
 	operations := []*pb.Operation{{Kind: placement.OpStartChange, Change: batch.change.Id}}
-	for index, host := range batch.holders {
-		version, worker := batch.change.FirstVersion+uint64(index/floor), p.workerIDs[host.Index]
+	for index, holder := range batch.holders {
+		version, worker := batch.change.FirstVersion+uint64(index/floor), p.workerIDs[holder]
 		operations = append(operations,
 			&pb.Operation{Kind: placement.OpAssign, Version: version, Worker: worker, Reason: pb.Reason_REASON_BULK_CHANGE},
 			&pb.Operation{Kind: placement.OpRecordComplete, Version: version, Worker: worker, Incarnation: incarnation, Applied: p.state.Number() + 1})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -163,7 +162,7 @@ func (c *testCluster) checkWorkers() (errs []error) {
 		case host.process == nil:
 			continue
 		}
-		for _, id := range slices.Sorted(maps.Keys(host.disk.files)) {
+		for _, id := range host.disk.files.listVersions() {
 			version := c.getState().Version(id)
 			if version.IsZero() || version.FindReplica(record).IsZero() {
 				return []error{fmt.Errorf("%s has an orphan copy of version %d", host.Name, id)}
@@ -202,8 +201,8 @@ func (c *testCluster) checkChunk(version placement.Version, space map[*workerHos
 		_, isMember := space[host]
 		// Until the join, a draining worker can neither list nor drop its whole copy.
 		awaitsJoin := version.HasParts() && !isMember && replica.State() == placement.Retired
-		if replica.State() != expectedState && !awaitsJoin || (host.process != nil && !host.disk.files[version.ID()].isIntact()) {
-			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State(), host.disk.files[version.ID()])
+		if replica.State() != expectedState && !awaitsJoin || (host.process != nil && !host.disk.files.get(version.ID()).isIntact()) {
+			return fmt.Errorf("%s has a %s replica with the file %+v", host.Name, replica.State(), host.disk.files.get(version.ID()))
 		}
 		if isMember {
 			holders, operators[host.Operator] = append(holders, host), true

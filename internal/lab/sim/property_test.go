@@ -171,7 +171,7 @@ func (c *testCluster) isInOutage(q *query) bool {
 	for _, source := range []*snapshot.Snapshot{q.snapshot, q.gateway.gateway.Selector().Snapshot()} {
 		if chunk := source.Version(version); chunk != nil && slices.ContainsFunc(chunk.Replicas, func(id uint32) bool {
 			host := c.workersByName[source.Worker(id).Name]
-			return host.isServingSite(q.gateway.site) && c.now >= host.getReadFaultEnd() && host.disk.files[version].isIntact()
+			return host.isServingSite(q.gateway.site) && c.now >= host.getReadFaultEnd() && host.disk.files.get(version).isIntact()
 		}) {
 			return false
 		}

@@ -257,7 +257,7 @@ func (q *query) FailRead(cause error) {
 			continue
 		}
 		// A paced query notices its deadline only at its next read.
-		if !host.disk.files[chunk.Version].isIntact() && s.now <= q.deadline {
+		if !host.disk.files.get(chunk.Version).isIntact() && s.now <= q.deadline {
 			s.checker.addViolation("P6", "a query on snapshot %d did not find version %d on %s after %s", q.snapshot.Number(), chunk.Version, host.Name, s.now-q.startedAt)
 		}
 		if !q.isOverloaded && s.load.getLoad(host).acceptance == 1 {

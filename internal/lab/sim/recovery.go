@@ -73,11 +73,11 @@ func (c *checker) observeRecovery(recovered replica) {
 	c.addPublication(recovered.machine.Snapshot())
 	for chunk := range previous.Versions() {
 		for _, id := range listVisibleReplicas(previous, chunk.Version) {
-			c.workersByID[id].audit.retainedUntil[chunk.Version] = c.retainedUntil
+			c.workersByID[id].retainCopy(chunk.Version, c.retainedUntil)
 		}
 	}
 	for _, host := range c.s.workers {
-		host.audit.records, host.audit.recordedBytes = map[uint64]struct{}{}, 0
+		host.audit.records, host.audit.recordedBytes = versionMap[bool]{}, 0
 	}
 	for page := range recovered.state.RoutingPages() {
 		c.observeDelta(page)

@@ -79,11 +79,11 @@ func (p *workerProcess) finishVerify(request workercore.VerifyRequest) {
 func (p *workerProcess) completeFile(request workercore.VerifyRequest) error {
 	host, chunk := p.host, request.Order.Chunk
 	orderedObject, _ := findObject(chunk.Url)
-	content := host.disk.files[request.Version]
+	content := host.disk.files.get(request.Version)
 	isValid := content.state == filePartial && !content.isCorrupt
 	switch {
 	case request.Method == workercore.VerifyLink:
-		content = host.disk.files[request.Bases[0]]
+		content = host.disk.files.get(request.Bases[0])
 		isValid = content.isIntact()
 	case request.Method == workercore.VerifyPatch:
 		content, isValid = file{size: chunk.Size, object: orderedObject}, host.canApplyPatch(request)
@@ -104,7 +104,7 @@ func (p *workerProcess) completeFile(request workercore.VerifyRequest) error {
 func (h *workerHost) canApplyPatch(request workercore.VerifyRequest) bool {
 	patch := request.Order.Chunk.Patch
 	hasBases := slices.EqualFunc(request.Bases, patch.BaseSha256, func(version uint64, digest string) bool {
-		base := h.disk.files[version]
+		base := h.disk.files.get(version)
 		return base.isIntact() && formatDigest(base.object) == digest
 	})
 	return hasBases && h.disk.scratch[request.Version].patchBytes == patch.Size
@@ -117,7 +117,7 @@ func (p *workerProcess) Delete(version uint64, cause workercore.DeleteCause) {
 		return
 	}
 	p.host.removeScratch(version)
-	if content := p.host.disk.files[version]; content.state != fileAbsent {
+	if content := p.host.disk.files.get(version); content.state != fileAbsent {
 		if content.isIntact() {
 			p.s.checker.checkDeletion(p.host, version)
 		}
@@ -143,7 +143,7 @@ func (p *workerProcess) endRead(version uint64) {
 		return
 	}
 	delete(p.readCounts, version)
-	if p.host.disk.files[version].state == fileDeleting {
+	if p.host.disk.files.get(version).state == fileDeleting {
 		p.finishDelete(version)
 	}
 }
@@ -155,7 +155,7 @@ func (p *workerProcess) readFile(version uint64) (content file, isIntact bool) {
 		p.startDiskProbes()
 		return file{}, false
 	}
-	content = p.host.disk.files[version]
+	content = p.host.disk.files.get(version)
 	if content.state == fileComplete && content.isCorrupt {
 		p.worker.CopyCorrupted(version, p.readClock())
 	}

@@ -56,7 +56,7 @@ type workerProcess struct {
 }
 
 func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
-	host := &workerHost{s: s, Worker: worker, disk: disk{files: map[uint64]file{}, scratch: map[uint64]scratchFile{}}, audit: newWorkerAudit()}
+	host := &workerHost{s: s, Worker: worker, disk: disk{scratch: map[uint64]scratchFile{}}, audit: newWorkerAudit()}
 	s.workers, s.workersByName[worker.Name] = append(s.workers, host), host
 	s.recorder.AddWorker(worker, s.now)
 	return host
@@ -96,10 +96,10 @@ func (h *workerHost) start() {
 	s := h.s
 	config := workercore.Config{
 		Seed: s.random.Uint64(), Spec: h.getSpec(), ClusterID: h.disk.clusterID, Number: h.disk.number, Leaving: h.isDraining,
-		Copies: make([]workercore.Copy, 0, len(h.disk.files)),
+		Copies: make([]workercore.Copy, 0, h.disk.files.length),
 	}
 	var deleted, corrupt []uint64
-	for version, content := range h.disk.files {
+	for version, content := range h.disk.files.all() {
 		switch content.state {
 		case fileComplete:
 			config.Copies = append(config.Copies, workercore.Copy{Version: version, Size: content.size, SHA256: formatDigest(content.object)})
