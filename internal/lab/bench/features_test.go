@@ -87,3 +87,24 @@ events:
 	assert.Positive(t, result.Report.BytesMoved)
 	assert.Zero(t, result.Report.OriginBytes)
 }
+
+func TestPartsKeepEveryPromise(t *testing.T) {
+	s, err := scenario.Parse([]byte(`
+duration: 4s
+settle: 6s
+config: {cycle: 100ms, grace_window: 2s, heartbeat_interval: 250ms, repair_delay: 2s, max_query_duration: 3s}
+workers: [{count: 24, capacity: 24MB, download_budget: 1MB/s}]
+datasets: [{name: history, chunks: 4, chunk_size: 600kB}]
+queries: {rate: 200/s}
+events:
+  - {at: 500ms, action: correct_chunks, count: 1, every: 1500ms, times: 3}
+  - {at: 900ms, action: crash_workers, count: 1, select: downloading}
+  - {at: 2s, action: forge_answers, count: 1, duration: 2s}
+`))
+	require.NoError(t, err)
+	result, err := bench.Run(t.Context(), s, newOptions(t))
+	require.NoError(t, err)
+	assert.NoError(t, result.CheckFlawless())
+	assert.Positive(t, result.Report.Parts.WholeCopySeconds.Count)
+	assert.Positive(t, result.Report.Parts.BytesPeak)
+}

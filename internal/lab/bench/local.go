@@ -81,6 +81,9 @@ func (d *localDeployment) findOtherVersion(worker string, version uint64) (found
 	requested := d.run.store.GetByVersion(version)
 	for _, held := range d.run.scanner.ListCopies(worker) {
 		object := d.run.store.GetByVersion(held)
+		if d.run.observer.GetPart(version) != nil && object != nil {
+			return held
+		}
 		if requested == nil || object == nil || object.Content == requested.Content {
 			continue
 		}
