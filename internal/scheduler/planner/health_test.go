@@ -117,3 +117,14 @@ func TestHungDiskIsRepairedAfterRepairDelayExceptForLastCopies(t *testing.T) {
 	h.runCycles(3)
 	assert.Len(t, listWorkers(versions[0], placement.Assigned), 1)
 }
+
+func TestWorkerThatWaitsForTheEndOfAPauseGetsNoPenalty(t *testing.T) {
+	h := newHarness(t)
+	workers := h.AddWorkers(3, 10*chunkSize)
+	change := h.Put(h.NewChunk(0, 10, chunkSize))
+	h.runCycles(2)
+	h.SetSetting("pause_downloads", "true")
+	h.retrying = change.Adds()
+	h.runCycles(60)
+	assert.Empty(t, h.planner.ExplainWorker(workers[0]))
+}

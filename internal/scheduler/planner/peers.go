@@ -82,7 +82,7 @@ func (p *Planner) selectSource(version placement.Version, reason pb.Reason, acce
 // isObjectSuspect reports whether the slowest holder is a better source than the origin.
 func (p *Planner) isObjectSuspect(version placement.Version) bool {
 	task := p.tasks[version]
-	return version.Object() == catalog.ObjectWrong || task != nil && len(task.objectFailures) > 0
+	return version.GetWhole().Object() == catalog.ObjectWrong || task != nil && len(task.objectFailures) > 0
 }
 
 // findSource returns the peer for a demand, or nil for the origin, unless the demand must wait.

@@ -156,8 +156,7 @@ func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
 		task.failureMessage = entry.lastError
 	}
 	isAtOrigin := failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS
-	// A worker that restarts while downloads are paused refuses those that it had.
-	if isAtOrigin && (failureCount > maxBlamedWorkers || p.settings.PauseDownloads && !entry.isLocal) {
+	if isAtOrigin && failureCount > maxBlamedWorkers {
 		p.postponeTask(task, task.describeFailure(), p.settings.SilenceTimeout())
 		return
 	}

@@ -24,7 +24,7 @@ func isRetained(version placement.Version, replica placement.Replica) bool {
 
 // isRepairable reports whether the version is a replaced one that can get a copy. If it is read through its parts, those do.
 func (p *Planner) isRepairable(version placement.Version) bool {
-	return version.Phase() == catalog.Replaced && version.Object() != catalog.ObjectWrong && !version.HasParts()
+	return version.Phase() == catalog.Replaced && version.GetWhole().Object() != catalog.ObjectWrong && !version.HasParts()
 }
 
 // getReplacedDeficit leaves an unread version without a copy, because that copy would

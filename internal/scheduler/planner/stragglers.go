@@ -50,6 +50,10 @@ func (p *Planner) updateOverrun(current *node) {
 		}
 	}
 	h := &current.health
+	if p.settings.PauseDownloads && current.downloads[0].lastError != "" {
+		// A worker that has restarted during the pause does not resume its downloads.
+		h.completedAt = p.now
+	}
 	elapsed := p.now - h.completedAt
 	h.overrunSeconds = max(elapsed.Seconds()-allowedSeconds, 0)
 	isStalled := current.isStalled() || h.overrunSeconds > allowedSeconds
