@@ -121,6 +121,7 @@ func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
 func (p *Planner) serveDemands() {
 	p.balancer.largestBlockedSize = 0
 	p.updateSplitBudget()
+	p.splitLateVersions()
 	for _, reason := range servingOrder {
 		if !p.isDeferred(reason) {
 			p.serveQueue(reason)

@@ -91,7 +91,7 @@ func isExpedited(size, transferSize int64) bool {
 }
 
 func (d *download) isExpedited() bool {
-	return d.isLocal && isExpedited(d.size, d.transferSize)
+	return d.isLocal && isExpedited(d.size, d.transferSize) || d.isPart && isUrgent(d.reason)
 }
 
 // compareDownloads orders downloads as a worker does.

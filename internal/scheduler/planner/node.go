@@ -65,6 +65,8 @@ type node struct {
 	downloads, uploads              []*download
 	loads                           [reasonCount]load
 	uploadSeconds, expeditedSeconds float64
+	// partSeconds is the share of expeditedSeconds for parts.
+	partSeconds float64
 	// preemptedSeconds sums, by reason, the downloads that count toward maxPreemption.
 	preemptedSeconds [reasonCount]float64
 	hasProposals     bool
@@ -92,8 +94,6 @@ type node struct {
 type load struct {
 	// aheadSeconds is the backlog of higher priorities, and ownSeconds that of the same.
 	aheadSeconds, ownSeconds float64
-	// partSeconds is the share of ownSeconds for parts, which precede whole copies.
-	partSeconds float64
 	// stalledCount of the ownCount downloads are stalled.
 	ownCount, stalledCount int
 	// delayWeight is the highest among the downloads that it would preempt.
@@ -125,7 +125,7 @@ func (n *node) getRate() float64 {
 }
 
 func (n *node) updateLoads(model *costModel) {
-	n.loads, n.uploadSeconds, n.expeditedSeconds = [reasonCount]load{}, 0, 0
+	n.loads, n.uploadSeconds, n.expeditedSeconds, n.partSeconds = [reasonCount]load{}, 0, 0, 0
 	for _, entry := range n.uploads {
 		n.uploadSeconds += entry.getRemainingBytes() / n.worker.Spec().GetDownloadBudget()
 	}
@@ -133,8 +133,8 @@ func (n *node) updateLoads(model *costModel) {
 		current, seconds := &n.loads[entry.reason], entry.getRemainingSeconds(model)
 		current.ownSeconds += seconds
 		current.ownCount++
-		if entry.isPart {
-			current.partSeconds += seconds
+		if entry.isPart && entry.isExpedited() {
+			n.partSeconds += seconds
 		}
 		if entry.isStalled() {
 			current.stalledCount++
@@ -184,7 +184,10 @@ func (n *node) getWait(reason pb.Reason) float64 {
 
 // getPartWait is like getWait, for a part.
 func (n *node) getPartWait(reason pb.Reason) float64 {
-	return max(n.loads[reason].aheadSeconds+n.loads[reason].partSeconds, n.delay.Seconds()) + n.health.getPenalty()
+	if !isUrgent(reason) {
+		return n.getWait(reason)
+	}
+	return max(n.partSeconds, n.delay.Seconds()) + n.health.getPenalty()
 }
 
 // getExpeditedWait is like getWait, for a download that precedes every priority.

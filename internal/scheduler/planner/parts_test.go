@@ -189,3 +189,27 @@ func TestJoinAdoptsARetiredWholeCopy(t *testing.T) {
 	h.runUntilJoined(version)
 	assert.Contains(t, listWorkers(version, placement.Listed), workers[0])
 }
+
+func TestSlowBuildIsOvertakenByParts(t *testing.T) {
+	h, workers, versions := newPartsHarness(t)
+	h.bytesPerCycle[workers[0]] = 60
+	chunk := h.NewChunkWithParts(0, 10, chunkSize, partCount)
+	chunk.Patch = &pb.Patch{BaseSha256: []string{versions[0].ToSpec().GetSha256()}, Url: chunk.GetUrl() + ".patch", Size: 10}
+	change := h.Put(chunk)
+	h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: change.Adds()[0].ID(), ObjectState: catalog.ObjectPresent})
+	assert.LessOrEqual(t, h.runUntilVisible(20, change), 8)
+}
+
+func TestNothingIsSplitUnderAHighLoadOfCorrections(t *testing.T) {
+	h := newHarness(t)
+	h.addChunks(12, h.addCurrentWorkers(12, "", 100*chunkSize, 100))
+	var isSplit []bool
+	for index := range int64(12) {
+		_, version := h.putWithParts(index)
+		h.runCycles(1)
+		isSplit = append(isSplit, version.HasParts())
+		h.runCycles(15)
+	}
+	assert.True(t, isSplit[0])
+	assert.NotContains(t, isSplit[8:], true)
+}

@@ -46,7 +46,9 @@ func (p *Planner) getBusySeconds(current *node, from, to float64) (busySeconds f
 func (p *Planner) selectSource(version placement.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
 	destination, model := accepted.node, &p.fleet.model
 	needsPeer := p.isObjectSuspect(version)
-	if p.settings.PreferOrigin && !needsPeer && !p.isHostStalled(version) || accepted.isLocal {
+	// The holders of a pending part have just spent their budget on it.
+	prefersOrigin := p.settings.PreferOrigin || version.IsPart() && version.Phase() == catalog.Pending
+	if prefersOrigin && !needsPeer && !p.isHostStalled(version) || accepted.isLocal {
 		return nil, false
 	}
 	tolerance, timeout := p.fleet.getTolerance(), policies[reason].peerTimeout

@@ -47,6 +47,8 @@ type Planner struct {
 
 	splitBudget    splitBudget
 	correctionLoad correctionLoad
+	// lateTasks holds the splittable versions of which the current step found a download late.
+	lateTasks []*task
 
 	// tasks has an entry for each version that is not settled.
 	tasks map[placement.Version]*task
@@ -248,7 +250,7 @@ func (p *Planner) Plan(step *Step) {
 	p.step, p.now, p.settings = step, step.Now, p.state.Settings()
 	p.stepCount++
 	clear(p.commonOverruns)
-	p.visitsLeft = maxVisitsPerStep
+	p.visitsLeft, p.lateTasks = maxVisitsPerStep, nil
 	freeBytes := p.fleet.operators.totalFree
 	p.refreshFleet()
 	if p.fleet.operators.totalFree > freeBytes {

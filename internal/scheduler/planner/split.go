@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -32,8 +33,8 @@ type splitBudget struct {
 	rate        float64
 	freeBytes   int64
 	workerCount int
-	// backlogBytes are assigned or queued at the priority of small changes or above.
-	backlogBytes float64
+	// backlogBytes are assigned or queued at the priority of small changes, and partBytes are those of parts.
+	backlogBytes, partBytes float64
 	// plannedCharge is the space for the parts that this step creates. previousCharge is that
 	// of the last step, whose replicas this one assigns.
 	plannedCharge, previousCharge int64
@@ -60,18 +61,19 @@ func (p *Planner) isSplittable(task *task) bool {
 	return task.change != nil && !task.change.change.IsDecided() && p.state.CanSplit(task.version)
 }
 
-// updateSplitBudget scans the fleet only if a queued version could be split.
+// updateSplitBudget scans the fleet only if a version could be split.
 func (p *Planner) updateSplitBudget() {
 	b, demands := &p.splitBudget, p.queues[smallChange].demands
 	*b = splitBudget{previousCharge: b.plannedCharge}
-	if p.isOriginFailing() || !slices.ContainsFunc(demands, func(entry demand) bool { return p.isSplittable(entry.task) }) {
+	hasCandidate := len(p.lateTasks) > 0 || slices.ContainsFunc(demands, func(entry demand) bool { return p.isSplittable(entry.task) })
+	if !hasCandidate || p.isOriginFailing() {
 		return
 	}
 	p.fleet.usable.Scan(func(item indexItem) bool {
 		if current := item.node; current.entry.isDestination && current.health.penalty == 0 && current.worker.SupportsParts() {
-			queued := &current.loads[smallChange]
 			b.rate, b.freeBytes, b.workerCount = b.rate+current.getRate(), b.freeBytes+current.entry.freeBytes, b.workerCount+1
-			b.backlogBytes += (queued.aheadSeconds + queued.ownSeconds) * current.getRate()
+			b.backlogBytes += current.loads[smallChange].ownSeconds * current.getRate()
+			b.partBytes += current.partSeconds * current.getRate()
 		}
 		return true
 	})
@@ -100,20 +102,44 @@ func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
 	}
 	size, copyCount := float64(version.Size()), int64(p.getPendingTarget(task))
 	backlogBytes := b.backlogBytes + float64(copyCount)*size - task.change.transferShare*float64(task.reservedBytes)
-	partsSeconds := max(float64(largestSize)/max(whole.node.getRate(), b.rate/float64(b.workerCount)), backlogBytes/b.rate)
+	onePartSeconds := float64(largestSize) / max(whole.node.getRate(), b.rate/float64(b.workerCount))
+	partsSeconds := max(onePartSeconds, backlogBytes/b.rate)
 	wholeSeconds := whole.wait + p.getPricedDuration(r, whole)
 	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !p.hasSpaceForParts(copyCount*charge) {
 		return false
 	}
 	// Spares that had to queue would delay the floors.
-	hasSpares := !task.change.isAppend && backlogBytes+size <= partsSeconds*b.rate && p.hasSpaceForParts((copyCount+1)*charge)
+	hasSpares := !task.change.isAppend && b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate && p.hasSpaceForParts((copyCount+1)*charge)
 	if hasSpares {
 		backlogBytes, copyCount = backlogBytes+size, copyCount+1
 	}
 	b.backlogBytes, b.plannedCharge = backlogBytes, b.plannedCharge+copyCount*charge
+	b.partBytes += float64(copyCount) * size
 	task.split = splitProgress{startedAt: p.now, hasSpares: hasSpares}
 	p.emitOnVersion(task, placement.OpSplitVersion)
 	return true
+}
+
+// splitLateVersions compares parts with the running download that completes each floor.
+func (p *Planner) splitLateVersions() {
+	for _, task := range p.lateTasks {
+		if p.step.IsFull() || !p.isSplittable(task) || task.queuedAs == smallChange {
+			continue
+		}
+		c := p.classifyReplicas(task)
+		var entries []*download
+		for _, worker := range slices.Concat(c.incoming, c.stragglers) {
+			if entry := p.findDownload(task.version, worker); entry != nil {
+				entries = append(entries, entry)
+			}
+		}
+		slices.SortStableFunc(entries, func(a, b *download) int { return cmp.Compare(a.finishAt, b.finishAt) })
+		if missingCount := task.version.Floor() - len(c.holders) - len(c.drainingHolders); missingCount > 0 && missingCount <= len(entries) {
+			last := entries[missingCount-1]
+			running := offer{node: last.destination, duration: last.finishAt - p.now.Seconds(), isLocal: last.isLocal, transferSize: last.transferSize}
+			p.splitIfFaster(task, &request{version: task.version, reason: task.change.reason}, &running)
+		}
+	}
 }
 
 // splitIfHeld lets a revert use the retained parts of a version that never had its whole copies.

@@ -96,13 +96,13 @@ func (p *Planner) needsComparison(entry *download) bool {
 
 // markStragglers decides on each late download of the version.
 func (p *Planner) markStragglers(task *task, c *replicaSummary) {
-	var hasMarked, hasSlowTransfer bool
+	var isLate, hasMarked, hasSlowTransfer bool
 	for _, worker := range c.incoming {
 		entry := p.findDownload(task.version, worker)
 		if entry == nil || !p.needsComparison(entry) || p.now < task.replaceAfter {
 			continue
 		}
-		entry.dueAt, entry.comparedAt = entry.finishAt, p.now
+		entry.dueAt, entry.comparedAt, isLate = entry.finishAt, p.now, true
 		entry.isStraggler = p.hasCheaperReplacement(task, *c, entry)
 		if entry.isStraggler && entry.destination.isUnderperforming() {
 			task.failedOn = append(task.failedOn, worker)
@@ -110,6 +110,9 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 		}
 		hasMarked = hasMarked || entry.isStraggler
 		hasSlowTransfer = hasSlowTransfer || entry.isStraggler && !entry.isLocal
+	}
+	if isLate && p.isSplittable(task) {
+		p.lateTasks = append(p.lateTasks, task)
 	}
 	if !hasMarked {
 		return

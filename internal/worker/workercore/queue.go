@@ -14,11 +14,11 @@ import (
 // A patch is short if the chunk is at least shortPatchRatio times as large.
 const shortPatchRatio = 8
 
-// Links and then short patches precede every priority. They delay a whole download by a
-// small fraction of the time that they would wait for it.
+// Links, and then short patches and the parts of small changes, precede every priority. They delay
+// a whole download by a small fraction of the time that they would wait for it.
 const (
 	classLink = iota
-	classShortPatch
+	classShortTransfer
 	classOther
 )
 
@@ -27,7 +27,9 @@ func (d *download) getClass() int {
 	case d.method == VerifyLink:
 		return classLink
 	case d.method == VerifyPatch && d.getTransferSize() <= d.order.Chunk.Size/shortPatchRatio:
-		return classShortPatch
+		return classShortTransfer
+	case d.order.ObjectSize > 0 && nodeprotocol.Precedes(d.order.Reason, pb.Reason_REASON_REPAIR):
+		return classShortTransfer
 	}
 	return classOther
 }
