@@ -49,12 +49,19 @@ func (s *State) listInventory(operation *pb.Operation, worker Worker) bool {
 		return false
 	}
 	for _, id := range operation.GetVersions() {
-		if version := s.Version(id); !version.IsZero() && version.Phase() == catalog.Visible && version.FindReplica(worker).IsZero() {
-			replicaState := Listed
-			if version.HasParts() {
-				replicaState = Confirmed
+		switch version := s.Version(id); {
+		case version.IsZero() || version.Phase() != catalog.Visible || !version.FindReplica(worker).IsZero():
+		case version.HasParts():
+			s.setReplica(version, worker, Confirmed)
+		default:
+			// Neither the routing nor the planner follows these records, so Result.Versions omits them.
+			s.preserveVersion(version)
+			delta := s.touchWorker(worker)
+			delta.versions = append(delta.versions, version)
+			s.addRecord(version, replicaRecord{worker: worker, state: Listed, since: s.transaction.number})
+			if version.ReplicaCount() >= version.Floor() {
+				s.indexIrregular(slices.Values([]Version{version}))
 			}
-			s.setReplica(version, worker, replicaState)
 		}
 	}
 	return true
@@ -64,6 +71,7 @@ func (s *State) endRestore() {
 	s.repeatLostJoins()
 	// Gateways get no earlier number of this epoch.
 	s.restoring, s.historyStart = false, s.transaction.number
+	s.transaction.result.ReplacesRouting = true
 	s.applyEffect(catalog.NewEndRecoveryEffect())
 }
 

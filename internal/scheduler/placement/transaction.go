@@ -47,13 +47,17 @@ func (s *State) touchVersion(version Version) {
 		return
 	}
 	version.touched = true
-	for _, checkpoint := range s.checkpoints {
-		checkpoint.preserveVersion(version)
-	}
+	s.preserveVersion(version)
 	s.transaction.result.Versions = append(s.transaction.result.Versions, version)
-	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase(), version.listRoutingReplicas(), version.Root(), version.Format()})
+	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase(), s.listRoutingReplicas(version), version.Root(), version.Format()})
 	if parent := version.Parent(); !parent.IsZero() {
 		s.touchVersion(parent)
+	}
+}
+
+func (s *State) preserveVersion(version Version) {
+	for _, checkpoint := range s.checkpoints {
+		checkpoint.preserveVersion(version)
 	}
 }
 

@@ -23,8 +23,9 @@ func (v Version) isRouted() bool {
 	return v.Phase() == catalog.Visible || v.Phase() == catalog.Replaced
 }
 
-func (v Version) listRoutingReplicas() []uint32 {
-	if !v.isRouted() {
+// listRoutingReplicas is empty during a recovery, whose snapshots no gateway gets.
+func (s *State) listRoutingReplicas(v Version) []uint32 {
+	if s.restoring || !v.isRouted() {
 		return nil
 	}
 	served := Listed
@@ -41,10 +42,10 @@ func (v Version) listRoutingReplicas() []uint32 {
 	return workerIDs
 }
 
-func (v Version) toRouting() *pb.RoutingChunk {
+func (s *State) buildRoutingChunk(v Version) *pb.RoutingChunk {
 	chunk := &pb.RoutingChunk{
 		Version: v.ID(), Dataset: v.Dataset().Name(), Start: v.Start(), End: v.End(), Size: v.Size(),
-		Replicas: v.listRoutingReplicas(), VisibleFrom: v.VisibleFrom(), ReplacedAt: v.ReplacedAt(),
+		Replicas: s.listRoutingReplicas(v), VisibleFrom: v.VisibleFrom(), ReplacedAt: v.ReplacedAt(),
 		Sha256: v.SHA256Bytes(), Format: v.Format(),
 	}
 	if v.IsPart() {
@@ -77,7 +78,7 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	for i, version := range result.Versions {
 		before := s.transaction.routed[i]
 		if version.isRouted() {
-			chunk := version.toRouting()
+			chunk := s.buildRoutingChunk(version)
 			isDescribedAnew := version.Root() != before.root || version.Format() != before.format
 			if isDescribedAnew || version.Phase() != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
 				delta.Chunks = append(delta.Chunks, chunk)
@@ -111,7 +112,7 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 				}
 				page = newPage()
 			}
-			page.Chunks = append(page.Chunks, version.toRouting())
+			page.Chunks = append(page.Chunks, s.buildRoutingChunk(version))
 		}
 		page.MorePages = false
 		yield(page)

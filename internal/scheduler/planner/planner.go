@@ -186,19 +186,26 @@ func New(current *placement.State, now time.Duration) *Planner {
 	for change := range current.PendingChanges() {
 		p.observeChange(change)
 	}
-	for version := range current.UnsettledVersions() {
+	if !current.IsRestoring() {
+		p.scanUnsettledVersions()
+	}
+	return p
+}
+
+// scanUnsettledVersions waits for the end of a recovery, until which nearly all are unsettled.
+func (p *Planner) scanUnsettledVersions() {
+	for version := range p.state.UnsettledVersions() {
 		if isSettled(version) {
 			continue
 		}
 		p.sweep.addVersions(version)
-		p.hotspots.track(version, now)
+		p.hotspots.track(version, p.now)
 		for replica := range version.Replicas() {
 			if replica.State() == placement.Assigned {
 				p.observeDownload(version, replica)
 			}
 		}
 	}
-	return p
 }
 
 // isSettled is a fast, sufficient test that a version needs no review.
@@ -233,6 +240,9 @@ func (p *Planner) ObserveCommit(result *placement.Result, now time.Duration) {
 		p.finishMove(task)
 		p.hotspots.track(version, now)
 	}
+	if result.ReplacesRouting {
+		p.scanUnsettledVersions()
+	}
 	for _, dataset := range result.Datasets {
 		if dataset.VisibleChunks() == 0 && p.state.PendingChangeCount() == 0 {
 			continue
@@ -262,7 +272,8 @@ func (p *Planner) Plan(step *Step) {
 	p.expireDiskHangs()
 	p.expireFlapping()
 	if p.state.IsRestoring() {
-		// Further inventories would mark the reviewed versions again.
+		// Further inventories would mark the reviewed versions again, and scanUnsettledVersions follows the last.
+		p.sweep = sweepQueue{}
 		if !step.IsHalfFull() {
 			p.reviewVersions()
 		}

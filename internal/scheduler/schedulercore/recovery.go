@@ -30,6 +30,8 @@ type recoveryProgress struct {
 	// gatewayDeadline is when gateways have had the time to get the first snapshot.
 	gatewayDeadline time.Duration
 	waitingReason   string
+	// inventoryDeadline is when the next page of an inventory would have arrived.
+	inventoryDeadline time.Duration
 	// witnessSequences has the highest archived sequence that each witness has reported.
 	witnessSequences   map[string]uint64
 	isRollbackAccepted bool
@@ -90,6 +92,9 @@ func (l *leader) advanceRecovery(step *planner.Step) {
 		return
 	}
 	recovery.gatewayDeadline = step.Now + l.settings.SilenceTimeout()
+	if slices.ContainsFunc(step.Operations, func(operation *pb.Operation) bool { return operation.GetKind() == placement.OpListInventory }) {
+		recovery.inventoryDeadline = step.Now + l.settings.SilenceTimeout()
+	}
 	if recovery.waitingReason = l.findRecoveryObstacle(step); recovery.waitingReason == "" {
 		step.Add(&pb.Operation{Kind: placement.OpEndRestore})
 	}
@@ -111,7 +116,7 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	case waited < l.getFenceTimeout():
 		return "the workers' inventories"
 	case waited >= l.getInventoryTimeout():
-	case step.IsHalfFull() || !l.planner.IsIdle():
+	case step.IsHalfFull() || !l.planner.IsIdle() || step.Now < l.recovery.inventoryDeadline && l.hasIncompleteInventory():
 		return "the workers' inventories"
 	case waited < l.settings.RepairDelay && (len(step.Operations) > 0 || !l.isFleetConnected()):
 		if count := l.countChunksWithoutHolder(); count > 0 {
@@ -126,6 +131,15 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 func (l *leader) hasLeftFormerEpoch(name string) bool {
 	tracker := l.workers.byName[name]
 	return l.state.IsRevoked(name) || tracker != nil && nodeprotocol.GetEpoch(tracker.applied) == nodeprotocol.GetEpoch(l.state.Number())
+}
+
+func (l *leader) hasIncompleteInventory() bool {
+	for worker := range l.state.Workers() {
+		if worker.Liveness() == placement.Alive && !worker.IsReconciled() && worker.VersionCount() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isFleetConnected reports whether no further inventory is expected. A backup has no

@@ -1,6 +1,8 @@
 package schedulercore
 
 import (
+	"encoding/hex"
+	"iter"
 	"slices"
 	"time"
 
@@ -172,8 +174,8 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 	isDead := l.workers.byName[worker.Name()].liveness == placement.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
 	var listed []uint64
-	for _, unknown := range l.listRecordableCopies(worker, report.GetUnknown()) {
-		switch version := l.state.Version(unknown.GetVersion()); {
+	for unknown, version := range l.iterateRecordableCopies(worker, report.GetUnknown()) {
+		switch {
 		case isDead || applied < worker.LastRemoval():
 		case l.state.IsRestoring() && !version.IsZero() && version.Phase() == catalog.Visible:
 			listed = append(listed, version.ID())
@@ -203,32 +205,39 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 	}
 }
 
-// listRecordableCopies returns the unknown copies that still lack a record.
-func (l *leader) listRecordableCopies(worker placement.Worker, copies []*pb.UnknownCopy) []*pb.UnknownCopy {
-	if len(copies) == 0 {
-		return nil
+// iterateRecordableCopies yields the unknown copies that still lack a record, each with its version or zero.
+func (l *leader) iterateRecordableCopies(worker placement.Worker, copies []*pb.UnknownCopy) iter.Seq2[*pb.UnknownCopy, placement.Version] {
+	return func(yield func(*pb.UnknownCopy, placement.Version) bool) {
+		// orphanCount includes the existing records from the first new orphan on.
+		orphanCount := 0
+		for _, unknown := range copies {
+			id := unknown.GetVersion()
+			version := l.state.Version(id)
+			if id == 0 || id > l.state.LastVersion() || !version.IsZero() && (!version.FindReplica(worker).IsZero() || isOtherObject(version, unknown)) {
+				continue
+			}
+			if version.IsZero() {
+				if orphanCount == 0 {
+					orphanCount = countOrphanRecords(worker)
+				}
+				if orphanCount++; orphanCount > maxOrphanRecords {
+					continue
+				}
+			}
+			if !yield(unknown, version) {
+				return
+			}
+		}
 	}
-	orphanCount := 0
+}
+
+func countOrphanRecords(worker placement.Worker) (count int) {
 	for version := range worker.Versions() {
 		if version.Dataset().IsZero() {
-			orphanCount++
+			count++
 		}
 	}
-	var recordable []*pb.UnknownCopy
-	for _, unknown := range copies {
-		id := unknown.GetVersion()
-		if id == 0 || id > l.state.LastVersion() || !l.findReplica(worker, id).IsZero() || l.isOtherObject(unknown) {
-			continue
-		}
-		isOrphan := l.state.Version(id).IsZero()
-		if isOrphan {
-			orphanCount++
-		}
-		if !isOrphan || orphanCount <= maxOrphanRecords {
-			recordable = append(recordable, unknown)
-		}
-	}
-	return recordable
+	return count
 }
 
 // getDrainOperation returns the operation, if any, that the worker's request to leave or its withdrawal needs.
@@ -245,7 +254,6 @@ func getDrainOperation(worker placement.Worker, report *pb.WorkerReport) pb.Oper
 // isOtherObject detects a copy from a history that was lost with its archive, and
 // whose ID has been issued again. It is never recorded, so its worker stays
 // unreconciled: the copy is neither served as this version nor deleted.
-func (l *leader) isOtherObject(unknown *pb.UnknownCopy) bool {
-	version := l.state.Version(unknown.GetVersion())
-	return !version.IsZero() && !version.Dataset().IsZero() && nodeprotocol.ComputeFingerprint(version.ToSpec().GetSha256()) != unknown.GetFingerprint()
+func isOtherObject(version placement.Version, unknown *pb.UnknownCopy) bool {
+	return !version.Dataset().IsZero() && nodeprotocol.ComputeFingerprint(hex.EncodeToString(version.SHA256Bytes())) != unknown.GetFingerprint()
 }

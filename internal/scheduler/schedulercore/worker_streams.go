@@ -142,22 +142,34 @@ func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
 }
 
 func (c *Core) pushAssignments(commit *Commit) {
-	// maxDeltaEntries keeps a delta below the message limit.
-	const maxDeltaEntries = 400
 	for _, delta := range commit.Assignments {
 		stream := c.findWorkerStream(delta.Worker.Name())
 		if stream == nil {
 			continue
 		}
 		isRegistered := stream.incarnation == delta.Worker.Incarnation() && !c.state.Worker(delta.Worker.ID()).IsZero()
-		if isRegistered && stream.isSynchronized && len(delta.Assignment.GetEntries()) <= maxDeltaEntries {
-			c.sendAssignment(stream, delta.Assignment)
+		if isRegistered && stream.isSynchronized {
+			c.sendDeltaPages(stream, delta.Assignment)
 		} else {
 			c.synchronizeWorker(stream)
 		}
 	}
 	if commit.SettingsChanged {
 		c.pushSettings(commit.Delta)
+	}
+}
+
+func (c *Core) sendDeltaPages(stream *workerStream, delta *pb.Assignment) {
+	// maxPageEntries keeps a page below the message limit.
+	const maxPageEntries = 400
+	if len(delta.GetEntries()) <= maxPageEntries {
+		c.sendAssignment(stream, delta)
+		return
+	}
+	for entries := delta.GetEntries(); len(entries) > 0; {
+		page, count := c.state.BuildAssignment(c.state.WorkerByName(stream.name), nil), min(len(entries), maxPageEntries)
+		page.Entries, page.MorePages, entries = entries[:count], count < len(entries), entries[count:]
+		c.sendAssignment(stream, page)
 	}
 }
 

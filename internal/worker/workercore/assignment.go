@@ -26,7 +26,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	if err := c.checkSequence(message); err != nil {
 		return err
 	}
-	if message.Full {
+	if message.Full || message.MorePages {
 		// A long transfer can delay the heartbeats that follow it.
 		c.extendContact(now)
 	}
@@ -67,7 +67,8 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	}
 	c.stream.synchronized = true
 	c.finishEvent(now)
-	if message.Full {
+	// A delta of several pages has probably resolved a truncated report.
+	if message.Full || first != message {
 		c.sendReport(now)
 	}
 	return nil
