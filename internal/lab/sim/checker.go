@@ -101,7 +101,14 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 	for _, changed := range commit.Assignments {
 		c.checkRecords(c.s.workersByName[changed.Worker.Name()], changed.Assignment)
 	}
-	c.checkListings(previous, delta)
+	if commit.ReplacesRouting {
+		for page := range source.state.RoutingPages() {
+			c.observeDelta(page)
+			c.checkListings(previous, page)
+		}
+	} else {
+		c.checkListings(previous, delta)
+	}
 	c.checkVisibility(previous, delta)
 }
 
