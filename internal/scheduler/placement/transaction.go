@@ -113,6 +113,9 @@ func (s *State) commitTransaction() {
 		}
 	}
 	for _, worker := range s.transaction.workers {
+		if len(worker.delta.versions) > 0 {
+			worker.entriesNumber = s.number
+		}
 		worker.delta = nil
 	}
 	s.transaction = transaction{}

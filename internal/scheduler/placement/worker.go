@@ -62,6 +62,8 @@ type workerRow struct {
 	lastRemoval uint64
 
 	checksum uint64
+	// No commit after entriesNumber has changed its assignment's entries. It can differ between schedulers.
+	entriesNumber uint64
 	// delta collects the current transaction's changes, or is nil.
 	delta *workerDelta
 }
@@ -78,6 +80,11 @@ func (w Worker) IsQuarantined() bool { return w.quarantineReason != "" }
 
 // IsMember reports whether the worker's replicas are expected to stay.
 func (w Worker) IsMember() bool { return w.liveness != Dead && !w.draining && !w.IsQuarantined() }
+
+// HasAssignment reports whether the entries that the worker had at commit applied, with this checksum, are current.
+func (w Worker) HasAssignment(applied, checksum uint64) bool {
+	return applied >= w.entriesNumber && checksum == w.checksum
+}
 
 // ToStatus returns the worker's committed condition.
 func (w Worker) ToStatus() *pb.WorkerStatus {
@@ -155,7 +162,7 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 }
 
 func (s *State) addWorker(worker Worker) {
-	worker.table, s.workersByName[worker.name] = &s.versions, worker
+	worker.table, worker.entriesNumber, s.workersByName[worker.name] = &s.versions, s.number, worker
 	s.workers.Set(uint64(worker.id), worker)
 	s.context.addWorker(worker)
 }

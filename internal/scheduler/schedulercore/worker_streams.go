@@ -25,6 +25,9 @@ type workerStream struct {
 	session, incarnation uint64
 	// isSynchronized means that the session has its full assignment, and gets deltas.
 	isSynchronized bool
+	// Until then, heldChecksum is that of the assignment that the session had at heldNumber, or nil.
+	heldChecksum *uint64
+	heldNumber   uint64
 	// isUnregistered means that the session has been told so.
 	isUnregistered bool
 	reportQueue
@@ -78,6 +81,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		stream.isSynchronized, stream.isUnregistered = false, false
 	}
 	if !stream.isSynchronized {
+		stream.heldNumber, stream.heldChecksum = report.GetApplied(), report.AssignmentChecksum
 		c.synchronizeWorker(stream)
 	}
 	formerSequence := stream.witness.GetPosition().GetSequence()
@@ -126,14 +130,25 @@ func (c *Core) synchronizeWorker(stream *workerStream) {
 	switch {
 	case !worker.IsZero() && worker.Session() == stream.session && (stream.incarnation == 0 || stream.incarnation == worker.Incarnation()):
 		stream.isSynchronized, stream.incarnation = true, worker.Incarnation()
-		for _, page := range c.state.BuildFullAssignment(worker) {
+		for _, page := range c.buildFirstAssignment(stream, worker) {
 			c.sendAssignment(stream, page)
 		}
+		stream.heldChecksum = nil
 	case stream.incarnation != 0:
 		stream.isUnregistered = true
 		unregistered := &pb.Unregistered{ByRecovery: nodeprotocol.GetEpoch(stream.incarnation) < nodeprotocol.GetEpoch(c.state.Number())}
 		c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Unregistered{Unregistered: unregistered}})
 	}
+}
+
+// buildFirstAssignment has no entries for a worker that has missed no change while it reconnected.
+func (c *Core) buildFirstAssignment(stream *workerStream, worker placement.Worker) []*pb.Assignment {
+	if stream.heldChecksum == nil || !worker.HasAssignment(stream.heldNumber, *stream.heldChecksum) {
+		return c.state.BuildFullAssignment(worker)
+	}
+	message := c.state.BuildAssignment(worker, nil)
+	message.Resumes, message.Settings, message.RevokedNodes = true, c.state.Settings().ToProto(), c.state.RevokedNodes()
+	return []*pb.Assignment{message}
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {

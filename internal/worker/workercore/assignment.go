@@ -68,7 +68,7 @@ func (c *Core) receiveAssignment(message *pb.Assignment, now time.Duration) erro
 	c.stream.synchronized = true
 	c.finishEvent(now)
 	// A delta of several pages has probably resolved a truncated report.
-	if message.Full || first != message {
+	if message.Full || message.Resumes || first != message {
 		c.sendReport(now)
 	}
 	return nil
@@ -87,7 +87,7 @@ func (c *Core) checkSequence(message *pb.Assignment) error {
 		return fmt.Errorf("%w: assignment %d has no incarnation", ErrInvalidUpdate, message.Number)
 	case first != nil && (first.Number != message.Number || first.Full != message.Full):
 		return fmt.Errorf("%w: assignment %d interrupts the pages of assignment %d", ErrInvalidUpdate, message.Number, first.Number)
-	case !message.Full && !c.stream.synchronized:
+	case !message.Full && !message.Resumes && !c.stream.synchronized:
 		return fmt.Errorf("%w: delta %d precedes the full assignment", ErrInvalidUpdate, message.Number)
 	case !message.Full && message.Incarnation != c.session.incarnation:
 		return fmt.Errorf("%w: delta %d names incarnation %d, expected %d", ErrInvalidUpdate, message.Number, message.Incarnation, c.session.incarnation)

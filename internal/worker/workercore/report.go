@@ -129,6 +129,9 @@ func (c *Core) sendReport(now time.Duration) {
 		report.Spec = c.spec
 	} else {
 		c.addDifferences(report)
+		if !c.stream.synchronized {
+			report.AssignmentChecksum = new(c.session.checksum)
+		}
 	}
 	if c.reporter.changed {
 		c.reporter.changed, c.reporter.allowedAt = false, now+c.settings.Cycle/reportsPerCycle

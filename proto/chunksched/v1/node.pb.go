@@ -7,12 +7,13 @@
 package chunkschedv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 )
 
 const (
@@ -955,7 +956,9 @@ type Assignment struct {
 	// fields of its spec, so the worker registers again when it rises.
 	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
 	// For workers of 43b8777: a recovery is in progress, so no gateway gets this number.
-	Restoring     bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// This delta has no entries, and takes the place of a stream's full assignment: that of the worker's report is current.
+	Resumes       bool `protobuf:"varint,180,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,6 +1073,13 @@ func (x *Assignment) GetCommandVersion() uint32 {
 func (x *Assignment) GetRestoring() bool {
 	if x != nil {
 		return x.Restoring
+	}
+	return false
+}
+
+func (x *Assignment) GetResumes() bool {
+	if x != nil {
+		return x.Resumes
 	}
 	return false
 }
@@ -1372,6 +1382,8 @@ type WorkerReport struct {
 	// Increases with every report of a session.
 	Sequence uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Applied  uint64 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Set until a new stream has an assignment, if the session has one. It permits Assignment.resumes.
+	AssignmentChecksum *uint64 `protobuf:"fixed64,180,opt,name=assignment_checksum,json=assignmentChecksum,proto3,oneof" json:"assignment_checksum,omitempty"`
 	// The last nonzero one of a Heartbeat. It shows a recovery that the archive was rolled back.
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// The same value of an earlier process, until this one has its own. A leader below it has lost commits.
@@ -1483,6 +1495,13 @@ func (x *WorkerReport) GetSequence() uint64 {
 func (x *WorkerReport) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *WorkerReport) GetAssignmentChecksum() uint64 {
+	if x != nil && x.AssignmentChecksum != nil {
+		return *x.AssignmentChecksum
 	}
 	return 0
 }
@@ -4204,7 +4223,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06update\"/\n" +
 	"\fUnregistered\x12\x1f\n" +
 	"\vby_recovery\x18\x01 \x01(\bR\n" +
-	"byRecovery\"\xcb\x03\n" +
+	"byRecovery\"\xe6\x03\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -4220,7 +4239,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rrevoked_nodes\x18\n" +
 	" \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0fcommand_version\x18\v \x01(\rR\x0ecommandVersion\x12\x1c\n" +
-	"\trestoring\x18\f \x01(\bR\trestoringJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"\xba\x01\n" +
+	"\trestoring\x18\f \x01(\bR\trestoring\x12\x19\n" +
+	"\aresumes\x18\xb4\x01 \x01(\bR\aresumesJ\x04\b\r\x10\x0eJ\x04\b\x1f\x10 \"\xba\x01\n" +
 	"\x0fAssignmentEntry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
@@ -4248,14 +4268,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"JoinedPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\tR\x04root\"\xc3\a\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\"\x92\b\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x18\n" +
-	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12,\n" +
+	"\aapplied\x18\x06 \x01(\x04R\aapplied\x125\n" +
+	"\x13assignment_checksum\x18\xb4\x01 \x01(\x06H\x00R\x12assignmentChecksum\x88\x01\x01\x12,\n" +
 	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x129\n" +
 	"\x18stored_archived_sequence\x18\x97\x01 \x01(\x04R\x16storedArchivedSequence\x12-\n" +
 	"\x04spec\x18\a \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\x12\x1a\n" +
@@ -4277,7 +4298,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjects\x12\x1d\n" +
 	"\n" +
 	"build_rate\x18\x17 \x01(\x03R\tbuildRate\x127\n" +
-	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitnessJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
+	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitnessB\x16\n" +
+	"\x14_assignment_checksumJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x122\n" +
@@ -4705,6 +4727,7 @@ func file_chunksched_v1_node_proto_init() {
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
+	file_chunksched_v1_node_proto_msgTypes[14].OneofWrappers = []any{}
 	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
