@@ -341,11 +341,17 @@ func (p *Planner) reviewVersions() {
 		// Chunks without a reachable copy are likely among them.
 		sweepCount = maxReviewsPerStep
 	}
-	for limit := reviewCount + sweepCount; reviewCount < limit && p.sweep.getLength() > 0 && !p.step.IsFull(); reviewCount++ {
-		version := p.sweep.popVersion()
-		if p.tasks[version] != nil || !isSettled(version) {
+	for checksLeft := sweepCount * settledChecksPerReview; checksLeft > 0 && !p.step.IsFull(); {
+		switch version := p.sweep.popVersion(); {
+		case version.IsZero():
+			return
+		case p.tasks[version] != nil || !isSettled(version):
 			p.review(p.getTask(version))
+		case p.sweep.getLength() > longSweepLength:
+			checksLeft--
+			continue
 		}
+		checksLeft -= settledChecksPerReview
 	}
 }
 

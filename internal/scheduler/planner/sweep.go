@@ -6,9 +6,22 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
+// Above longSweepLength, workers are queued instead of their versions, and settledChecksPerReview
+// settled versions count as one review.
+const (
+	longSweepLength        = 1 << 16
+	settledChecksPerReview = 8
+)
+
 // sweepQueue holds versions that may need a review. Those of lost and of suspect
 // workers come first, because a restart of many workers queues millions that need nothing.
-type sweepQueue struct{ lost, suspect, other []placement.Version }
+type sweepQueue struct {
+	lost, suspect, other []placement.Version
+	// deferredWorkers follow other, each once. deferredCounts has their numbers of versions, which deferredTotal sums.
+	deferredWorkers []placement.Worker
+	deferredCounts  map[placement.Worker]int
+	deferredTotal   int
+}
 
 func (q *sweepQueue) addVersions(versions ...placement.Version) {
 	q.other = append(q.other, versions...)
@@ -20,15 +33,28 @@ func (q *sweepQueue) addWorker(worker placement.Worker) {
 		q.lost = slices.AppendSeq(q.lost, worker.Versions())
 	case worker.Liveness() == placement.Suspect:
 		q.suspect = slices.AppendSeq(q.suspect, worker.Versions())
-	default:
+	case len(q.other)+q.deferredTotal < longSweepLength:
 		q.other = slices.AppendSeq(q.other, worker.Versions())
+	case q.deferredCounts[worker] == 0 && worker.VersionCount() > 0:
+		if q.deferredCounts == nil {
+			q.deferredCounts = map[placement.Worker]int{}
+		}
+		q.deferredWorkers, q.deferredCounts[worker] = append(q.deferredWorkers, worker), worker.VersionCount()
+		q.deferredTotal += worker.VersionCount()
 	}
 }
 
-func (q *sweepQueue) getLength() int { return len(q.lost) + len(q.suspect) + len(q.other) }
+func (q *sweepQueue) getLength() int {
+	return len(q.lost) + len(q.suspect) + len(q.other) + q.deferredTotal
+}
 
 // popVersion returns zero if the queue is empty.
 func (q *sweepQueue) popVersion() (version placement.Version) {
+	for ; len(q.other) == 0 && len(q.deferredWorkers) > 0; q.deferredWorkers = q.deferredWorkers[1:] {
+		worker := q.deferredWorkers[0]
+		q.other, q.deferredTotal = slices.Collect(worker.Versions()), q.deferredTotal-q.deferredCounts[worker]
+		delete(q.deferredCounts, worker)
+	}
 	for _, queue := range [...]*[]placement.Version{&q.lost, &q.suspect, &q.other} {
 		if versions := *queue; len(versions) > 0 {
 			version, versions[0], *queue = versions[0], placement.Version{}, versions[1:]
