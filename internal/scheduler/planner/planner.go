@@ -10,6 +10,9 @@
 package planner
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
@@ -241,6 +244,8 @@ func (p *Planner) ObserveCommit(result *placement.Result, now time.Duration) {
 		p.hotspots.track(version, now)
 	}
 	if result.ReplacesRouting {
+		// An inventory may have settled the version of a task.
+		p.sweep.addVersions(slices.SortedFunc(maps.Keys(p.tasks), func(a, b placement.Version) int { return cmp.Compare(a.ID(), b.ID()) })...)
 		p.scanUnsettledVersions()
 	}
 	for _, dataset := range result.Datasets {
