@@ -110,6 +110,18 @@ func (c *checker) checkSubmissions(changes []*trackedChange, outcomes []catalog.
 	}
 }
 
+// checkJoin requires the floor, unless a recovery repeats the join: a recovery promises no floor,
+// and must serve whole copies at no fewer operators than have the rarest part.
+func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk) {
+	floor := c.newestState.Dataset(joined.Dataset()).Replicas()
+	if c.publications[previous.Number()].isRestoring {
+		for _, part := range previous.Parts(previous.Version(joined.Version)) {
+			floor = min(floor, c.countHolderOperators(c.newest.Version(part.Version)))
+		}
+	}
+	c.checkFloor(joined, floor)
+}
+
 // checkVisibility checks the versions that a delta shows and hides.
 func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.SnapshotDelta) {
 	var touched []*trackedChange
@@ -118,7 +130,7 @@ func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.Snapsho
 		switch {
 		case chunk.Parent != 0:
 			if parent := c.newest.Version(chunk.Parent); chunk.ReplacedAt != 0 && wasVisible && isVisible(parent) {
-				c.checkFloors(parent)
+				c.checkJoin(previous, parent)
 			}
 		case chunk.ReplacedAt == 0 && !wasVisible:
 			c.checkFloors(c.newest.Version(chunk.Version))

@@ -218,7 +218,7 @@ func (c *checker) canCountCopy(host *workerHost, version uint64) bool {
 
 // checkFloor checks P3 for a version that has just become visible. A worker that
 // has crashed counts until a commit shows that the scheduler has noticed.
-func (c *checker) checkFloor(chunk *snapshot.Chunk, floor int) {
+func (c *checker) countHolderOperators(chunk *snapshot.Chunk) int {
 	var operators []string
 	for _, id := range chunk.Replicas {
 		host := c.workersByID[id]
@@ -226,9 +226,13 @@ func (c *checker) checkFloor(chunk *snapshot.Chunk, floor int) {
 			operators = append(operators, host.Operator)
 		}
 	}
-	if len(operators) < floor {
+	return len(operators)
+}
+
+func (c *checker) checkFloor(chunk *snapshot.Chunk, floor int) {
+	if count := c.countHolderOperators(chunk); count < floor {
 		c.addViolation("P3", "version %d became visible in snapshot %d with complete copies at %d operators, and its floor is %d",
-			chunk.Version, c.newest.Number(), len(operators), floor)
+			chunk.Version, c.newest.Number(), count, floor)
 	}
 }
 
