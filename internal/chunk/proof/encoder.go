@@ -41,7 +41,6 @@ func (o *CachedObject) ReadAt(destination []byte, offset int64) (int, error) {
 type encoder struct {
 	tree     treeReader
 	siblings [maxFrameHashes]byteRange
-	levels   groupLevels
 	buffer   [batchSize]byte
 	// input is a part of buffer, or of a CachedObject.
 	input []byte
@@ -136,12 +135,9 @@ func (e *encoder) getInput(part byteRange) []byte {
 
 func (e *encoder) appendFrame(next frame) error {
 	group := alignRange(next.leaves, GroupSize, e.tree.size)
-	if group.getSize() == GroupSize && group != next.leaves {
-		e.levels.hashGroup(e.getInput(group), group.start)
-	}
 	for _, sibling := range next.appendSiblings(e.siblings[:0], e.tree.size) {
 		if group.contains(sibling) {
-			hash := encodeHash(e.getInnerHash(group, sibling))
+			hash := encodeHash(guts.ChainingValue(hashLeaves(e.getInput(sibling), sibling.start)))
 			e.output = append(e.output, hash[:]...)
 			continue
 		}
@@ -153,11 +149,4 @@ func (e *encoder) appendFrame(next frame) error {
 	}
 	e.output = append(e.output, e.getInput(next.leaves)...)
 	return nil
-}
-
-func (e *encoder) getInnerHash(group, subtree byteRange) chainingValue {
-	if group.getSize() == GroupSize {
-		return e.levels.getHash(subtree)
-	}
-	return guts.ChainingValue(hashLeaves(e.getInput(subtree), subtree.start))
 }

@@ -26,11 +26,6 @@ func (s *hashStack) pushHash(part byteRange, hash *[hashSize]byte) {
 	s.mergeSiblings(part)
 }
 
-func (s *hashStack) pushValue(part byteRange, hash chainingValue) {
-	*s.getHash(s.depth) = hash
-	s.mergeSiblings(part)
-}
-
 // pushLeaves takes a subtree within one group, and its bytes.
 func (s *hashStack) pushLeaves(part byteRange, data []byte) {
 	var output [2 * hashWordCount]uint32

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
-
-	"lukechampine.com/blake3/guts"
 )
 
 // ErrInvalid means that the sender's bytes are not those of the object.
@@ -122,17 +120,10 @@ func (v *Verifier) verifyFrame(next frame, siblings []byteRange, data []byte) bo
 	for index, sibling := range siblings[:leftCount] {
 		v.stack.pushHash(sibling, v.getHash(index))
 	}
-	part := next.leaves
-	if getFirstSubtree(part, v.size) != part {
-		// Several subtrees take one pass. None is the root, and only an incomplete leaf can remain.
-		var hashes [guts.MaxSIMD]chainingValue
-		for _, hash := range hashEachLeaf(&hashes, data, part.start) {
-			v.stack.pushValue(byteRange{part.start, part.start + LeafSize}, hash)
-			part.start, data = part.start+LeafSize, data[LeafSize:]
-		}
-	}
-	if part.start < part.end {
-		v.stack.pushLeaves(part, data)
+	for part := next.leaves; part.start < part.end; {
+		subtree := getFirstSubtree(part, v.size)
+		v.stack.pushLeaves(subtree, data[:subtree.getSize()])
+		part.start, data = subtree.end, data[subtree.getSize():]
 	}
 	for index := leftCount; index < len(siblings); index++ {
 		if siblings[index].start < v.requested.end {
