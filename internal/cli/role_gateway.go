@@ -52,6 +52,7 @@ func newGatewayCommand() *cobra.Command {
 		if !flags.Changed("shutdown-delay") && !httpserver.IsLoopback(config.ListenAddress) {
 			config.ShutdownDelay = defaultShutdownDelay
 		}
+		runtimetuner.RaiseMinimumHeap()
 		go runtimetuner.AdaptParallelism(ctx)
 		go runtimetuner.LimitHeapGrowth(ctx)
 		return gateway.Run(ctx, config)

@@ -93,8 +93,15 @@ func (f *stateFile) updateState(change func(state *storedState)) error {
 	data, err := chunkstore.EncodeJSON(next)
 	if err == nil && !slices.Equal(data, f.written) {
 		// A write can fail after its rename.
+		previous := f.written
 		f.written = nil
-		err = f.store.TrackOperation(func() error { return f.writeFile(data) })
+		err = f.store.TrackOperation(func() error {
+			// Every worker stores each archived sequence, and a replacement costs two commits of the file system's journal.
+			if fsync.TryOverwrite(f.path, previous, data) {
+				return nil
+			}
+			return f.writeFile(data)
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.path, err)

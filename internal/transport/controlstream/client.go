@@ -19,6 +19,7 @@ import (
 
 	"connectrpc.com/connect/v2/connecthttp"
 
+	"github.com/fathom-archive/chunksched/internal/base/rawio"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/addresslist"
@@ -114,6 +115,7 @@ func (c *Client) dial(ctx context.Context, address string) (*connection, error) 
 		if socket.Conn, err = new(net.Dialer).DialContext(ctx, network, address); err != nil {
 			return nil, err
 		}
+		socket.Conn = rawio.WrapConn(socket.Conn)
 		return socket, nil
 	}
 	clientConn, err := transport.NewClientConn(ctx, "https", address)
