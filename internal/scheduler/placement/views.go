@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -23,8 +24,10 @@ func (v Version) isRouted() bool {
 	return v.Phase() == catalog.Visible || v.Phase() == catalog.Replaced
 }
 
-// listRoutingReplicas is empty during a recovery, whose snapshots no gateway gets.
-func (s *State) listRoutingReplicas(v Version) []uint32 {
+func (s *State) listRoutingReplicas(v Version) []uint32 { return s.writeRoutingReplicas(nil, v) }
+
+// writeRoutingReplicas overwrites buffer. The result is empty during a recovery, whose snapshots no gateway gets.
+func (s *State) writeRoutingReplicas(buffer []uint32, v Version) []uint32 {
 	if s.restoring || !v.isRouted() {
 		return nil
 	}
@@ -32,7 +35,7 @@ func (s *State) listRoutingReplicas(v Version) []uint32 {
 	if v.Phase() == catalog.Replaced {
 		served = Retired
 	}
-	workerIDs := make([]uint32, 0, len(v.replicas))
+	workerIDs := slices.Grow(buffer[:0], len(v.replicas))
 	for replica := range v.Replicas() {
 		if replica.State() == served {
 			workerIDs = append(workerIDs, replica.Worker().id)
@@ -42,10 +45,11 @@ func (s *State) listRoutingReplicas(v Version) []uint32 {
 	return workerIDs
 }
 
-func (s *State) buildRoutingChunk(v Version) *pb.RoutingChunk {
-	chunk := &pb.RoutingChunk{
+// writeRoutingChunk overwrites and returns chunk.
+func (s *State) writeRoutingChunk(chunk *pb.RoutingChunk, v Version) *pb.RoutingChunk {
+	*chunk = pb.RoutingChunk{
 		Version: v.ID(), Dataset: v.Dataset().Name(), Start: v.Start(), End: v.End(), Size: v.Size(),
-		Replicas: s.listRoutingReplicas(v), VisibleFrom: v.VisibleFrom(), ReplacedAt: v.ReplacedAt(),
+		Replicas: s.writeRoutingReplicas(chunk.GetReplicas(), v), VisibleFrom: v.VisibleFrom(), ReplacedAt: v.ReplacedAt(),
 		Sha256: v.SHA256Bytes(), Format: v.Format(),
 	}
 	if v.IsPart() {
@@ -78,7 +82,7 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	for i, version := range result.Versions {
 		before := s.transaction.routed[i]
 		if version.isRouted() {
-			chunk := s.buildRoutingChunk(version)
+			chunk := s.writeRoutingChunk(new(pb.RoutingChunk), version)
 			isDescribedAnew := version.Root() != before.root || version.Format() != before.format
 			if isDescribedAnew || version.Phase() != before.phase || !slices.Equal(chunk.GetReplicas(), before.replicas) {
 				delta.Chunks = append(delta.Chunks, chunk)
@@ -92,8 +96,24 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 
 // RoutingPages yields the full routing snapshot, without its checksum. The
 // state must not change during the iteration.
-func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
+func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] { return s.TransientRoutingPages(0) }
+
+// TransientRoutingPages is RoutingPages with little garbage: each page overwrites the chunks of the one bufferCount before it, unless that is zero.
+func (s *State) TransientRoutingPages(bufferCount int) iter.Seq[*pb.SnapshotDelta] {
 	return func(yield func(*pb.SnapshotDelta) bool) {
+		var buffers [][]*pb.RoutingChunk
+		var versions []Version
+		takeChunks := func() (chunks []*pb.RoutingChunk) {
+			if bufferCount > 0 && len(buffers) == bufferCount {
+				chunks, buffers = buffers[0], buffers[1:]
+			}
+			chunks = slices.Grow(chunks[:0], len(versions))[:len(versions)]
+			s.writeRoutingChunks(chunks, versions)
+			if versions = versions[:0]; bufferCount > 0 {
+				buffers = append(buffers, chunks)
+			}
+			return chunks
+		}
 		newPage := func() *pb.SnapshotDelta {
 			return &pb.SnapshotDelta{Number: s.number, Full: true, MorePages: true, HistoryStart: s.historyStart, LastVersion: s.LastVersion(), ProofsRequired: true}
 		}
@@ -106,17 +126,34 @@ func (s *State) RoutingPages() iter.Seq[*pb.SnapshotDelta] {
 			page.Workers = append(page.Workers, worker.ToRouting())
 		}
 		for version := range s.iterateRouted {
-			if len(page.Chunks) == routingPageChunks {
-				if !yield(page) {
+			if len(versions) == routingPageChunks {
+				if page.Chunks = takeChunks(); !yield(page) {
 					return
 				}
 				page = newPage()
 			}
-			page.Chunks = append(page.Chunks, s.buildRoutingChunk(version))
+			versions = append(versions, version)
 		}
-		page.MorePages = false
+		page.Chunks, page.MorePages = takeChunks(), false
 		yield(page)
 	}
+}
+
+// writeRoutingChunks uses several goroutines, because each version costs cache misses.
+func (s *State) writeRoutingChunks(chunks []*pb.RoutingChunk, versions []Version) {
+	const batchLength = routingPageChunks / 4
+	var group sync.WaitGroup
+	for start := 0; start < len(chunks); start += batchLength {
+		group.Go(func() {
+			for index := start; index < min(start+batchLength, len(chunks)); index++ {
+				if chunks[index] == nil {
+					chunks[index] = new(pb.RoutingChunk)
+				}
+				s.writeRoutingChunk(chunks[index], versions[index])
+			}
+		})
+	}
+	group.Wait()
 }
 
 // iterateRouted yields the visible versions in key order, and then the replaced ones. A snapshot

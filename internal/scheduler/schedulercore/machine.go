@@ -34,7 +34,9 @@ type Commit struct {
 func NewMachine(current *placement.State) *Machine {
 	m := &Machine{state: current, routing: snapshot.Empty()}
 	if current.ClusterID() != "" {
-		for page := range pipeline.Prefetch(current.RoutingPages(), 2) {
+		// Besides the queued pages, one is being built and one applied.
+		const queueLength = 2
+		for page := range pipeline.Prefetch(current.TransientRoutingPages(queueLength+2), queueLength) {
 			m.advance(page)
 		}
 	}
