@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -91,6 +92,8 @@ func (f *stateFile) updateState(change func(state *storedState)) error {
 	next := f.getState()
 	change(&next)
 	data, err := chunkstore.EncodeJSON(next)
+	// The padding keeps the length constant, for TryOverwrite.
+	data = append(data, strings.Repeat(" ", fsync.SectorSize-len(data)%fsync.SectorSize)...)
 	if err == nil && !slices.Equal(data, f.written) {
 		// A write can fail after its rename.
 		previous := f.written

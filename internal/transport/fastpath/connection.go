@@ -101,7 +101,7 @@ func (c *connection) serveRequest(request *http.Request) (isReusable bool) {
 // readOnce returns no bytes at the end of the connection, which also ends its request.
 func (c *connection) readOnce() []byte {
 	// An error that comes with bytes is repeated by the next read.
-	count, _ := c.Conn.Read(c.buffer[:])
+	count, _ := c.Read(c.buffer[:])
 	return c.buffer[:count]
 }
 

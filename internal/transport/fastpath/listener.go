@@ -99,7 +99,7 @@ func (l *Listener) startConnection(c *connection) {
 		defer l.removeConnection(c)
 		remaining := c.serveRequests()
 		if remaining == nil {
-			_ = c.Conn.Close()
+			_ = c.Close()
 		}
 		l.server.ConnState(c.socket, http.StateClosed)
 		if remaining != nil && !l.passToServer(acceptResult{connection: remaining}) {

@@ -95,7 +95,7 @@ func (b *outputBuffer) writeBody(c *connection, data []byte, isChunked bool) {
 func (b *outputBuffer) flush(c *connection, data []byte) error {
 	for _, part := range [...][]byte{b.unsent, data} {
 		if len(part) > 0 && b.err == nil {
-			_, err := c.Conn.Write(part)
+			_, err := c.Write(part)
 			b.recordError(c, err)
 		}
 	}
