@@ -34,9 +34,10 @@ type download struct {
 	transferSize int64
 	// written is the part of the copy that the worker has reported on its disk.
 	written int64
-	// A local build was first seen running at buildStartedAt, and buildSeconds is its
-	// duration at the speed since then. Both are zero until they are known.
+	// A local build was first seen running at buildStartedAt with firstWritten bytes, and buildSeconds
+	// is its duration at the speed since then. All are zero until they are known.
 	buildStartedAt time.Duration
+	firstWritten   int64
 	buildSeconds   float64
 
 	// finishAt is the latest estimate of its end, and dueAt the one on which it was

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -132,10 +133,10 @@ func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress
 		return
 	}
 	if entry.buildStartedAt == 0 {
-		entry.buildStartedAt = p.now
+		entry.buildStartedAt, entry.firstWritten = p.now, entry.written
 	}
 	if entry.written < size {
-		entry.buildSeconds = (p.now - entry.buildStartedAt).Seconds() * float64(size) / float64(entry.written)
+		entry.buildSeconds = (p.now - entry.buildStartedAt).Seconds() * float64(size) / float64(cmp.Or(max(entry.written-entry.firstWritten, 0), entry.written))
 	}
 }
 

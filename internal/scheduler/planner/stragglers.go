@@ -89,7 +89,12 @@ func (p *Planner) restoreCompletionTime(current *node) {
 
 // needsComparison reports whether the download is late, or was last compared long ago.
 func (p *Planner) needsComparison(entry *download) bool {
-	isLate := entry.finishAt > entry.dueAt+p.fleet.getTolerance()
+	tolerance := p.fleet.getTolerance()
+	if entry.buildSeconds > 0 && isUrgent(entry.reason) {
+		// A measured build does not depend on the transfers of the fleet.
+		tolerance = p.fleet.model.slackSeconds
+	}
+	isLate := entry.finishAt > entry.dueAt+tolerance
 	isOutdated := (p.now - entry.comparedAt).Seconds() > comparisonTransfers*p.fleet.model.transferSeconds
 	return !entry.isStraggler && (isLate || isOutdated)
 }
@@ -156,6 +161,9 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 		replacement.wait += overrunSpread * p.getCommonOverrun(p.getStallLimit(task, entry))
 	}
 	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
+	if entry.buildSeconds > 0 && current.health.overrunSeconds == 0 {
+		remainingSeconds = p.getPricedDuration(&r, &offer{duration: remainingSeconds, isLocal: true, transferSize: entry.transferSize})
+	}
 	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current, entry.isLocal)
 }
 
