@@ -14,10 +14,11 @@ func isJoining(version placement.Version) bool {
 	return version.Phase() == catalog.Visible && version.HasParts()
 }
 
-// reserveWholeCopies continues the reservation of a published change. It reserves nothing unless the version is joining.
+// reserveWholeCopies continues the reservation of a published change. A join that
+// cannot fit reserves nothing, so that it blocks no change.
 func (p *Planner) reserveWholeCopies(task *task) {
 	missingCount := 0
-	if version := task.version; isJoining(version) {
+	if version := task.version; isJoining(version) && !task.lacksJoinCapacity {
 		missingCount = max(version.Floor()-version.CountEligible(placement.Assigned)-version.CountEligible(placement.Confirmed), 0)
 	}
 	p.reserveReplicas(task, missingCount)

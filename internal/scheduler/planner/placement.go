@@ -57,6 +57,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		return p.blockDemand(task)
 	}
 	if isJoining(task.version) {
+		task.lacksJoinCapacity = false
 		p.assign(task, r.reason, &selected, nil)
 		c.incoming = append(c.incoming, selected.node.worker)
 		return demandContinues
@@ -164,6 +165,7 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		reason += ", within reach of the gateways that fail to read it"
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
+	task.lacksJoinCapacity = isJoining(task.version) && !p.containsNode(p.fleet.usable, r.allowsAfterDrops)
 	// A change does not wait for the replacement of a draining holder.
 	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining {
 		if parent := p.findParentTask(task.version); parent != nil {

@@ -120,6 +120,8 @@ type task struct {
 	isAwaitingSpace bool
 	// lacksReachableDestination means that no worker could hold its extra replica for a partition.
 	lacksReachableDestination bool
+	// lacksJoinCapacity means that no worker could hold its next whole copy, even after all drops.
+	lacksJoinCapacity bool
 	// drainReviewAt is the next evaluation of awaitsReachableReplacement.
 	drainReviewAt time.Duration
 
