@@ -33,4 +33,21 @@ The first version let the leader infer the end of a lease from its last report. 
 - If most workers restart together during an outage of the archive, or no leader exists for a lease, the history looks like a revert. The leader refuses until the archive returns or an administrator runs `recover`.
 - A starting gateway, `chunk list`, `dataset list` and a call that changes nothing each wait for one listing of the archive.
 
+Corrections of 1 MB on 500 simulated workers, with 40 ms of latency, for the commit before and the commit itself. Each cell has the p99 of three seeds, in seconds:
+
+| workers lost at once | before | after |
+| --- | --- | --- |
+| none | 2.29, 2.31, 2.34 | 2.29, 2.31, 2.34 |
+| a tenth | 2.38, 2.32, 2.34 | 2.38, 2.32, 2.34 |
+| half | 3.58, 3.37, 2.34 | **21.96, 21.46**, 2.30 |
+
+There the write to the archive hides the votes. `BenchmarkThreeSites` has an archive without latency and only three workers, on three continents, so it shows their whole cost. Medians of three runs, in ms:
+
+| leader's round trips; nodes' scheduler | before | after |
+| --- | --- | --- |
+| 90 and 180 ms; nearest | 1,024, 1,028, 1,017 | 1,036, 1,065, 1,049 |
+| 90 and 180 ms; farthest | 1,200, 1,344, 1,322 | 1,835, 1,717, 1,740 |
+| 180 and 220 ms; nearest | 1,456, 1,378, 1,406 | 1,618, 1,480, 1,502 |
+| 180 and 220 ms; farthest | 1,711, 1,650, 1,697 | 1,798, 1,798, 1,828 |
+
 **Checks.** `archivemodel` has a counterexample for each of eight omitted parts. `committee_test.go` in `schedulercore` and `TestRevertWithoutAnyWitnessServesNoOldVersion` run the histories.
