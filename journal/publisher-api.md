@@ -46,7 +46,7 @@ carry their epoch.
 
 `CreateUpload` at first did not wait for the archive, on the guess that a lost registration only leaks an object. The
 history test then had puts that spanned a recovery refused as uploads of another cluster. It now waits, which adds one write to
-a put. The times below precede that.
+a put. The times below precede that. [put-latency.md](put-latency.md) removed that wait for `Put`.
 
 ## Measurements
 

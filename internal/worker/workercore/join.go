@@ -92,3 +92,14 @@ func (r FetchRequest) GetNextPartRequest() (next FetchRequest, found bool) {
 	}
 	return FetchRequest{Copy: PeerCopy{Version: parts[index+1].Version}, session: r.session, site: r.site}, true
 }
+
+// getJoinWindow returns how many more bytes d may await from holders. Two workers that each awaited
+// their whole budget from the other could upload nothing until their ranges timed out. The limit slows
+// a distant join, so it applies only to a worker that the other joins of this chunk read from.
+func (c *Core) getJoinWindow(d *download) int64 {
+	isHeld := func(part *joinedPart) bool { return c.replicas[part.Version].file == fileComplete }
+	if d.getNextPart() == nil || !slices.ContainsFunc(d.join.parts, isHeld) {
+		return maxOutstandingBytes
+	}
+	return (c.getCycleBudget()+1)/2 - c.budget.downloads.outstanding
+}

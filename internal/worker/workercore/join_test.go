@@ -134,3 +134,15 @@ func TestJoinOnALowBudgetTakesOneRequestForEachPart(t *testing.T) {
 	h.measureDownload(2, newPeerOrder(2, size))
 	assert.Less(t, h.countTransferredBytes(0, h.now), int64(size*1.03))
 }
+
+func TestJoinerThatHoldsAPartCanUploadWhileItWaits(t *testing.T) {
+	h := newHarness(t, 1<<40, testRate)
+	h.addCopy(firstPartVersion+1, testPartSize)
+	h.getFetchFault = failOrigin(FaultNone, faultHang)
+	h.startWorker().advanceTime(2 * h.settings.Cycle)
+	h.assignOrder(1, newJoinOrder())
+	assert.NotEmpty(t, h.requests)
+	assert.GreaterOrEqual(t, h.uploadBytes(testRate), int64(testRate/2))
+	h.getFetchFault = failOrigin(FaultNone, FaultNone)
+	h.advanceUntil(func() bool { return h.completedAt[1] != 0 })
+}

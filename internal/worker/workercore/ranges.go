@@ -116,6 +116,9 @@ func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 			c.scheduleAt = min(c.scheduleAt, c.findDownloadBudget(reserved+needed, now))
 			return
 		}
+		if available = min(available, c.getJoinWindow(d)); available < needed {
+			return
+		}
 		if length+overhead > available {
 			length = min(length, c.fitRange(d, next.start, available))
 			overhead = c.getProofSize(d, next.start, length)
