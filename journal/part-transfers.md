@@ -25,8 +25,9 @@ A range holds its budget during its handshakes and slow start, and each part has
 | holders looked up one part ahead | 86.8 s | 80; 105 s | |
 | also connected one part ahead | 72.7 s | 66; 89 s | 7.0 to 7.6 s |
 | and at most half of the budget in flight | | 73; 100 s | 4.9 to 7.1 s |
+| **that limit only for a holder of a part** | | | 5.0 to 7.4 s |
 
-Two joiners that hold each other's parts can each await their whole budget, and then upload nothing until a timeout. The last row prevents that, but slows distant joins. It therefore applies only to a joiner that holds a part of the same chunk. Most of the time in `small` is load: a split moves each byte three times through a budget.
+Two joiners that hold each other's parts can each await their whole budget, and then upload nothing until a timeout. The limit prevents that, but slows distant joins. It therefore applies only to a joiner that holds a part of the same chunk. Most of the time in `small` is load: a split moves each byte three times through a budget.
 
 At 20 kB a cycle, a join received 1.33 times its size. A range reserved 4.6 kB for its proof, so no part fitted one request, and each cut repeated a leaf. Short ranges now reserve the exact size and end with a leaf: under 1.01 in the core's test.
 

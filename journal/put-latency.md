@@ -26,7 +26,7 @@ The [first attempt](publisher-api.md) without that wait failed puts that spanned
 | 500 MB edited | 1.09, 1.32 | 1.09, 1.14 | 2.01, 2.50 | 1.92, 2.17 |
 | the same, until served | 2.02, 3.13 | 1.48, 1.59 | 7.75, 8.54 | 2.85, 3.19 |
 
-I expected 0.2 s on S3 in every row. Large files show no gain beyond the noise. The last row's gain comes from the leader's faster check of the object.
+I expected 0.2 s on S3 in every row. But `ListDatasets` now waits until the leader has proven that it is current, which took 0.15 s in one trace. Large files show no gain beyond the noise. The last row's gain comes from the leader's faster check of the object.
 
 ## Not done: uploading while hashing
 
