@@ -5,13 +5,24 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // A version that is visible through its parts is joining: it gets its whole copies from the
-// parts' holders, with the priority and the rules of a small change.
+// parts' holders, by the rules of a pending version.
 
 func isJoining(version placement.Version) bool {
 	return version.Phase() == catalog.Visible && version.HasParts()
+}
+
+// getJoinReason lets a join yield to corrections and repairs in a small fleet, of which its downloads and
+// uploads would occupy a large share. Elsewhere it precedes repairs, because parts multiply the risk of an outage.
+func (p *Planner) getJoinReason(version placement.Version) pb.Reason {
+	const maxFleetShare = 1.0 / 8
+	if float64(2*version.Floor()) > maxFleetShare*float64(len(p.fleet.nodes)) {
+		return largeChange
+	}
+	return smallChange
 }
 
 // reserveWholeCopies continues the reservation of a published change. A join that

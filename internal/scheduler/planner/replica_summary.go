@@ -143,7 +143,7 @@ func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []placement
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.HasParts() {
 		if isJoining(version) && (count < getTarget(version) || lacksOperators) {
-			return smallChange
+			return p.getJoinReason(version)
 		}
 		return noReason
 	}
