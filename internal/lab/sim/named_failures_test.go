@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -10,9 +11,9 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
-// A correction in parts is over a hundred downloads. A scenario with more than maxSplitCount
-// corrections therefore runs twice: in full with whole copies, and with that many in parts.
-const maxSplitCount = 5000
+// A correction in parts is over a hundred downloads. A scenario with corrections therefore runs
+// twice: in full with whole copies, and in parts for splitDuration, which exceeds the retention.
+const splitDuration = 45 * time.Minute
 
 // The limits are the targets of docs/performance.md.
 func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
@@ -46,9 +47,9 @@ func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 			return result
 		}
 		spec := loadScenario(t, name)
-		if spec.Corrections.Rate*spec.Duration.Seconds() > maxSplitCount {
+		if spec.Corrections.Rate > 0 {
 			shortened := loadScenario(t, name)
-			spec.Parts, shortened.Duration = false, convertSeconds(maxSplitCount/spec.Corrections.Rate)
+			spec.Parts, shortened.Duration = false, splitDuration
 			t.Run(name+" in parts", func(t *testing.T) { assert.Positive(t, checkScenario(t, shortened).Parts.ChunkCount) })
 		}
 		t.Run(name, func(t *testing.T) { checkScenario(t, spec) })
