@@ -18,7 +18,7 @@ rewrites, edits with a missing holder, edits on slow disks, and the loss of a wo
 | 500 workers, sizes with a sigma of 1.5 | 9.3; 98.6 | 1.7; 3.6 | 1.13 to 1.27 | 134 |
 | 500 unequal workers | 9.4; 22.3 | 1.9; 3.9 | 1.10 to 1.21 | 63 |
 
-The first four rows compare 50 minutes without parts and 30 with them.
+Chunks of 8 GB have only 64 parts, and take 11 s. The first four rows compare 50 minutes without parts and 30 with them.
 
 Parts go to the worker that has waited longest for one. The emptiest workers were rejected without a run: they are the joiners, which are busy with repairs, and retained parts would fill them.
 
@@ -45,6 +45,8 @@ At a third of that rate, parts lower the p50 from 1.1 to 0.4 s, and the slowest 
 
 Joins as large changes were also tried for every fleet. In `fleet-1000`, seeds 7 to 9, the repair p99 was 18.3, 21.4 and 18.5 s, against 18.0, 21.9 and 20.2 s, and 16.8, 21.0 and 19.2 s without parts.
 But in the mass repair, whole copies took 1,570 s instead of 154 s, just when a further loss is most likely. So only small fleets use it.
+
+A small fleet also splits nothing while repairs queue. Ten workers otherwise needed 1.26 to 1.28 times the bound of their budgets to replace a disk, above the test's limit of 1.25. Its corrections take whole transfers meanwhile.
 
 ## Edits
 

@@ -96,6 +96,10 @@ func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
 	if b.rate == 0 || !delaysChange || whole.node == nil || !p.isSplittable(task) || task.change.startedUnderLoad || p.isHostStalled(version) {
 		return false
 	}
+	if p.getJoinReason(version) != smallChange && len(p.queues[repair].demands) > 0 {
+		// Its join would wait for all these repairs, and the parts would take much of their budget.
+		return false
+	}
 	var largestSize, charge int64
 	for _, part := range version.PartSpecs() {
 		largestSize, charge = max(largestSize, part.GetSize()), charge+nodeprotocol.GetCopyCharge(p.fleet.blockSizes.typical, part.GetSize())
