@@ -55,3 +55,12 @@ With two origins, a recovery took the first that had an archive. Taking the high
 A rollback by less than a heartbeat, or with every worker's `worker.json` lost too, has no witness.
 
 The leader also reads the archive's objects in rotation. At 1 MiB in 20 s it reads 4.5 GB a day. Reading everything in each check would cost 86 GB a day for a checkpoint of 20 MB.
+
+## 45 million replicas
+
+Two minutes leave 2.6 µs for each replica. Each inventory entry had edited the routing snapshot, created a planner task and caused a scan of its worker's records, and each page of 2,048 was answered by the worker's full assignment.
+
+Now the snapshot has no replicas until the recovery ends, and is then built once. The planner scans at that point too, and large deltas are paged. These changes were not timed apart.
+
+- The planner's backlog had been what kept a long recovery from ending between two pages of inventories. Progress of an incomplete inventory now does that.
+- Random clusters found a leaked task: a version was reviewed below its floor, and an inventory then settled it unseen.

@@ -1,0 +1,46 @@
+# Compact state and paged checkpoints
+
+## Problem
+
+A scheduler of 6.5 million chunks and 45 million replicas needed 12.9 GB and 96 s to start. Each replica took 40 bytes and two pointers, each version sat in five general indexes, and a start decoded one protobuf message for each version and replica, on one core.
+
+## Rows
+
+The design asked for pointer-free pages that need no decoding. Only replicas and the workers' indexes became that. These options were compared by reasoning, and only the last was built:
+
+| rows of versions | fault |
+| --- | --- |
+| pages with reused slots | The planner keeps handles of versions that have ended. Each would need a generation check, and a missed one names another chunk. |
+| pages without reuse | One merged chunk among a thousand expired appends keeps its page, so memory follows the history. |
+| one allocation each, of exactly a size class | The garbage collector still visits two objects for each version. Chosen. |
+
+| bytes for each chunk of seven replicas | |
+| --- | --- |
+| catalog row, with the URL as a shared prefix and the hash | 176 |
+| placement row | 48 |
+| replicas, and their entries in the workers' indexes | 64 + 28 |
+| two indexes by ID, one by key, one by contents | 40 |
+
+A replica has no position in its worker's index. A linear search would make the deletion of a dataset quadratic on a small fleet, so that index is a sorted list of blocks.
+
+## Checkpoints
+
+A page holds up to 256 versions as varints, and pages are decoded in parallel. Rows that are allocated one by one must be copied anyway, so fixed widths would save little and enlarge the file. S2 replaces gzip, which spent its time on hashes. One flipped bit can turn an S2 block into one that readers skip, so a checksum of all records ends the stream.
+
+`go test ./internal/scheduler/checkpoint -run '^$' -bench State -benchtime 1x`:
+
+FIGURES
+
+## Garbage collection
+
+Go lets the heap double. A scheduler now allows a tenth, or 256 MiB, or four seconds of its allocations, whichever is most. A fixed tenth would collect about seven times as often during a start.
+
+## History
+
+`-bench AppendsWithMerges` publishes appends with idempotency keys, and merges each thousand. From 0.5 to 2 million appends, the heap went from 240 to 243 MB and the checkpoint from 40.3 to 40.4 MB, beside 1,500 more live chunks. So the history is bounded, but costs 480 bytes for each of its 500,000 changes. The record of each uploaded object still holds its whole URL.
+
+## Wrong guesses
+
+- **The index by contents looked cheap,** as one map of 32-bit hashes. It took 4.9 s of a 7.7 s load, all in cache misses. It is now 256 maps, each built within the cache.
+- **The state was not the only large part of the heap.** After the workers had connected, the planner's sweep held one entry for each replica: 617 MB, which would have taken three hours to review. A long sweep now queues workers.
+- **A reconnection cost a full assignment,** of 15,000 entries. That was 40% of the leader's time under its mutex while the workers returned. A worker that has missed nothing now resumes. Its checksum omits download orders, so the scheduler also compares the number of the last change.
