@@ -29,7 +29,15 @@ A page holds up to 256 versions as varints, and pages are decoded in parallel. R
 
 `go test ./internal/scheduler/checkpoint -run '^$' -bench State -benchtime 1x`:
 
-FIGURES
+| one run each, on a shared machine | before | after |
+| --- | --- | --- |
+| 5 million chunks of 3 replicas: heap; checkpoint, in bytes a chunk | 692; 146 | 307; 84 |
+| 6.5 million of 7: the same | 878; 157 | 356; 94 |
+| its decoding; encoding | 87 s; 25 s | 7.7 s; 3.6 s |
+
+The rows, the pages and S2 were not timed apart.
+
+One run of `bench-control` had `scenarios/dense.yaml` with only 4 gateways, and all processes on six shared cores. The leader peaked at 4.02 GB against a target of 4, a scheduler restarted in 11.1 s against 10, and a failover took 1.7 s against 3. Downloading a checkpoint from the busy leader took 42 s; the cause was not examined.
 
 ## Garbage collection
 
