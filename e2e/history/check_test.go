@@ -30,6 +30,8 @@ const (
 	ruleFloor            = "P3: a version becomes visible only at its floor"
 	ruleBudget           = "P5: a worker stays within its budget"
 	ruleCapacity         = "P7: a worker stays within its capacity"
+	ruleWrongFeed        = "the change feed lists exactly the changed keys"
+	ruleStalledChange    = "P11: no change waits on an idle fleet"
 	rulePermanentPart    = "no part outlives its retention"
 )
 
@@ -64,6 +66,8 @@ func checkHistory(h *history) *checker {
 	c.checkRangeReads()
 	c.checkFiles()
 	c.checkBudgets()
+	c.checkFeed()
+	c.checkRule(ruleStalledChange, len(h.StalledChanges) == 0, "%v", h.StalledChanges)
 	return c
 }
 

@@ -56,18 +56,19 @@ func (c *cluster) getDownloadedBytes(worker *node) (total int) {
 	return total
 }
 
+// stallTimeout is above repair_delay, and below the retention.
+const stallTimeout = 20 * time.Second
+
 var splitChunks = regexp.MustCompile(` [1-9]\d* chunks? served in parts`)
 
 func (c *cluster) waitUntilIdle() {
-	logAt := c.getTime() + 15*time.Second
+	activeAt := c.getTime()
 	c.waitForStatus("no work remains", func(status clusterStatus) bool {
-		if status.PendingChanges > 0 && c.getTime() > logAt {
-			logAt = never
-			for _, report := range c.parseChanges(c.runCommand("change list --json")) {
-				if report.State == statePending {
-					c.t.Logf("still pending: %s", c.runCommand("change status %d", report.ID).stdout)
-				}
-			}
+		if status.PendingChanges == 0 || status.Downloads > 0 {
+			activeAt = c.getTime()
+		} else if c.getTime() > activeAt+stallTimeout {
+			activeAt = c.getTime()
+			appendRecord(c, &c.history.StalledChanges, string(c.runCommand("change list --pending --json").stdout))
 		}
 		return status.AliveWorkers == len(c.workers) && status.PendingChanges+status.ChunksBelowFloor+status.Downloads == 0 &&
 			!splitChunks.Match(c.requireCommand("status").stdout)

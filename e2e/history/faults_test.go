@@ -227,7 +227,7 @@ const faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack = "
 // faultWithoutSchedulers leaves a node its connections to all other roles.
 const faultWithoutSchedulers = "without-schedulers"
 
-// faultForging alters a worker's answers, and faultDamaged the files of a gateway.
+// faultForging alters a worker's answers, and faultDamaged the stored snapshot of a gateway.
 const faultForging, faultDamaged = "forging", "damaged"
 
 // runNodeFaults breaks one of nodes at a time, so that each chunk keeps a reachable replica.
@@ -274,6 +274,7 @@ func (c *cluster) injectNodeFault(n *node, name string) {
 		c.forgeAnswers(n, graceWindow)
 	case faultDamaged:
 		c.killNodes(n)
+		c.damageFile(n.getPath("disk/data/snapshot"))
 		c.startNodes(n)
 	case faultEmptied:
 		c.emptyDisks(n)

@@ -13,7 +13,11 @@ import (
 	"time"
 )
 
-const floor = 3
+const (
+	floor = 3
+	// splitVersionCount is a key of checker.counts.
+	splitVersionCount = "versions that became visible in parts"
+)
 
 // floorScan follows the first listing of a version.
 type floorScan struct {
@@ -22,6 +26,7 @@ type floorScan struct {
 	Version uint64
 	// MinHolderCount is the number of workers that have its rarest byte, in a whole copy or in a part.
 	MinHolderCount int
+	WholeCopyCount int
 }
 
 // spaceScan has the bytes of chunks and unfinished downloads that a worker had at one moment.
@@ -50,8 +55,9 @@ func (c *cluster) runFloorScanner(ctx context.Context) {
 		}
 		for _, version := range versions {
 			if !slices.ContainsFunc(previous, func(v listedVersion) bool { return v.Version == version.Version }) {
+				wholeCopies, _ := filepath.Glob(filepath.Join(c.directory, "*/disk/data/chunks", version.SHA256))
 				count := c.countHoldersOfRarestByte(c.getContent(version.SHA256))
-				appendRecord(c, &c.history.FloorScans, floorScan{interval{previousStart - graceWindow, c.getTime()}, version.Version, count})
+				appendRecord(c, &c.history.FloorScans, floorScan{interval{previousStart - graceWindow, c.getTime()}, version.Version, count, len(wholeCopies)})
 			}
 		}
 		previous, previousStart = versions, start
@@ -132,6 +138,9 @@ func (c *checker) checkFiles() {
 			return !strings.HasPrefix(f.Target, roleWorker) || !f.losesFiles() || !f.overlaps(scan.interval)
 		}))
 		c.checkRule(ruleFloor, scan.MinHolderCount+lossCount >= floor, "%+v", scan)
+		if scan.WholeCopyCount < scan.MinHolderCount {
+			c.counts[splitVersionCount]++
+		}
 	}
 	for _, scan := range c.SpaceScans {
 		c.checkRule(ruleCapacity, scan.UsedBytes <= scan.CapacityBytes, "%+v", scan)

@@ -96,10 +96,10 @@ func (c *cluster) requireValidHistory() {
 	for rule, messages := range verdict.violations {
 		c.t.Errorf("%d violations of %q:\n%.3000s", len(messages), rule, strings.Join(messages[:min(3, len(messages))], "\n"))
 	}
-	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload}
+	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed}
 	if c.hasRewrites {
-		rules = append(rules, ruleWrongRange, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity)
-		c.t.Logf("forged %d responses", c.forgeryCount.Load())
+		rules = append(rules, ruleWrongRange, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount)
+		assert.Positive(c.t, c.forgeryCount.Load(), "forged responses")
 	}
 	for _, rule := range rules {
 		assert.Positive(c.t, verdict.counts[rule], "cases of %q", rule)
@@ -122,6 +122,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 		}
 	}
 	startTask(&readers, func(random *rand.Rand) { c.runVersionReader(readContext, random) })
+	startTask(&readers, func(random *rand.Rand) { c.runFeedReader(readContext, random) })
 	readers.Go(func() { c.runObserver(readContext) })
 	for _, worker := range c.workers {
 		c.scanDisk(worker)
@@ -154,7 +155,6 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	}
 	c.waitForGateways()
 	if c.hasRewrites {
-		c.t.Logf("%d files of parts", len(c.listPartFiles()))
 		c.recordRemainingParts()
 	}
 	stopReaders()

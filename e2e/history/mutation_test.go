@@ -58,7 +58,8 @@ func buildValidHistory() *history {
 	h.addJob(40, 20, "cancelled")
 	h.addRead(60, 40, 2).Failure = "stale_snapshot"
 	h.KeyRangeReads = []keyRangeRead{{h.Reads[0], 1, 3, hashBytes(h.Jobs[0].Chunks[0].buildKeyRows(1, 3))}}
-	h.FloorScans = []floorScan{{buildInterval(70), 1, floor}}
+	h.FloorScans = []floorScan{{buildInterval(70), 1, floor, 0}}
+	h.FeedReads = []feedRead{{10, 20, []listedChunk{{End: slotKeys}}}}
 	h.SpaceScans = []spaceScan{{UsedBytes: 1000, CapacityBytes: 1000}}
 	h.Transfers = []transfer{{"worker-1", 0, budgetBytesPerSecond}, {"worker-1", time.Second, budgetBytesPerSecond}, {"worker-1", 4 * time.Second, budgetBytesPerSecond}}
 	return h
@@ -131,6 +132,9 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"one part has two copies", ruleFloor, func(h *history) { h.FloorScans[0].MinHolderCount-- }},
 		{"budget is exceeded by a quarter", ruleBudget, func(h *history) { h.Transfers[1].ByteCount += budgetBytesPerSecond / 2 }},
 		{"capacity is exceeded", ruleCapacity, func(h *history) { h.SpaceScans[0].UsedBytes++ }},
+		{"feed omits a correction", ruleWrongFeed, func(h *history) { h.FeedReads[0].Ranges = nil }},
+		{"feed lists a join", ruleWrongFeed, func(h *history) { h.FeedReads[0].Since = 20 }},
+		{"change stalls", ruleStalledChange, func(h *history) { h.StalledChanges = []string{"queued"} }},
 		{"part is never deleted", rulePermanentPart, func(h *history) { h.RemainingParts = []string{"part"} }},
 	} {
 		h := buildValidHistory()

@@ -5,6 +5,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -119,6 +120,16 @@ func (c *cluster) rollBackDisks(nodes ...*node) {
 	c.emptyDisks(nodes...)
 	for _, n := range nodes {
 		c.checkError(os.Rename(n.getPath("saved"), n.getPath("disk")))
+	}
+}
+
+// damageFile flips a random bit, or truncates the file there.
+func (c *cluster) damageFile(path string) {
+	content, err := os.ReadFile(path)
+	if c.checkError(err); len(content) > 0 {
+		offset := rand.IntN(len(content))
+		content[offset] ^= 1 << rand.IntN(8)
+		c.checkError(os.WriteFile(path, content[:max(offset, rand.IntN(2)*len(content))], 0o600))
 	}
 }
 

@@ -226,7 +226,10 @@ type history struct {
 	FloorScans                  []floorScan
 	SpaceScans                  []spaceScan
 	Transfers                   []transfer
-	RemainingParts              []string
+	FeedReads                   []feedRead
+	// StalledChanges describes each change that stayed pending for stallTimeout, without a fault or a download.
+	StalledChanges []string
+	RemainingParts []string
 }
 
 type recorder struct {

@@ -1,0 +1,47 @@
+//go:build linux
+
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// feedRead is an answer of the change feed.
+type feedRead struct {
+	Since, Snapshot uint64
+	Ranges          []listedChunk
+}
+
+// runFeedReader polls with numbers that any gateway has served, also before this one restarted.
+func (c *cluster) runFeedReader(ctx context.Context, random *rand.Rand) {
+	var snapshots []uint64
+	for sleepFor(ctx, 100*time.Millisecond) {
+		gateway := chooseElement(random, c.gateways)
+		listing := c.queryGateway(gateway, slotRange{0, 1}, true, true)
+		if listing.Failure != "" {
+			continue
+		}
+		snapshots = append(snapshots[max(0, len(snapshots)-50):], listing.Snapshot)
+		var answer read
+		if body := c.sendQuery(&answer, gateway, fmt.Sprint("/v1/datasets/events/changes?since=", chooseElement(random, snapshots))); answer.Failure == "" {
+			var feed feedRead
+			c.checkError(json.Unmarshal(body, &feed))
+			appendRecord(c, &c.history.FeedReads, feed)
+		}
+	}
+}
+
+func (c *checker) checkFeed() {
+	for _, feed := range c.FeedReads {
+		for slot, writes := range c.writes {
+			isListed := slices.ContainsFunc(feed.Ranges, func(keys listedChunk) bool { return keys.Start <= slot*slotKeys && (slot+1)*slotKeys <= keys.End })
+			isWritten := slices.ContainsFunc(writes, func(w write) bool { return feed.Since < w.change.visibleFrom && w.change.visibleFrom <= feed.Snapshot })
+			c.checkRule(ruleWrongFeed, isListed == isWritten, "slot %d is written: %t, in %+v", slot, isWritten, feed)
+		}
+	}
+}
