@@ -3,6 +3,9 @@
 // settings and revoke names, and readers query, while nodes fail and schedulers lose their
 // disks. The test records what each client sends and receives, and then checks that record.
 //
+// A second workload rewrites chunks that are placed in parts, while their holders fail or forge
+// answers. It also records the workers' files and traffic, to check floors, capacities and budgets.
+//
 // It uses only the binary, HTTP and files, and shares no logic with the product. It needs Linux.
 //
 //	go test ./e2e/history                                                          # each fault once
