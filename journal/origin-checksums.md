@@ -38,3 +38,7 @@ Amazon S3 was not run.
 SHA-256 cannot be divided, and giving whole objects to the schedulers in turn would triple the throughput but leave each edit at 4 s. BLAKE3 can be divided, and workers already verify that the root and the SHA-256 describe the same bytes. So the schedulers hash ranges of 8 MiB, and the leader joins the results.
 
 Each scheduler has four ranges in flight, and gets the next when one ends. Fixed thirds would let the slowest link decide. The last ranges are repeated elsewhere only after half the elapsed time, and at least a second: doing so at once could read a fifth of a 500 MB object twice.
+
+## What was measured
+
+With the file origin, `TestPublishedPatchesCoverEditsGrowthMergesAndSplits` requires that the schedulers read none of its edits' bytes. Neither method has been timed on real processes. The shared hash's bound, 1.3 s for 500 MB on three links of 1 Gbit/s, is computed.
