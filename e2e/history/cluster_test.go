@@ -21,7 +21,9 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/ports"
 	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 )
 
@@ -64,10 +66,18 @@ func (c *cluster) listNodes() []*node {
 }
 
 func (c *cluster) createNodes(role string, count int) (nodes []*node) {
+	// An allocator takes a block of ports, so one for each address would exhaust the range.
+	allocator := ports.NewAllocator()
+	c.t.Cleanup(allocator.Release)
+	reserveAddress := func() string {
+		address, err := allocator.Allocate()
+		require.NoError(c.t, err)
+		return address
+	}
 	for index := range count {
 		n := &node{name: fmt.Sprintf("%s-%d", role, index+1), role: role, program: c.program}
 		n.directory = filepath.Join(c.directory, n.name)
-		n.listenAddress, n.metricsAddress = portstest.ReserveAddress(c.t), portstest.ReserveAddress(c.t)
+		n.listenAddress, n.metricsAddress = reserveAddress(), reserveAddress()
 		n.proxyAddress = c.startProxy(n, false)
 		nodes = append(nodes, n)
 	}

@@ -62,7 +62,8 @@ func (c *testCluster) requireFloorsOnDisk() {
 					intactCount++
 				}
 			}
-			if version.Phase() == catalog.Visible && intactCount < version.Floor() {
+			// Each part of a split chunk is a visible version with its own floor.
+			if version.Phase() == catalog.Visible && len(version.Parts()) == 0 && intactCount < version.Floor() {
 				return fmt.Errorf("version %d has %d listed copies on disk, and its floor is %d", version.ID(), intactCount, version.Floor())
 			}
 		}
@@ -122,9 +123,15 @@ events:
 	original := c.checker.newest.Lookup("history", 0)
 	require.NoError(t, c.runFor(39*time.Second))
 	assert.Equal(t, original.Version, c.checker.newest.Lookup("history", 0).Version)
-	assert.EqualValues(t, 2, c.getState().Totals().Count[placement.Confirmed], "the first correction lacks only its third replica, and the second waits for it")
+	correction := c.getState().Version(original.Version + 1)
+	versions := append(correction.Parts(), correction)
+	for _, version := range versions {
+		assert.Equal(t, 2, version.CountEligible(placement.Confirmed))
+	}
+	assert.EqualValues(t, 2*len(versions), c.getState().Totals().Count[placement.Confirmed], "the first correction lacks only its third replica, and the second waits for it")
 	require.NoError(t, c.finish())
-	assert.Equal(t, original.Version+2, c.checker.newest.Lookup("history", 0).Version)
+	assert.Greater(t, c.checker.newest.Lookup("history", 0).Version, original.Version+1)
+	assert.EqualValues(t, 2, c.getReport().CorrectionSeconds.Count+c.getReport().BurstSeconds.Count)
 	assert.Zero(t, c.getReport().Queries.Failed)
 }
 
@@ -270,16 +277,27 @@ events:
 			for range 30 {
 				c.runAfter(drawBetween(random, 0, time.Minute), func() { c.propose(c.edits.drawSubmission(random, c.getState())) })
 			}
-			require.NoError(t, c.runFor(79*time.Second))
+			const deletionTimeout = retention + 3*time.Second
+			require.NoError(t, c.runFor(79*time.Second-deletionTimeout))
+			var retiredParts []uint64
+			for version := range c.getState().Versions() {
+				if version.IsPart() && version.Phase() == catalog.Replaced {
+					retiredParts = append(retiredParts, version.ID())
+				}
+			}
+			require.NotEmpty(t, retiredParts)
+			require.NoError(t, c.runFor(deletionTimeout))
+			for _, id := range retiredParts {
+				assert.True(t, c.getState().Version(id).IsZero(), "part %d has outlived its retention", id)
+			}
 			for change := range c.getState().PendingChanges() {
 				assert.NotEqual(t, editedDataset, change.Dataset().Name())
 			}
 			assert.LessOrEqual(t, c.getState().PendingChangeCount(), 6)
-			// The corrections retire 6 kB/s of whole copies, and at most as much of parts. The bound allows three seconds beyond the retention.
+			// The corrections retire 6 kB/s of whole copies. The bound allows three seconds beyond the retention.
 			usage := c.getState().Totals()
 			limit := int64(6000 * (retention.Seconds() + 3))
 			assert.LessOrEqual(t, usage.Bytes[placement.Retired]+usage.Bytes[placement.Dropping]-usage.RetiredPartSize, limit)
-			assert.LessOrEqual(t, usage.RetiredPartSize, limit)
 			require.NoError(t, c.finish())
 		})
 	}
