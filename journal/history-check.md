@@ -117,3 +117,32 @@ These are **weaker**, because the product now does less:
 - After a backup fills a cluster, reads of a chunk without a copy fail until its download. The test now waits for it.
 - Nine expected failures (rows 18, 19, 27, 28, 30, 31, 36, 42 and 43 of the known issues of 43b8777) now assert the unchanged behaviour, or need a flag. They are reclassified, not fixed.
 - No test steps a scheduler's clock during an election, and none restores a backup onto full disks.
+
+## Parts, stored snapshots and frames
+
+A second workload rewrites a JSON Lines chunk and an opaque one on 12 workers, and cancels, corrects and reverts them before their join. Each worker fault hits the newest holder.
+
+| promise | checked by |
+| --- | --- |
+| P1 and P6 for parts | Random byte ranges of current and replaced versions, and key ranges, equal the submitted bytes. |
+| P3 | After a version's first listing, each of its bytes is on three workers' disks. |
+| P5 | The proxies count each worker's bytes in any 2 s. The limit has 21% of slack, so a single cycle is not checked. |
+| P7; no part outlives its retention | File sizes, with two workers of 1 and 2 MB; no part's file remains after two retentions. |
+| P10 | A proxy with a worker's certificate alters its answers, in any protocol. |
+| P11; the change feed | No change stays pending for 20 s without a download; the feed lists exactly the written keys. |
+
+`TestEachCheckCanFail` plants 12 further faults in a record. None was planted in the product.
+
+| find | outcome |
+| --- | --- |
+| A change that was split before a recovery stayed queued for one retention. | Fixed by its author; not repeated by hand. |
+| `status --json` replaced `used_bytes` by the bytes of parts. | The same. |
+| A dataset's first opaque chunk got no parts. A join at 20 kB a cycle moved 1.33 times its size. | The same. |
+| A test of reverted machines passed an unknown flag, so one check could not fail. | Corrected. |
+| A publisher who recomputes `parts_digest` over another file's parts gets those served under the wrong SHA-256. | Publishers are trusted; `status` warns. |
+| A rolled-back archive is accepted if only a third of the returned workers know a longer one. | Outside the fault model. |
+
+Tried by commands, once each: 11 shapes of file in parts and whole; 14 faults of a split chunk; wrong objects in rewrites and edits; ten states of a gateway's stored snapshot;
+eight damaged checkpoints; read-ahead under failing workers; a flood; and two rolling upgrades from 43b8777. An interrupted full transfer gave no result.
+
+**The final code has no complete run.** In its one run, two of ten clusters found no free port, and in two a scheduler exited with status 0, for an unknown reason.
