@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -122,10 +123,11 @@ func (c *testCluster) findUnfinishedWork() error {
 		return shortage
 	}
 	for _, gateway := range c.gateways {
-		// A report and its acknowledgement can take five heartbeats on the slowest network.
-		p, mustBeFresh := gateway.process, c.settings.GraceWindow >= 2*c.settings.SilenceTimeout()
-		if p.served == nil || p.served.Number() != c.checker.newest.Number() || mustBeFresh && p.gateway.View().IsStale(p.readClock()) {
-			return fmt.Errorf("%s is stale or does not serve the newest snapshot", gateway.name)
+		switch p := gateway.process; {
+		case p.served == nil || p.served.Number() != c.checker.newest.Number():
+			return fmt.Errorf("%s does not serve the newest snapshot", gateway.name)
+		case c.settings.GraceWindow >= c.getLeaseRenewalTime() && p.gateway.View().IsStale(p.readClock()):
+			return fmt.Errorf("%s is stale, with grace_window %s", gateway.name, c.settings.GraceWindow)
 		}
 	}
 	for _, host := range c.listRunningWorkers() {
@@ -134,6 +136,14 @@ func (c *testCluster) findUnfinishedWork() error {
 		}
 	}
 	return c.planners[c.getState()].CheckSettled()
+}
+
+// getLeaseRenewalTime returns the grace window from which a gateway's lease must not lapse. A renewal waits
+// for a report and for a barrier, and takes four round trips: to the gateway's scheduler, the leader, the
+// archive and the quorum. These exceed four heartbeats only after an operator has lowered heartbeat_interval.
+func (c *testCluster) getLeaseRenewalTime() time.Duration {
+	roundTrip := c.getMaxRoundTrip() + 2*c.options.MaxMessageDelay
+	return 2*c.settings.HeartbeatInterval + 4*max(roundTrip, c.settings.HeartbeatInterval)
 }
 
 // measureSpace returns the bytes that each running worker that is not draining has
