@@ -79,8 +79,10 @@ type JoinResponse struct {
 	// X.509, DER.
 	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	CaCertificate []byte `protobuf:"bytes,2,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if a worker of this name has been registered: its last WorkerSpec.mount_point_hash.
+	PreviousMountPointHash *uint64 `protobuf:"fixed64,3,opt,name=previous_mount_point_hash,json=previousMountPointHash,proto3,oneof" json:"previous_mount_point_hash,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -125,6 +127,13 @@ func (x *JoinResponse) GetCaCertificate() []byte {
 		return x.CaCertificate
 	}
 	return nil
+}
+
+func (x *JoinResponse) GetPreviousMountPointHash() uint64 {
+	if x != nil && x.PreviousMountPointHash != nil {
+		return *x.PreviousMountPointHash
+	}
+	return 0
 }
 
 type RenewRequest struct {
@@ -453,10 +462,12 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\x1cchunksched/v1/identity.proto\x12\rchunksched.v1\"T\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x13certificate_request\x18\x02 \x01(\fR\x12certificateRequest\"W\n" +
+	"\x13certificate_request\x18\x02 \x01(\fR\x12certificateRequest\"\xb5\x01\n" +
 	"\fJoinResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12%\n" +
-	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\"?\n" +
+	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12>\n" +
+	"\x19previous_mount_point_hash\x18\x03 \x01(\x06H\x00R\x16previousMountPointHash\x88\x01\x01B\x1c\n" +
+	"\x1a_previous_mount_point_hash\"?\n" +
 	"\fRenewRequest\x12/\n" +
 	"\x13certificate_request\x18\x01 \x01(\fR\x12certificateRequest\"1\n" +
 	"\rRenewResponse\x12 \n" +
@@ -529,6 +540,7 @@ func file_chunksched_v1_identity_proto_init() {
 	if File_chunksched_v1_identity_proto != nil {
 		return
 	}
+	file_chunksched_v1_identity_proto_msgTypes[1].OneofWrappers = []any{}
 	file_chunksched_v1_identity_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

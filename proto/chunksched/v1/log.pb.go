@@ -94,6 +94,8 @@ const (
 	OperationKind_OPERATION_KIND_SET_OBJECT_STATE OperationKind = 27
 	// worker, message (empty ends the quarantine), amount (its quarantines so far).
 	OperationKind_OPERATION_KIND_SET_QUARANTINE OperationKind = 28
+	// worker, incarnation, amount.
+	OperationKind_OPERATION_KIND_SET_CAPACITY OperationKind = 200
 )
 
 // Enum value maps for OperationKind.
@@ -135,6 +137,7 @@ var (
 		170: "OPERATION_KIND_ACCEPT_SCHEMA",
 		27:  "OPERATION_KIND_SET_OBJECT_STATE",
 		28:  "OPERATION_KIND_SET_QUARANTINE",
+		200: "OPERATION_KIND_SET_CAPACITY",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -173,6 +176,7 @@ var (
 		"OPERATION_KIND_ACCEPT_SCHEMA":      170,
 		"OPERATION_KIND_SET_OBJECT_STATE":   27,
 		"OPERATION_KIND_SET_QUARANTINE":     28,
+		"OPERATION_KIND_SET_CAPACITY":       200,
 	}
 )
 
@@ -1201,7 +1205,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xc3\t\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xe5\t\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1239,7 +1243,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x17OPERATION_KIND_SET_ROOT\x10\x1a\x12!\n" +
 	"\x1cOPERATION_KIND_ACCEPT_SCHEMA\x10\xaa\x01\x12#\n" +
 	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x12!\n" +
-	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\"\x04\b\x17\x10\x17\"\x04\b\x1d\x10\x1f2_\n" +
+	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\x12 \n" +
+	"\x1bOPERATION_KIND_SET_CAPACITY\x10\xc8\x01\"\x04\b\x17\x10\x17\"\x04\b\x1d\x10\x1f2_\n" +
 	"\x0eCommandService\x12M\n" +
 	"\rCommitCommand\x12\x16.chunksched.v1.Command\x1a$.chunksched.v1.CommitCommandResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 

@@ -7,13 +7,12 @@
 package chunkschedv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -1421,6 +1420,8 @@ type WorkerReport struct {
 	SuspectObjects []uint64 `protobuf:"varint,22,rep,packed,name=suspect_objects,json=suspectObjects,proto3" json:"suspect_objects,omitempty"`
 	// The bytes per second at which the worker expects to build a copy from a patch. Zero means unknown.
 	BuildRate int64 `protobuf:"varint,23,opt,name=build_rate,json=buildRate,proto3" json:"build_rate,omitempty"`
+	// If not zero, it replaces WorkerSpec.capacity within the session.
+	Capacity int64 `protobuf:"varint,200,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Not set by workers of 43b8777, which never vote.
 	Witness       *WitnessReport `protobuf:"bytes,152,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1621,6 +1622,13 @@ func (x *WorkerReport) GetSuspectObjects() []uint64 {
 func (x *WorkerReport) GetBuildRate() int64 {
 	if x != nil {
 		return x.BuildRate
+	}
+	return 0
+}
+
+func (x *WorkerReport) GetCapacity() int64 {
+	if x != nil {
+		return x.Capacity
 	}
 	return 0
 }
@@ -4268,7 +4276,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"JoinedPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\tR\x04root\"\x92\b\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\"\xaf\b\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -4297,7 +4305,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"peerFaults\x12'\n" +
 	"\x0fsuspect_objects\x18\x16 \x03(\x04R\x0esuspectObjects\x12\x1d\n" +
 	"\n" +
-	"build_rate\x18\x17 \x01(\x03R\tbuildRate\x127\n" +
+	"build_rate\x18\x17 \x01(\x03R\tbuildRate\x12\x1b\n" +
+	"\bcapacity\x18\xc8\x01 \x01(\x03R\bcapacity\x127\n" +
 	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitnessB\x16\n" +
 	"\x14_assignment_checksumJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +

@@ -1034,8 +1034,13 @@ func (x *Patch) GetSize() int64 {
 type WorkerSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Advertised host:port of its query server.
-	Address  string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Capacity int64  `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The lower of offered_capacity and what its file system can hold.
+	Capacity int64 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// The capacity that its operator has set. Zero from workers of 43b8777.
+	OfferedCapacity int64 `protobuf:"varint,200,opt,name=offered_capacity,json=offeredCapacity,proto3" json:"offered_capacity,omitempty"`
+	// Identifies the path of the mount point that holds its data directory. Zero means unknown.
+	MountPointHash uint64 `protobuf:"fixed64,201,opt,name=mount_point_hash,json=mountPointHash,proto3" json:"mount_point_hash,omitempty"`
 	// Bytes per second.
 	DownloadBudget float64 `protobuf:"fixed64,3,opt,name=download_budget,json=downloadBudget,proto3" json:"download_budget,omitempty"`
 	// Chunk reads per second. Zero selects the setting worker_query_capacity.
@@ -1097,6 +1102,20 @@ func (x *WorkerSpec) GetAddress() string {
 func (x *WorkerSpec) GetCapacity() int64 {
 	if x != nil {
 		return x.Capacity
+	}
+	return 0
+}
+
+func (x *WorkerSpec) GetOfferedCapacity() int64 {
+	if x != nil {
+		return x.OfferedCapacity
+	}
+	return 0
+}
+
+func (x *WorkerSpec) GetMountPointHash() uint64 {
+	if x != nil {
+		return x.MountPointHash
 	}
 	return 0
 }
@@ -2009,11 +2028,13 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\vbase_sha256\x18\x01 \x03(\tR\n" +
 	"baseSha256\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xf5\x02\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xcc\x03\n" +
 	"\n" +
 	"WorkerSpec\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12'\n" +
+	"\bcapacity\x18\x02 \x01(\x03R\bcapacity\x12*\n" +
+	"\x10offered_capacity\x18\xc8\x01 \x01(\x03R\x0fofferedCapacity\x12)\n" +
+	"\x10mount_point_hash\x18\xc9\x01 \x01(\x06R\x0emountPointHash\x12'\n" +
 	"\x0fdownload_budget\x18\x03 \x01(\x01R\x0edownloadBudget\x12%\n" +
 	"\x0equery_capacity\x18\x04 \x01(\x01R\rqueryCapacity\x12)\n" +
 	"\x10software_version\x18\x05 \x01(\tR\x0fsoftwareVersion\x12\x16\n" +

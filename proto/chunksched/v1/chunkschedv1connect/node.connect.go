@@ -5,12 +5,10 @@
 package chunkschedv1connect
 
 import (
-	context "context"
-	sync "sync"
-
 	connect "connectrpc.com/connect/v2"
-
+	context "context"
 	v1 "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+	sync "sync"
 )
 
 const (
