@@ -26,6 +26,7 @@ const (
 	ruleStaleAnswer      = "P13: a query starts on a recent snapshot"
 	ruleRepeatedDownload = "no worker downloads a copy that it has"
 	ruleWrongRange       = "P1, P6: a range of bytes or keys has the submitted content"
+	ruleWrongParquet     = "P1, P6: a Parquet reader gets the submitted rows"
 	ruleForgedAnswer     = "P10: a forging worker neither falsifies nor fails a read"
 	ruleFloor            = "P3: a version becomes visible only at its floor"
 	ruleBudget           = "P5: a worker stays within its budget"

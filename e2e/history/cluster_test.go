@@ -54,8 +54,9 @@ type cluster struct {
 	// hasRewrites selects a larger fleet, and publishers of chunks that are placed in parts.
 	hasRewrites bool
 	// contents maps the SHA-256 of each submitted file to its bytes.
-	contents     sync.Map
-	forgeryCount atomic.Int64
+	contents sync.Map
+	// forgeryCount includes forgedFrameCount.
+	forgeryCount, forgedFrameCount atomic.Int64
 	// ctx ends with the test, or at the first failure of the harness.
 	ctx   context.Context
 	abort context.CancelFunc

@@ -18,7 +18,7 @@ var paddingDigits = regexp.MustCompile(`a[0-9a-f]{65}`)
 
 // forgingConnection alters the padding of the rows that it reads, whatever protocol carries them.
 type forgingConnection struct {
-	net.Conn
+	*tls.Conn
 	cluster *cluster
 	worker  *node
 }
@@ -29,6 +29,9 @@ func (f forgingConnection) Read(buffer []byte) (int, error) {
 	if match := paddingDigits.FindIndex(tail); match != nil && f.worker.isForging.Load() {
 		tail[match[0]] = 'f'
 		f.cluster.forgeryCount.Add(1)
+		if strings.Contains(f.ConnectionState().NegotiatedProtocol, "frames") {
+			f.cluster.forgedFrameCount.Add(1)
+		}
 	}
 	return size, err
 }

@@ -98,8 +98,9 @@ func (c *cluster) requireValidHistory() {
 	}
 	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed}
 	if c.hasRewrites {
-		rules = append(rules, ruleWrongRange, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount)
+		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount)
 		assert.Positive(c.t, c.forgeryCount.Load(), "forged responses")
+		c.t.Logf("forged %d responses, %d of them in frames", c.forgeryCount.Load(), c.forgedFrameCount.Load())
 	}
 	for _, rule := range rules {
 		assert.Positive(c.t, verdict.counts[rule], "cases of %q", rule)
@@ -129,7 +130,8 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	}
 	publishers := []func(context.Context, *rand.Rand){c.runPublisher, c.runPublisher, c.runPublisher}
 	if c.hasRewrites {
-		publishers = append(publishers[:0], c.runRewriter, c.runOpaqueRewriter)
+		publishers = append(publishers[:0], c.runRewriter, c.runFileRewriter)
+		startTask(&readers, func(random *rand.Rand) { c.runParquetReader(readContext, random) })
 		for _, gateway := range c.gateways {
 			startTask(&readers, func(random *rand.Rand) { c.runRangeReader(readContext, random, gateway) })
 		}

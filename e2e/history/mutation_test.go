@@ -126,6 +126,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"byte range fails with one worker", ruleWrongRange, func(h *history) {
 			h.ByteRangeReads = []byteRangeRead{{Read: read{interval: buildInterval(70), Failure: "chunk_unavailable"}, ListedAt: time.Minute}}
 		}},
+		{"Parquet file has other rows", ruleWrongParquet, func(h *history) { h.ParquetReads = []byteRangeRead{{}} }},
 		{"forged bytes are served", ruleForgedAnswer, func(h *history) {
 			h.Faults[1].Name, h.ByteRangeReads = faultForging, []byteRangeRead{{Read: read{interval: buildInterval(70)}}}
 		}},

@@ -36,7 +36,11 @@ type listedVersion struct {
 
 // listVersions returns the chunks of every dataset. isComplete is false if a listing failed.
 func (c *cluster) listVersions(gateway *node, allowStale bool) (versions []listedVersion, isComplete bool) {
-	for _, dataset := range []string{"events", "pinned", opaqueDataset} {
+	names := []string{"events", "pinned"}
+	for _, dataset := range fileDatasets {
+		names = append(names, dataset.name)
+	}
+	for _, dataset := range names {
 		var answer read
 		var listing struct{ Chunks []listedVersion }
 		_ = json.Unmarshal(c.sendQuery(&answer, gateway, fmt.Sprintf("/v1/datasets/%s/chunks?allow_gaps=true&allow_stale=%t", dataset, allowStale)), &listing)
@@ -94,11 +98,18 @@ func (c *checker) checkRangeReads() {
 		c.checkRule(c.selectRangeRule(r.Read), r.Hash == hashBytes(expected) || c.mayPrecedeItsChange(r.Read), "%+v", r)
 	}
 	for _, r := range c.ByteRangeReads {
-		// Replaced versions are not repaired, and a listing does not name the holders of parts.
-		mayHaveNoCopy := c.countFaultyWorkers(r.Read.interval, r.ListedAt-graceWindow) >= floor
-		isExcused := mayHaveNoCopy || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
-		c.checkRule(c.selectRangeRule(r.Read), r.HasSubmittedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
+		c.checkByteRangeRead(c.selectRangeRule(r.Read), r)
 	}
+	for _, r := range c.ParquetReads {
+		c.checkByteRangeRead(ruleWrongParquet, r)
+	}
+}
+
+func (c *checker) checkByteRangeRead(rule string, r byteRangeRead) {
+	// Replaced versions are not repaired, and a listing does not name the holders of parts.
+	mayHaveNoCopy := c.countFaultyWorkers(r.Read.interval, r.ListedAt-graceWindow) >= floor
+	isExcused := mayHaveNoCopy || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
+	c.checkRule(rule, r.HasSubmittedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
 }
 
 // mayPrecedeItsChange reports whether r may be the first answer that shows a change to which a recovery gave a later number.

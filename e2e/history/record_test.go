@@ -209,24 +209,24 @@ type idleDownload struct {
 
 type history struct {
 	// Jobs[i] has the ID i+1.
-	Jobs                        []*job
-	Attempts                    []attempt
-	Cancellations               []cancellation
-	ChangeReports, FinalChanges []changeReport
-	Snapshots                   []numberReport
-	SettingWrites, SettingReads []numberReport
-	RevocationProbes            []revocationProbe
-	Reads                       []read
-	VersionReads                []versionRead
-	Faults                      []fault
-	DiskScans                   []diskScan
-	IdleDownloads               []idleDownload
-	ByteRangeReads              []byteRangeRead
-	KeyRangeReads               []keyRangeRead
-	FloorScans                  []floorScan
-	SpaceScans                  []spaceScan
-	Transfers                   []transfer
-	FeedReads                   []feedRead
+	Jobs                         []*job
+	Attempts                     []attempt
+	Cancellations                []cancellation
+	ChangeReports, FinalChanges  []changeReport
+	Snapshots                    []numberReport
+	SettingWrites, SettingReads  []numberReport
+	RevocationProbes             []revocationProbe
+	Reads                        []read
+	VersionReads                 []versionRead
+	Faults                       []fault
+	DiskScans                    []diskScan
+	IdleDownloads                []idleDownload
+	ByteRangeReads, ParquetReads []byteRangeRead
+	KeyRangeReads                []keyRangeRead
+	FloorScans                   []floorScan
+	SpaceScans                   []spaceScan
+	Transfers                    []transfer
+	FeedReads                    []feedRead
 	// StalledChanges describes each change that stayed pending for stallTimeout, without a fault or a download.
 	StalledChanges []string
 	RemainingParts []string

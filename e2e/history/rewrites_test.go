@@ -14,8 +14,6 @@ import (
 const (
 	// A rewritten chunk has about 25 budgets of a cycle, so rewriteWorkerCount workers get it sooner in parts.
 	rewriteWorkerCount, rewritePaddingBytes, rewriteRepeatCount = 12, 20_000, 2
-	// opaqueDataset has one chunk, whose parts can end inside a row.
-	opaqueDataset = "blobs"
 )
 
 func enableRewrites(c *cluster) { c.hasRewrites = true }
@@ -57,12 +55,43 @@ func (c *cluster) revertRepeatedly(random *rand.Rand, report changeReport, count
 	}
 }
 
-// runOpaqueRewriter is outside the model. Only the ranges and files of its chunks are checked.
-func (c *cluster) runOpaqueRewriter(ctx context.Context, random *rand.Rand) {
-	c.requireCommand("dataset create %s --format opaque", opaqueDataset)
-	for id := pinnedChunk.Job - 1; sleepFor(ctx, chooseElement(random, []time.Duration{time.Second, 6 * time.Second})); id-- {
-		content := c.registerContent(chunk{Job: id, Slots: slotRange{0, 1}, PaddingBytes: 100_000 + 2*random.IntN(10_000)})
-		c.checkError(os.WriteFile(filepath.Join(c.directory, "opaque"), content, 0o600))
-		c.runProgram(c.directory, 8*time.Second, fmt.Sprintf("chunk put %s opaque --range 0:1 --force --wait", opaqueDataset))
+// fileDataset is outside the model of jobs. It has one chunk, whose parts can end inside a row.
+type fileDataset struct {
+	name, format string
+	buildFile    func(c *cluster, revision int) []byte
+}
+
+var fileDatasets = []fileDataset{
+	{"blobs", "opaque", func(_ *cluster, revision int) []byte {
+		return chunk{Job: pinnedChunk.Job - revision, Slots: slotRange{0, 1}, PaddingBytes: 100_000 + 2*rand.IntN(10_000)}.buildRows(slotRange{0, 1})
+	}},
+	{"columns", "parquet", func(c *cluster, revision int) []byte { return c.encodeParquet(buildTableRows("", revision, 2000)) }},
+}
+
+// runFileRewriter rewrites one of fileDatasets at a time, and often corrects or reverts it before its whole copies exist.
+func (c *cluster) runFileRewriter(ctx context.Context, random *rand.Rand) {
+	for _, dataset := range fileDatasets {
+		c.requireCommand("dataset create %s --format %s", dataset.name, dataset.format)
 	}
+	for round, revision := 0, 1; sleepFor(ctx, chooseElement(random, []time.Duration{time.Second, 4 * time.Second})); round++ {
+		dataset := fileDatasets[round%len(fileDatasets)]
+		outcome := c.putRevision(dataset, revision)
+		revision++
+		switch reports := c.parseChanges(outcome); random.IntN(3) {
+		case 0:
+			c.putRevision(dataset, revision)
+			revision++
+		case 1:
+			for _, report := range reports {
+				c.runProgram(c.directory, 8*time.Second, fmt.Sprintf("change revert %d --wait", report.ID))
+			}
+		}
+	}
+}
+
+func (c *cluster) putRevision(dataset fileDataset, revision int) result {
+	content := dataset.buildFile(c, revision)
+	c.contents.Store(hashBytes(content), content)
+	c.checkError(os.WriteFile(filepath.Join(c.directory, "revision"), content, 0o600))
+	return c.runProgram(c.directory, 8*time.Second, fmt.Sprintf("chunk put %s revision --range 0:%d --force --wait --json", dataset.name, tableKeyCount))
 }
