@@ -50,7 +50,9 @@ type cluster struct {
 	client             *http.Client
 	// hasPreconditions is false for a release without --based-on and allow_stale, in which the checks must find losses.
 	hasPreconditions bool
-	revokedNames     []string
+	// upgradeProgram, if set, replaces program in a rolling upgrade.
+	upgradeProgram string
+	revokedNames   []string
 	// hasRewrites selects a larger fleet, and publishers of chunks that are placed in parts.
 	hasRewrites bool
 	// contents maps the SHA-256 of each submitted file to its bytes.

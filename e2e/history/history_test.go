@@ -109,6 +109,11 @@ func (c *cluster) requireValidHistory() {
 
 func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	c.publishPinnedChunk()
+	if c.upgradeProgram != "" {
+		c.publishCorrection()
+		c.waitForGateways()
+		c.upgradeSchedulers(random)
+	}
 	c.publishCorrection()
 	var readers, writers sync.WaitGroup
 	startTask := func(group *sync.WaitGroup, task func(*rand.Rand)) {

@@ -34,6 +34,8 @@ type node struct {
 	capacityBytes int64
 	// isForging makes the proxy alter a worker's answers on new connections.
 	isForging atomic.Bool
+	// isReleased holds until the first restart of a gateway of 43b8777.
+	isReleased atomic.Bool
 	// connections has a net.Conn key for each connection that the proxy has accepted.
 	connections sync.Map
 }
@@ -47,6 +49,7 @@ func (c *cluster) startNodes(nodes ...*node) {
 			c.copyDirectory(filepath.Join(c.directory, "pki", n.name), n.getPath("disk/credentials"))
 		}
 		c.setClockStep(n, 0)
+		n.isReleased.Store(false)
 		log, err := os.OpenFile(filepath.Join(c.logDirectory, n.name+".log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		c.checkError(err)
 		n.process = exec.CommandContext(c.ctx, n.program, strings.Fields(fmt.Sprintf("%s --data-dir %s --listen %s --metrics-listen %s %s",

@@ -19,6 +19,9 @@ import (
 // sendQuery fills r with the outcome of a GET of path, and returns the body.
 func (c *cluster) sendQuery(r *read, gateway *node, path string) []byte {
 	r.Gateway, r.Start = gateway.name, c.getTime()
+	if gateway.isReleased.Load() {
+		path = removeAllowStale(r, path)
+	}
 	response, body, err := c.fetchRange("http://"+gateway.listenAddress+path, r.ByteRange)
 	r.entityTag = response.Header.Get("ETag")
 	r.End, r.IsStale = c.getTime(), response.Header.Get("Chunksched-Stale") == "true"

@@ -1,0 +1,74 @@
+//go:build linux
+
+package history
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var isUpgradeSelected = flag.Bool("upgrade", false, "also check histories that start with a rolling upgrade from 43b8777")
+
+// Workers and gateways of the release go on running, and each is upgraded by its first restart.
+func TestHistoryOfARollingUpgradeKeepsPromises(t *testing.T) {
+	if !*isUpgradeSelected {
+		t.Skip("needs -upgrade")
+	}
+	release := buildRelease(t)
+	runHistories(t, []string{storeFile, storeS3, storeFile, storeFile}, func(c *cluster) { c.program, c.upgradeProgram = release, c.program })
+}
+
+func buildRelease(t *testing.T) string {
+	directory := t.TempDir()
+	for _, arguments := range [][]string{
+		{"tar", "-xzf", "../testdata/release-43b8777.tar.gz", "-C", directory},
+		{"go", "build", "-C", directory, "-buildvcs=false", "-trimpath", "./cmd/chunksched"},
+	} {
+		output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	return filepath.Join(directory, "chunksched")
+}
+
+// upgradeSchedulers follows docs/deployment.md, under queries and the release's corrections.
+func (c *cluster) upgradeSchedulers(random *rand.Rand) {
+	var readers sync.WaitGroup
+	ctx, stopReaders := context.WithCancel(c.ctx)
+	for _, gateway := range c.gateways {
+		forked := rand.New(rand.NewPCG(random.Uint64(), 0))
+		gateway.isReleased.Store(true)
+		readers.Go(func() { c.runReader(ctx, forked, gateway, true) })
+	}
+	for _, n := range c.listNodes() {
+		n.program = c.upgradeProgram
+	}
+	leader := c.findLeader()
+	leaderIndex := slices.IndexFunc(c.schedulers, func(n *node) bool { return n.name == leader })
+	for _, n := range slices.Concat(c.origins, c.schedulers[leaderIndex+1:], c.schedulers[:leaderIndex+1]) {
+		c.publishCorrection()
+		c.recordFault("upgraded", roleScheduler, func() {
+			c.killNodes(n)
+			c.startNodes(n)
+			c.waitUntilReady(n)
+			c.waitForSchedulers()
+		})
+	}
+	stopReaders()
+	readers.Wait()
+	c.program, c.hasPreconditions = c.upgradeProgram, true
+}
+
+// removeAllowStale adapts a query to a gateway of 43b8777, which has no such parameter, and always allows stale answers.
+func removeAllowStale(r *read, path string) string {
+	r.AllowStale = true
+	return strings.NewReplacer("&allow_stale=true", "", "&allow_stale=false", "", "?allow_stale=true", "").Replace(path)
+}
