@@ -2586,8 +2586,13 @@ type GetStatusResponse struct {
 	SharedGatewayNames []string       `protobuf:"bytes,50,rep,name=shared_gateway_names,json=sharedGatewayNames,proto3" json:"shared_gateway_names,omitempty"`
 	Archive            *ArchiveStatus `protobuf:"bytes,140,opt,name=archive,proto3" json:"archive,omitempty"`
 	Parts              *PartsStatus   `protobuf:"bytes,190,opt,name=parts,proto3" json:"parts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Gateways in contact that relay, and workers that are not dead and that only relays reach.
+	Relays         uint32 `protobuf:"varint,210,opt,name=relays,proto3" json:"relays,omitempty"`
+	RelayedWorkers uint32 `protobuf:"varint,211,opt,name=relayed_workers,json=relayedWorkers,proto3" json:"relayed_workers,omitempty"`
+	// Gateways that cannot connect to some workers which a scheduler reaches.
+	DetouringGateways []string `protobuf:"bytes,212,rep,name=detouring_gateways,json=detouringGateways,proto3" json:"detouring_gateways,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2903,6 +2908,27 @@ func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
 func (x *GetStatusResponse) GetParts() *PartsStatus {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRelays() uint32 {
+	if x != nil {
+		return x.Relays
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRelayedWorkers() uint32 {
+	if x != nil {
+		return x.RelayedWorkers
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetDetouringGateways() []string {
+	if x != nil {
+		return x.DetouringGateways
 	}
 	return nil
 }
@@ -3719,7 +3745,9 @@ type GatewayInfo struct {
 	Lagging bool                   `protobuf:"varint,3,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	Site    string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	// It has stopped reporting. It stays listed until it returns, or is marked dead or revoked.
-	Silent        bool `protobuf:"varint,5,opt,name=silent,proto3" json:"silent,omitempty"`
+	Silent bool `protobuf:"varint,5,opt,name=silent,proto3" json:"silent,omitempty"`
+	// The host:port at which it relays, or empty.
+	RelayAddress  string `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3787,6 +3815,13 @@ func (x *GatewayInfo) GetSilent() bool {
 		return x.Silent
 	}
 	return false
+}
+
+func (x *GatewayInfo) GetRelayAddress() string {
+	if x != nil {
+		return x.RelayAddress
+	}
+	return ""
 }
 
 type DrainNodeRequest struct {
@@ -4920,7 +4955,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xec\r\n" +
+	"\x10GetStatusRequest\"\xdf\x0e\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4967,7 +5002,10 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0eorigin_problem\x18' \x01(\tR\roriginProblem\x120\n" +
 	"\x14shared_gateway_names\x182 \x03(\tR\x12sharedGatewayNames\x127\n" +
 	"\aarchive\x18\x8c\x01 \x01(\v2\x1c.chunksched.v1.ArchiveStatusR\aarchive\x121\n" +
-	"\x05parts\x18\xbe\x01 \x01(\v2\x1a.chunksched.v1.PartsStatusR\x05partsJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
+	"\x05parts\x18\xbe\x01 \x01(\v2\x1a.chunksched.v1.PartsStatusR\x05parts\x12\x17\n" +
+	"\x06relays\x18\xd2\x01 \x01(\rR\x06relays\x12(\n" +
+	"\x0frelayed_workers\x18\xd3\x01 \x01(\rR\x0erelayedWorkers\x12.\n" +
+	"\x12detouring_gateways\x18\xd4\x01 \x03(\tR\x11detouringGatewaysJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
 	"\vPartsStatus\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12%\n" +
 	"\x0ewaiting_reason\x18\x02 \x01(\tR\rwaitingReason\x12!\n" +
@@ -5036,13 +5074,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0edownload_count\x18\v \x01(\rR\rdownloadCount\x12(\n" +
 	"\rdownload_rate\x18\f \x01(\x01H\x00R\fdownloadRate\x88\x01\x01\x12\x18\n" +
 	"\aproblem\x18\r \x01(\tR\aproblemB\x10\n" +
-	"\x0e_download_rate\"\x81\x01\n" +
+	"\x0e_download_rate\"\xa7\x01\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x18\n" +
 	"\alagging\x18\x03 \x01(\bR\alagging\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
-	"\x06silent\x18\x05 \x01(\bR\x06silent\"~\n" +
+	"\x06silent\x18\x05 \x01(\bR\x06silent\x12$\n" +
+	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddress\"~\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aundrain\x18\x02 \x01(\bR\aundrain\x12\x17\n" +

@@ -96,6 +96,8 @@ const (
 	OperationKind_OPERATION_KIND_SET_QUARANTINE OperationKind = 28
 	// worker, incarnation, amount.
 	OperationKind_OPERATION_KIND_SET_CAPACITY OperationKind = 200
+	// worker, incarnation, route.
+	OperationKind_OPERATION_KIND_SET_ROUTE OperationKind = 210
 )
 
 // Enum value maps for OperationKind.
@@ -138,6 +140,7 @@ var (
 		27:  "OPERATION_KIND_SET_OBJECT_STATE",
 		28:  "OPERATION_KIND_SET_QUARANTINE",
 		200: "OPERATION_KIND_SET_CAPACITY",
+		210: "OPERATION_KIND_SET_ROUTE",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":        0,
@@ -177,6 +180,7 @@ var (
 		"OPERATION_KIND_SET_OBJECT_STATE":   27,
 		"OPERATION_KIND_SET_QUARANTINE":     28,
 		"OPERATION_KIND_SET_CAPACITY":       200,
+		"OPERATION_KIND_SET_ROUTE":          210,
 	}
 )
 
@@ -410,8 +414,10 @@ type Barrier struct {
 	RequestsVotes bool `protobuf:"varint,42,opt,name=requests_votes,json=requestsVotes,proto3" json:"requests_votes,omitempty"`
 	// The full snapshots that gateways are receiving, set in a periodic barrier. Every scheduler keeps them.
 	TransferNumbers []uint64 `protobuf:"varint,50,rep,packed,name=transfer_numbers,json=transferNumbers,proto3" json:"transfer_numbers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set in a periodic barrier. Only the cores read it.
+	Relays        *RelayList `protobuf:"bytes,210,opt,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Barrier) Reset() {
@@ -524,6 +530,13 @@ func (x *Barrier) GetRequestsVotes() bool {
 func (x *Barrier) GetTransferNumbers() []uint64 {
 	if x != nil {
 		return x.TransferNumbers
+	}
+	return nil
+}
+
+func (x *Barrier) GetRelays() *RelayList {
+	if x != nil {
+		return x.Relays
 	}
 	return nil
 }
@@ -790,6 +803,7 @@ type Operation struct {
 	ObjectState   ObjectState   `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
 	Schema        *AcceptSchema `protobuf:"bytes,170,opt,name=schema,proto3" json:"schema,omitempty"`
 	Versions      []uint64      `protobuf:"varint,150,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Route         *WorkerRoute  `protobuf:"bytes,210,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +953,13 @@ func (x *Operation) GetSchema() *AcceptSchema {
 func (x *Operation) GetVersions() []uint64 {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *Operation) GetRoute() *WorkerRoute {
+	if x != nil {
+		return x.Route
 	}
 	return nil
 }
@@ -1143,7 +1164,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
-	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\xfa\x03\n" +
+	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\xad\x04\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -1156,7 +1177,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12\x1c\n" +
 	"\tchallenge\x18) \x01(\x06R\tchallenge\x12%\n" +
 	"\x0erequests_votes\x18* \x01(\bR\rrequestsVotes\x12)\n" +
-	"\x10transfer_numbers\x182 \x03(\x04R\x0ftransferNumbersJ\x04\b\x14\x10\x18\"H\n" +
+	"\x10transfer_numbers\x182 \x03(\x04R\x0ftransferNumbers\x121\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b\x14\x10\x18\"H\n" +
 	"\x0eCatalogEffects\x126\n" +
 	"\aeffects\x18\x01 \x03(\v2\x1c.chunksched.v1.CatalogEffectR\aeffects\"m\n" +
 	"\x0eEffectFragment\x12\x1d\n" +
@@ -1174,7 +1196,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\xa5\x05\n" +
+	"operations\"\xd8\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1193,7 +1215,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12=\n" +
 	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\x124\n" +
 	"\x06schema\x18\xaa\x01 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x06schema\x12\x1b\n" +
-	"\bversions\x18\x96\x01 \x03(\x04R\bversionsJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
+	"\bversions\x18\x96\x01 \x03(\x04R\bversions\x121\n" +
+	"\x05route\x18\xd2\x01 \x01(\v2\x1a.chunksched.v1.WorkerRouteR\x05routeJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -1205,7 +1228,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"z\n" +
 	"\x13CommittedSubmission\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\x124\n" +
-	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\xe5\t\n" +
+	"\arefusal\x18\x02 \x01(\v2\x1a.chunksched.v1.CallOutcomeR\arefusal*\x84\n" +
+	"\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eOPERATION_KIND_REGISTER_WORKER\x10\x01\x12\x1f\n" +
@@ -1244,7 +1268,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x1cOPERATION_KIND_ACCEPT_SCHEMA\x10\xaa\x01\x12#\n" +
 	"\x1fOPERATION_KIND_SET_OBJECT_STATE\x10\x1b\x12!\n" +
 	"\x1dOPERATION_KIND_SET_QUARANTINE\x10\x1c\x12 \n" +
-	"\x1bOPERATION_KIND_SET_CAPACITY\x10\xc8\x01\"\x04\b\x17\x10\x17\"\x04\b\x1d\x10\x1f2_\n" +
+	"\x1bOPERATION_KIND_SET_CAPACITY\x10\xc8\x01\x12\x1d\n" +
+	"\x18OPERATION_KIND_SET_ROUTE\x10\xd2\x01\"\x04\b\x17\x10\x17\"\x04\b\x1d\x10\x1f2_\n" +
 	"\x0eCommandService\x12M\n" +
 	"\rCommitCommand\x12\x16.chunksched.v1.Command\x1a$.chunksched.v1.CommitCommandResponseBGZEgithub.com/fathom-archive/chunksched/proto/chunksched/v1;chunkschedv1b\x06proto3"
 
@@ -1278,16 +1303,18 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*BatchID)(nil),               // 12: chunksched.v1.BatchID
 	(*NameList)(nil),              // 13: chunksched.v1.NameList
 	(*LeaderTimers)(nil),          // 14: chunksched.v1.LeaderTimers
-	(*CatalogEffect)(nil),         // 15: chunksched.v1.CatalogEffect
-	(*Call)(nil),                  // 16: chunksched.v1.Call
-	(Reason)(0),                   // 17: chunksched.v1.Reason
-	(Liveness)(0),                 // 18: chunksched.v1.Liveness
-	(ChunkFormat)(0),              // 19: chunksched.v1.ChunkFormat
-	(ObjectState)(0),              // 20: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),          // 21: chunksched.v1.AcceptSchema
-	(*WorkerSpec)(nil),            // 22: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 23: chunksched.v1.Change
-	(*CallOutcome)(nil),           // 24: chunksched.v1.CallOutcome
+	(*RelayList)(nil),             // 15: chunksched.v1.RelayList
+	(*CatalogEffect)(nil),         // 16: chunksched.v1.CatalogEffect
+	(*Call)(nil),                  // 17: chunksched.v1.Call
+	(Reason)(0),                   // 18: chunksched.v1.Reason
+	(Liveness)(0),                 // 19: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 20: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 21: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),          // 22: chunksched.v1.AcceptSchema
+	(*WorkerRoute)(nil),           // 23: chunksched.v1.WorkerRoute
+	(*WorkerSpec)(nil),            // 24: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 25: chunksched.v1.Change
+	(*CallOutcome)(nil),           // 26: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	11, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -1299,27 +1326,29 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	12, // 6: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
 	13, // 7: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
 	14, // 8: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	15, // 9: chunksched.v1.CatalogEffects.effects:type_name -> chunksched.v1.CatalogEffect
-	16, // 10: chunksched.v1.MarkDead.call:type_name -> chunksched.v1.Call
-	7,  // 11: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 12: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	17, // 13: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	18, // 14: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	8,  // 15: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	19, // 16: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	20, // 17: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	21, // 18: chunksched.v1.Operation.schema:type_name -> chunksched.v1.AcceptSchema
-	22, // 19: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	10, // 20: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	23, // 21: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	24, // 22: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 23: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	9,  // 24: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	24, // [24:25] is the sub-list for method output_type
-	23, // [23:24] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 9: chunksched.v1.Barrier.relays:type_name -> chunksched.v1.RelayList
+	16, // 10: chunksched.v1.CatalogEffects.effects:type_name -> chunksched.v1.CatalogEffect
+	17, // 11: chunksched.v1.MarkDead.call:type_name -> chunksched.v1.Call
+	7,  // 12: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 13: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	18, // 14: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	19, // 15: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	8,  // 16: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	20, // 17: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	21, // 18: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	22, // 19: chunksched.v1.Operation.schema:type_name -> chunksched.v1.AcceptSchema
+	23, // 20: chunksched.v1.Operation.route:type_name -> chunksched.v1.WorkerRoute
+	24, // 21: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	10, // 22: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	25, // 23: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	26, // 24: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 25: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	9,  // 26: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	26, // [26:27] is the sub-list for method output_type
+	25, // [25:26] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }

@@ -440,8 +440,10 @@ type Heartbeat struct {
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
 	RequestsTestReads bool `protobuf:"varint,160,opt,name=requests_test_reads,json=requestsTestReads,proto3" json:"requests_test_reads,omitempty"`
 	// Workers only: if set, the values for WitnessReport.
-	Position      *CatalogPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
-	Challenge     uint64           `protobuf:"fixed64,6,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Position  *CatalogPosition `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	Challenge uint64           `protobuf:"fixed64,6,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// For gateways, and for workers that have a WorkerRoute. Set if the stream has not had this list.
+	Relays        *RelayList `protobuf:"bytes,210,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,13 @@ func (x *Heartbeat) GetChallenge() uint64 {
 		return x.Challenge
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetRelays() *RelayList {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
 }
 
 // CatalogPosition identifies a committed catalog record.
@@ -1423,7 +1432,9 @@ type WorkerReport struct {
 	// If not zero, it replaces WorkerSpec.capacity within the session.
 	Capacity int64 `protobuf:"varint,200,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Not set by workers of 43b8777, which never vote.
-	Witness       *WitnessReport `protobuf:"bytes,152,opt,name=witness,proto3" json:"witness,omitempty"`
+	Witness *WitnessReport `protobuf:"bytes,152,opt,name=witness,proto3" json:"witness,omitempty"`
+	// The addresses of the relays to which the worker has tunnels, the preferred first.
+	Tunnels       []string `protobuf:"bytes,210,rep,name=tunnels,proto3" json:"tunnels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1636,6 +1647,13 @@ func (x *WorkerReport) GetCapacity() int64 {
 func (x *WorkerReport) GetWitness() *WitnessReport {
 	if x != nil {
 		return x.Witness
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetTunnels() []string {
+	if x != nil {
+		return x.Tunnels
 	}
 	return nil
 }
@@ -2517,8 +2535,10 @@ type GatewayReport struct {
 	LacksParts bool `protobuf:"varint,190,opt,name=lacks_parts,json=lacksParts,proto3" json:"lacks_parts,omitempty"`
 	// The number of the full snapshot that the gateway is receiving, or zero.
 	TransferNumber uint64 `protobuf:"varint,180,opt,name=transfer_number,json=transferNumber,proto3" json:"transfer_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The host:port at which the gateway relays, or empty.
+	RelayAddress  string `protobuf:"bytes,210,opt,name=relay_address,json=relayAddress,proto3" json:"relay_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -2675,6 +2695,13 @@ func (x *GatewayReport) GetTransferNumber() uint64 {
 		return x.TransferNumber
 	}
 	return 0
+}
+
+func (x *GatewayReport) GetRelayAddress() string {
+	if x != nil {
+		return x.RelayAddress
+	}
+	return ""
 }
 
 // ServingWorkers have answered a read of the gateway since its previous list. That shows which links work.
@@ -3115,8 +3142,10 @@ type RoutingWorker struct {
 	Operator string   `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
 	Site     string   `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
 	// See WorkerStatus.quarantine_reason. Gateways try it last.
-	Quarantined   bool   `protobuf:"varint,7,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
-	FeatureLevel  uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	Quarantined  bool   `protobuf:"varint,7,opt,name=quarantined,proto3" json:"quarantined,omitempty"`
+	FeatureLevel uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// As in WorkerRoute. If only they reach the worker, address is nodeprotocol.GetRelayedAddress.
+	Relays        []*Relay `protobuf:"bytes,210,rep,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3205,6 +3234,13 @@ func (x *RoutingWorker) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *RoutingWorker) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
 }
 
 type RoutingChunk struct {
@@ -4072,7 +4108,11 @@ type InspectWorkerRequest struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// With chunk and key_field only. None selects a probe of the address.
-	Copies        []*FoundVersion `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	Copies []*FoundVersion `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	// As in RoutingWorker.
+	Relays []*Relay `protobuf:"bytes,210,rep,name=relays,proto3" json:"relays,omitempty"`
+	// Relays that are to dial the worker themselves.
+	Forwarders    []*Relay `protobuf:"bytes,211,rep,name=forwarders,proto3" json:"forwarders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4124,6 +4164,20 @@ func (x *InspectWorkerRequest) GetAddress() string {
 func (x *InspectWorkerRequest) GetCopies() []*FoundVersion {
 	if x != nil {
 		return x.Copies
+	}
+	return nil
+}
+
+func (x *InspectWorkerRequest) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *InspectWorkerRequest) GetForwarders() []*Relay {
+	if x != nil {
+		return x.Forwarders
 	}
 	return nil
 }
@@ -4193,7 +4247,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\x12C\n" +
 	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xff\x02\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xb2\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
@@ -4204,7 +4258,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12/\n" +
 	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\x12:\n" +
 	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
-	"\tchallenge\x18\x06 \x01(\x06R\tchallengeJ\x04\b\x1f\x10 \"[\n" +
+	"\tchallenge\x18\x06 \x01(\x06R\tchallenge\x121\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b\x1f\x10 \"[\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -4276,7 +4331,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"JoinedPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\tR\x04root\"\xaf\b\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\"\xca\b\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -4307,7 +4362,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"build_rate\x18\x17 \x01(\x03R\tbuildRate\x12\x1b\n" +
 	"\bcapacity\x18\xc8\x01 \x01(\x03R\bcapacity\x127\n" +
-	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitnessB\x16\n" +
+	"\awitness\x18\x98\x01 \x01(\v2\x1c.chunksched.v1.WitnessReportR\awitness\x12\x19\n" +
+	"\atunnels\x18\xd2\x01 \x03(\tR\atunnelsB\x16\n" +
 	"\x14_assignment_checksumJ\x04\b\x12\x10\x13J\x04\b\x15\x10\x16\"s\n" +
 	"\vWorkerFault\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
@@ -4362,7 +4418,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06update\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x97\a\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xbd\a\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -4383,7 +4439,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12 \n" +
 	"\vlacks_parts\x18\xbe\x01 \x01(\bR\n" +
 	"lacksParts\x12(\n" +
-	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumberJ\x04\b\n" +
+	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumber\x12$\n" +
+	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddressJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"*\n" +
 	"\x0eServingWorkers\x12\x18\n" +
 	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
@@ -4427,7 +4484,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\breplicas\x18\t \x03(\rR\breplicas\x12\x18\n" +
 	"\adigests\x18\n" +
 	" \x01(\fR\adigests\x124\n" +
-	"\aformats\x18\v \x03(\x0e2\x1a.chunksched.v1.ChunkFormatR\aformats\"\xf9\x01\n" +
+	"\aformats\x18\v \x03(\x0e2\x1a.chunksched.v1.ChunkFormatR\aformats\"\xa8\x02\n" +
 	"\rRoutingWorker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -4436,7 +4493,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x12\n" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12 \n" +
 	"\vquarantined\x18\a \x01(\bR\vquarantined\x12#\n" +
-	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"\xee\x02\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\x12-\n" +
+	"\x06relays\x18\xd2\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xee\x02\n" +
 	"\fRoutingChunk\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x14\n" +
@@ -4513,11 +4571,15 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\"6\n" +
 	"\x11HashRangeResponse\x12!\n" +
-	"\fgroup_hashes\x18\x01 \x01(\fR\vgroupHashes\"y\n" +
+	"\fgroup_hashes\x18\x01 \x01(\fR\vgroupHashes\"\xdf\x01\n" +
 	"\x14InspectWorkerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
-	"\x06copies\x18\x03 \x03(\v2\x1b.chunksched.v1.FoundVersionR\x06copies\"\x17\n" +
+	"\x06copies\x18\x03 \x03(\v2\x1b.chunksched.v1.FoundVersionR\x06copies\x12-\n" +
+	"\x06relays\x18\xd2\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\x125\n" +
+	"\n" +
+	"forwarders\x18\xd3\x01 \x03(\v2\x14.chunksched.v1.RelayR\n" +
+	"forwarders\"\x17\n" +
 	"\x15InspectWorkerResponse*x\n" +
 	"\x0fWorkerFaultKind\x12!\n" +
 	"\x1dWORKER_FAULT_KIND_UNSPECIFIED\x10\x00\x12#\n" +
@@ -4609,114 +4671,120 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	nil,                             // 50: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
 	(*Settings)(nil),                // 51: chunksched.v1.Settings
 	(*WorkerContact)(nil),           // 52: chunksched.v1.WorkerContact
-	(*WorkerStatus)(nil),            // 53: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 54: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 55: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 56: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 57: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 58: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 59: google.protobuf.Duration
-	(*Dataset)(nil),                 // 60: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 61: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 62: chunksched.v1.Liveness
-	(ObjectState)(0),                // 63: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 64: chunksched.v1.AcceptSchema
+	(*RelayList)(nil),               // 53: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 54: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 55: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 56: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 57: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 58: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 59: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 60: google.protobuf.Duration
+	(*Dataset)(nil),                 // 61: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 62: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 63: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 64: chunksched.v1.Relay
+	(ObjectState)(0),                // 65: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 66: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	3,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	51, // 1: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
 	52, // 2: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	7,  // 3: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	7,  // 4: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
-	2,  // 5: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	16, // 6: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	4,  // 7: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	12, // 8: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	6,  // 9: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	11, // 10: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	5,  // 11: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	13, // 12: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	53, // 13: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	51, // 14: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	54, // 15: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	14, // 16: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	55, // 17: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	56, // 18: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	34, // 19: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	22, // 20: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	15, // 21: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	57, // 22: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	18, // 23: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	19, // 24: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	20, // 25: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	17, // 26: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	8,  // 27: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 28: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 29: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	58, // 30: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	34, // 31: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	25, // 32: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	14, // 33: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 34: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	29, // 35: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	4,  // 36: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	32, // 37: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	6,  // 38: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	5,  // 39: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	3,  // 40: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	28, // 41: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	31, // 42: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	59, // 43: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	17, // 44: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	17, // 45: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	17, // 46: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	30, // 47: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	17, // 48: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	51, // 49: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	60, // 50: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	34, // 51: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	35, // 52: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	33, // 53: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	61, // 54: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	62, // 55: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	61, // 56: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	40, // 57: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	16, // 58: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	29, // 59: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	37, // 60: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	63, // 61: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	61, // 62: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	64, // 63: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	49, // 64: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	50, // 65: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	39, // 66: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	55, // 67: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	55, // 68: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	55, // 69: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	25, // 70: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	9,  // 71: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	26, // 72: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	21, // 73: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	23, // 74: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	36, // 75: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	42, // 76: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	44, // 77: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	45, // 78: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	47, // 79: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	10, // 80: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	27, // 81: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	22, // 82: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	24, // 83: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	41, // 84: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	43, // 85: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	37, // 86: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	46, // 87: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	48, // 88: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	80, // [80:89] is the sub-list for method output_type
-	71, // [71:80] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	53, // 4: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	7,  // 5: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	2,  // 6: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
+	16, // 7: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	4,  // 8: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	12, // 9: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	6,  // 10: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	11, // 11: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	5,  // 12: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	13, // 13: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	54, // 14: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	51, // 15: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	55, // 16: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	14, // 17: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	56, // 18: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	57, // 19: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	34, // 20: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	22, // 21: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	15, // 22: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	58, // 23: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	18, // 24: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	19, // 25: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	20, // 26: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	17, // 27: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	8,  // 28: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 29: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 30: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	59, // 31: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	34, // 32: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	25, // 33: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	14, // 34: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 35: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	29, // 36: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	4,  // 37: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	32, // 38: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	6,  // 39: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	5,  // 40: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	3,  // 41: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	28, // 42: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	31, // 43: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	60, // 44: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	17, // 45: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	17, // 46: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	17, // 47: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	30, // 48: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
+	17, // 49: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	51, // 50: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	61, // 51: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	34, // 52: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	35, // 53: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	33, // 54: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	62, // 55: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	63, // 56: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	64, // 57: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	62, // 58: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	40, // 59: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	16, // 60: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	29, // 61: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	37, // 62: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	65, // 63: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	62, // 64: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	66, // 65: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	49, // 66: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	50, // 67: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	39, // 68: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	56, // 69: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	56, // 70: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	56, // 71: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	25, // 72: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	64, // 73: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	64, // 74: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	9,  // 75: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	26, // 76: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	21, // 77: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	23, // 78: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	36, // 79: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	42, // 80: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	44, // 81: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	45, // 82: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	47, // 83: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	10, // 84: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	27, // 85: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	22, // 86: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	24, // 87: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	41, // 88: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	43, // 89: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	37, // 90: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	46, // 91: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	48, // 92: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	84, // [84:93] is the sub-list for method output_type
+	75, // [75:84] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }

@@ -1198,8 +1198,10 @@ type WorkerStatus struct {
 	DrainIsVoluntary bool `protobuf:"varint,6,opt,name=drain_is_voluntary,json=drainIsVoluntary,proto3" json:"drain_is_voluntary,omitempty"`
 	// Why its copies count toward no floor, although it reports. Empty if they count.
 	QuarantineReason string `protobuf:"bytes,7,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Not set while every node is expected to reach the advertised address.
+	Route         *WorkerRoute `protobuf:"bytes,210,opt,name=route,proto3" json:"route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerStatus) Reset() {
@@ -1281,6 +1283,183 @@ func (x *WorkerStatus) GetQuarantineReason() string {
 	return ""
 }
 
+func (x *WorkerStatus) GetRoute() *WorkerRoute {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+// WorkerRoute asks a worker to keep tunnels to relays.
+type WorkerRoute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the advertised address is not enough.
+	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The schedulers reach that address, and only gateways do not.
+	KeepsAddress bool `protobuf:"varint,2,opt,name=keeps_address,json=keepsAddress,proto3" json:"keeps_address,omitempty"`
+	// The relays to which it last had tunnels: at most two.
+	Relays        []*Relay `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerRoute) Reset() {
+	*x = WorkerRoute{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerRoute) ProtoMessage() {}
+
+func (x *WorkerRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerRoute.ProtoReflect.Descriptor instead.
+func (*WorkerRoute) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WorkerRoute) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *WorkerRoute) GetKeepsAddress() bool {
+	if x != nil {
+		return x.KeepsAddress
+	}
+	return false
+}
+
+func (x *WorkerRoute) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+// Relay is a gateway that connects the cluster's nodes to workers.
+type Relay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Relay) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Relay) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Relay) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+// RelayList holds the relays in contact, sorted by address.
+type RelayList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Relays        []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayList) Reset() {
+	*x = RelayList{}
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayList) ProtoMessage() {}
+
+func (x *RelayList) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
+func (*RelayList) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RelayList) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 // ChangeRequest atomically removes and adds chunks of one dataset. It is refused if it
 // would alter a key that was decided after its base, or if it overlaps another pending change.
 type ChangeRequest struct {
@@ -1329,7 +1508,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1520,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[8]
+	mi := &file_chunksched_v1_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1533,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeRequest) GetDataset() string {
@@ -1539,7 +1718,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1730,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[9]
+	mi := &file_chunksched_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1743,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetId() uint64 {
@@ -1783,7 +1962,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	mi := &file_chunksched_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1974,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[10]
+	mi := &file_chunksched_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1987,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Conflict) GetKind() ConflictKind {
@@ -1873,7 +2052,7 @@ type AcceptSchema struct {
 
 func (x *AcceptSchema) Reset() {
 	*x = AcceptSchema{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2064,7 @@ func (x *AcceptSchema) String() string {
 func (*AcceptSchema) ProtoMessage() {}
 
 func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[11]
+	mi := &file_chunksched_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2077,7 @@ func (x *AcceptSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptSchema.ProtoReflect.Descriptor instead.
 func (*AcceptSchema) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptSchema) GetVersion() uint64 {
@@ -1934,7 +2113,7 @@ type WorkerContact struct {
 
 func (x *WorkerContact) Reset() {
 	*x = WorkerContact{}
-	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2125,7 @@ func (x *WorkerContact) String() string {
 func (*WorkerContact) ProtoMessage() {}
 
 func (x *WorkerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_types_proto_msgTypes[12]
+	mi := &file_chunksched_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2138,7 @@ func (x *WorkerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerContact.ProtoReflect.Descriptor instead.
 func (*WorkerContact) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorkerContact) GetName() string {
@@ -2046,7 +2225,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"block_size\x18\v \x01(\rR\tblockSize\x12\x1d\n" +
 	"\n" +
 	"has_engine\x18\x14 \x01(\bR\thasEngineJ\x04\b\n" +
-	"\x10\v\"\x99\x02\n" +
+	"\x10\v\"\xcc\x02\n" +
 	"\fWorkerStatus\x123\n" +
 	"\bliveness\x18\x01 \x01(\x0e2\x17.chunksched.v1.LivenessR\bliveness\x12\x1e\n" +
 	"\n" +
@@ -2057,7 +2236,18 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"probeError\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12,\n" +
 	"\x12drain_is_voluntary\x18\x06 \x01(\bR\x10drainIsVoluntary\x12+\n" +
-	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\"\xe3\x05\n" +
+	"\x11quarantine_reason\x18\a \x01(\tR\x10quarantineReason\x121\n" +
+	"\x05route\x18\xd2\x01 \x01(\v2\x1a.chunksched.v1.WorkerRouteR\x05route\"x\n" +
+	"\vWorkerRoute\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12#\n" +
+	"\rkeeps_address\x18\x02 \x01(\bR\fkeepsAddress\x12,\n" +
+	"\x06relays\x18\x03 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"I\n" +
+	"\x05Relay\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"9\n" +
+	"\tRelayList\x12,\n" +
+	"\x06relays\x18\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xe3\x05\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
@@ -2205,7 +2395,7 @@ func file_chunksched_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_chunksched_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_chunksched_v1_types_proto_goTypes = []any{
 	(ChunkFormat)(0),      // 0: chunksched.v1.ChunkFormat
 	(ObjectState)(0),      // 1: chunksched.v1.ObjectState
@@ -2224,34 +2414,40 @@ var file_chunksched_v1_types_proto_goTypes = []any{
 	(*Patch)(nil),         // 14: chunksched.v1.Patch
 	(*WorkerSpec)(nil),    // 15: chunksched.v1.WorkerSpec
 	(*WorkerStatus)(nil),  // 16: chunksched.v1.WorkerStatus
-	(*ChangeRequest)(nil), // 17: chunksched.v1.ChangeRequest
-	(*Change)(nil),        // 18: chunksched.v1.Change
-	(*Conflict)(nil),      // 19: chunksched.v1.Conflict
-	(*AcceptSchema)(nil),  // 20: chunksched.v1.AcceptSchema
-	(*WorkerContact)(nil), // 21: chunksched.v1.WorkerContact
-	nil,                   // 22: chunksched.v1.Settings.ValuesEntry
+	(*WorkerRoute)(nil),   // 17: chunksched.v1.WorkerRoute
+	(*Relay)(nil),         // 18: chunksched.v1.Relay
+	(*RelayList)(nil),     // 19: chunksched.v1.RelayList
+	(*ChangeRequest)(nil), // 20: chunksched.v1.ChangeRequest
+	(*Change)(nil),        // 21: chunksched.v1.Change
+	(*Conflict)(nil),      // 22: chunksched.v1.Conflict
+	(*AcceptSchema)(nil),  // 23: chunksched.v1.AcceptSchema
+	(*WorkerContact)(nil), // 24: chunksched.v1.WorkerContact
+	nil,                   // 25: chunksched.v1.Settings.ValuesEntry
 }
 var file_chunksched_v1_types_proto_depIdxs = []int32{
-	22, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
+	25, // 0: chunksched.v1.Settings.values:type_name -> chunksched.v1.Settings.ValuesEntry
 	0,  // 1: chunksched.v1.Dataset.format:type_name -> chunksched.v1.ChunkFormat
 	0,  // 2: chunksched.v1.ChunkSpec.format:type_name -> chunksched.v1.ChunkFormat
 	14, // 3: chunksched.v1.ChunkSpec.patch:type_name -> chunksched.v1.Patch
 	13, // 4: chunksched.v1.ChunkSpec.parts:type_name -> chunksched.v1.ChunkPart
 	10, // 5: chunksched.v1.ChunkPart.keys:type_name -> chunksched.v1.KeyRange
 	5,  // 6: chunksched.v1.WorkerStatus.liveness:type_name -> chunksched.v1.Liveness
-	12, // 7: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
-	10, // 8: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
-	6,  // 9: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
-	7,  // 10: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
-	6,  // 11: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
-	10, // 12: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
-	8,  // 13: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
-	10, // 14: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 7: chunksched.v1.WorkerStatus.route:type_name -> chunksched.v1.WorkerRoute
+	18, // 8: chunksched.v1.WorkerRoute.relays:type_name -> chunksched.v1.Relay
+	18, // 9: chunksched.v1.RelayList.relays:type_name -> chunksched.v1.Relay
+	12, // 10: chunksched.v1.ChangeRequest.add:type_name -> chunksched.v1.ChunkSpec
+	10, // 11: chunksched.v1.ChangeRequest.replace:type_name -> chunksched.v1.KeyRange
+	6,  // 12: chunksched.v1.ChangeRequest.priority:type_name -> chunksched.v1.ChangePriority
+	7,  // 13: chunksched.v1.Change.state:type_name -> chunksched.v1.ChangeState
+	6,  // 14: chunksched.v1.Change.priority:type_name -> chunksched.v1.ChangePriority
+	10, // 15: chunksched.v1.Change.ranges:type_name -> chunksched.v1.KeyRange
+	8,  // 16: chunksched.v1.Conflict.kind:type_name -> chunksched.v1.ConflictKind
+	10, // 17: chunksched.v1.Conflict.keys:type_name -> chunksched.v1.KeyRange
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_types_proto_init() }
@@ -2260,14 +2456,14 @@ func file_chunksched_v1_types_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_msgTypes[2].OneofWrappers = []any{}
-	file_chunksched_v1_types_proto_msgTypes[8].OneofWrappers = []any{}
+	file_chunksched_v1_types_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_types_proto_rawDesc), len(file_chunksched_v1_types_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
