@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -120,13 +121,13 @@ func (t *testbed) drawFirstKey(rowCount int64) int64 {
 
 func (t *testbed) runClosedLoop(ctx context.Context, target *frontend, rowCount int64, clientCount int, duration time.Duration) (requestCount float64, err error) {
 	var count atomic.Int64
-	clients, ctx := errgroup.WithContext(ctx)
+	var clients errgroup.Group
 	deadline := time.Now().Add(duration)
 	for range clientCount {
 		clients.Go(func() error {
-			for time.Now().Before(deadline) {
+			for time.Now().Before(deadline) && ctx.Err() == nil {
 				from := t.drawFirstKey(rowCount)
-				if err := t.fetchRows(ctx, target, from, from+rowCount); err != nil {
+				if err := t.fetchRows(target, from, from+rowCount); err != nil {
 					return err
 				}
 				count.Add(1)
@@ -134,7 +135,7 @@ func (t *testbed) runClosedLoop(ctx context.Context, target *frontend, rowCount 
 			return nil
 		})
 	}
-	err = clients.Wait()
+	err = cmp.Or(clients.Wait(), ctx.Err())
 	return float64(count.Load()), err
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"regexp"
 	"runtime/debug"
 	"slices"
@@ -155,7 +156,7 @@ func (t *testbed) runOpenLoop(ctx context.Context, target *frontend, rate float6
 		scheduled, from := startedAt.Add(offset), int64(popularity.Uint64())*t.rowCount+rand.N(t.rowCount-rowCount+1)
 		time.Sleep(time.Until(scheduled))
 		group.Go(func() {
-			err := t.fetchRows(ctx, target, from, from+rowCount)
+			err := t.fetchRows(target, from, from+rowCount)
 			result.mutex.Lock()
 			defer result.mutex.Unlock()
 			result.latencies = append(result.latencies, time.Since(scheduled))
@@ -172,7 +173,7 @@ var attemptsPattern = regexp.MustCompile(`(?m)^chunksched_gateway_read_attempts_
 
 // readAttemptCount returns a gateway's requests to workers, or zero if it has no such metric.
 func (f *frontend) readAttemptCount() (total float64) {
-	response, err := f.client.Get(f.url + "/metrics")
+	response, err := (&http.Client{Timeout: requestTimeout}).Get(f.url + "/metrics")
 	if err != nil {
 		return 0
 	}

@@ -6,19 +6,19 @@ import (
 	"embed"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync"
+	"strings"
 	"text/template"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
+	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -29,22 +29,26 @@ var configurations embed.FS
 // it, the waiting requests also use up the file descriptors that the links need.
 const maxClientConnections = 256
 
+const requestTimeout = 10 * time.Second
+
 // frontend is a single-threaded process that serves the dataset to clients.
 type frontend struct {
 	name, url string
 	pid       int
 	isGateway bool
-	client    *http.Client
 	workers   []*localcluster.Node
+	pool      connectionPool
+	// connectionSlots has an element for each running request.
+	connectionSlots chan struct{}
 }
 
 func (t *testbed) addFrontend(ctx context.Context, added *frontend) error {
-	added.client = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{MaxConnsPerHost: maxClientConnections, MaxIdleConnsPerHost: maxClientConnections}}
+	added.pool.address, added.connectionSlots = strings.TrimPrefix(added.url, "http://"), make(chan struct{}, maxClientConnections)
 	t.frontends, added.workers = append(t.frontends, added), t.workers
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	for {
-		err := t.fetchRows(ctx, added, 0, 1)
+		err := t.fetchRows(added, 0, 1)
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
@@ -154,61 +158,29 @@ func (t *testbed) startProxy(ctx context.Context, gateway *localcluster.Node, va
 	return nil
 }
 
-var receiveBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
-
 // fetchRows reads and verifies the keys [from, to). The client does the routing
 // for nginx and HAProxy: it names the version and its bytes, in one request for each chunk.
-func (t *testbed) fetchRows(ctx context.Context, target *frontend, from, to int64) error {
+func (t *testbed) fetchRows(target *frontend, from, to int64) error {
+	deadline := time.Now().Add(requestTimeout)
+	target.connectionSlots <- struct{}{}
+	defer func() { <-target.connectionSlots }()
 	for from < to {
-		url, byteRange, end := fmt.Sprintf("%s/v1/datasets/%s/rows?from=%d&to=%d", target.url, datasetName, from, to), "", to
-		if !target.isGateway {
+		request, end := httpcodec.Request{Method: http.MethodGet}, to
+		if target.isGateway {
+			request.URI = formatRowsPath(from, to)
+		} else {
 			chunk := t.chunks[from/t.rowCount]
-			url, end = target.url+workerapi.GetVersionPath(chunk.Version), min(to, chunk.Chunk.End)
-			byteRange = fmt.Sprintf("bytes=%d-%d", (from-chunk.Chunk.Start)*rowSize, (end-chunk.Chunk.Start)*rowSize-1)
+			request.URI, end = workerapi.GetVersionPath(chunk.Version), min(to, chunk.Chunk.End)
+			request.Fields = []httpcodec.Field{{Name: "Range", Value: fmt.Sprintf("bytes=%d-%d", (from-chunk.Chunk.Start)*rowSize, (end-chunk.Chunk.Start)*rowSize-1)}}
 		}
-		if err := target.verifyAnswer(ctx, url, byteRange, t.content[from*rowSize:end*rowSize]); err != nil {
-			return fmt.Errorf("%s: %s: %w", target.name, url, err)
+		if err := target.pool.verifyAnswer(&request, t.content[from*rowSize:end*rowSize], deadline); err != nil {
+			return fmt.Errorf("%s: %s: %w", target.name, request.URI, err)
 		}
 		from = end
 	}
 	return nil
 }
 
-func (f *frontend) verifyAnswer(ctx context.Context, url, byteRange string, expected []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	if byteRange != "" {
-		request.Header.Set("Range", byteRange)
-	}
-	response, err := f.client.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusPartialContent {
-		return fmt.Errorf("status %d", response.StatusCode)
-	}
-	return verifyBody(response.Body, expected)
-}
-
-var errWrongBytes = errors.New("wrong bytes")
-
-func verifyBody(body io.Reader, expected []byte) error {
-	buffer := receiveBuffers.Get().(*[256 << 10]byte)
-	defer receiveBuffers.Put(buffer)
-	for {
-		count, err := body.Read(buffer[:])
-		var isCorrect bool
-		expected, isCorrect = bytes.CutPrefix(expected, buffer[:count])
-		switch {
-		case !isCorrect || err == io.EOF && len(expected) > 0:
-			return fmt.Errorf("%w, %d before the expected end", errWrongBytes, len(expected))
-		case err == io.EOF:
-			return nil
-		case err != nil:
-			return err
-		}
-	}
+func formatRowsPath(from, to int64) string {
+	return fmt.Sprintf("/v1/datasets/%s/rows?from=%d&to=%d", datasetName, from, to)
 }

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -138,4 +141,26 @@ func (c *overloadClient) runOverload(ctx context.Context, rowCount int64, capaci
 	}
 	_ = queries.Wait() // No query returns an error.
 	return record
+}
+
+// maxOverloadConnections is below half of Linux's ephemeral ports, from where on each connect searches long.
+const maxOverloadConnections = 12000
+
+// overloadClient has its own connections, beyond maxClientConnections.
+type overloadClient struct {
+	connectionPool
+	testbed *testbed
+	timeout time.Duration
+}
+
+func (t *testbed) newOverloadClient(target *frontend, timeout time.Duration) *overloadClient {
+	return &overloadClient{connectionPool: connectionPool{address: target.pool.address}, testbed: t, timeout: timeout}
+}
+
+// fetchRows reads and verifies rowCount random rows.
+func (c *overloadClient) fetchRows(rowCount int64, scheduled time.Time) error {
+	from := c.testbed.drawFirstKey(rowCount)
+	to := from + rowCount
+	request := httpcodec.Request{Method: http.MethodGet, URI: formatRowsPath(from, to)}
+	return c.verifyAnswer(&request, c.testbed.content[from*rowSize:to*rowSize], scheduled.Add(c.timeout))
 }
