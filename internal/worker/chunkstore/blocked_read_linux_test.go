@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/fathom-archive/chunksched/internal/base/pagecache"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
@@ -39,6 +40,32 @@ func blockThreadReads() (listener *os.File, err error) {
 }
 
 func TestBlockedReadDoesNotStallTheProcess(t *testing.T) {
+	assert.ErrorIs(t, collectGarbageDuringRead(t, func(store *Store) error {
+		_, err := readCopy(store, 1)
+		return err
+	}), syscall.ENOSYS)
+}
+
+// A read of cached bytes that made no system call could block in a page fault, unknown to the runtime.
+func TestBlockedCachedReadDoesNotStallTheProcess(t *testing.T) {
+	assert.ErrorIs(t, collectGarbageDuringRead(t, func(store *Store) error {
+		pin, err := store.Pin(1)
+		if err != nil {
+			return err
+		}
+		defer pin.Release()
+		cached, err := store.PinCached(1)
+		if err != nil {
+			return err
+		}
+		defer cached.Release()
+		_, err = cached.ReadAt(make([]byte, 1), 0)
+		return err
+	}), pagecache.ErrNotCached)
+}
+
+// collectGarbageDuringRead blocks the first positioned read of version 1, and returns the error of read.
+func collectGarbageDuringRead(t *testing.T, read func(*Store) error) error {
 	store := openStore(t, t.TempDir())
 	putCopy(t, store, 1, generateRows(100))
 	var listener *os.File
@@ -49,8 +76,7 @@ func TestBlockedReadDoesNotStallTheProcess(t *testing.T) {
 		var err error
 		listener, err = blockThreadReads()
 		results <- err
-		_, err = readCopy(store, 1)
-		results <- err
+		results <- read(store)
 	}()
 	if err := <-results; err != nil {
 		testenv.SkipUnlessRequired(t, "seccomp is unavailable: %v", err)
@@ -64,10 +90,11 @@ func TestBlockedReadDoesNotStallTheProcess(t *testing.T) {
 	for readyCount := 0; readyCount <= 0; {
 		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(listener.Fd()), Events: unix.POLLIN}}, -1)
 	}
+	require.Empty(t, results, "the read has made no system call")
 	require.NoError(t, listener.Close())
 
 	runtime.GC()
 	cancel()
 	assert.ErrorContains(t, holder.Wait(), "killed", "the garbage collector has waited for the read")
-	assert.ErrorIs(t, <-results, syscall.ENOSYS)
+	return <-results
 }

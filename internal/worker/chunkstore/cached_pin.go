@@ -23,14 +23,18 @@ func (s *Store) PinCached(version uint64) (*Pin, error) {
 
 func (p *Pin) getFile() io.ReaderAt {
 	if p.isCachedOnly {
-		return p.reader.file.mapping
+		return (*cachedFile)(p.reader.file)
 	}
 	return p.reader.file
 }
 
-func (f *trackedFile) mapContents() {
+// cachedFile reads only from the page cache. A miss is no failure of the disk, but a read that hangs is.
+type cachedFile trackedFile
+
+func (f *cachedFile) ReadAt(data []byte, offset int64) (count int, err error) {
 	_ = f.store.TrackOperation(func() error {
-		f.mapping = pagecache.Map(f.file)
+		count, err = pagecache.ReadAt(f.file, data, offset)
 		return nil
 	})
+	return count, err
 }

@@ -4,15 +4,12 @@ import (
 	"os"
 
 	"github.com/fathom-archive/chunksched/internal/base/directio"
-	"github.com/fathom-archive/chunksched/internal/base/pagecache"
 )
 
 // trackedFile passes each read and write through TrackOperation.
 type trackedFile struct {
 	store *Store
 	file  *os.File
-	// mapping is nil unless mapContents has succeeded.
-	mapping *pagecache.Mapping
 }
 
 func (s *Store) openFile(path string, flags int) (*trackedFile, error) {
@@ -64,7 +61,4 @@ func (f *trackedFile) getSize() (size int64, err error) {
 
 func (f *trackedFile) Sync() error { return f.store.TrackOperation(f.file.Sync) }
 
-func (f *trackedFile) Close() error {
-	f.mapping.Close()
-	return f.store.TrackOperation(f.file.Close)
-}
+func (f *trackedFile) Close() error { return f.store.TrackOperation(f.file.Close) }

@@ -17,8 +17,6 @@ import (
 const (
 	maxIdleFiles = 512
 	maxIdleBytes = 64 << 20
-	// A copy with more page tables than this is closed before it evicts others.
-	maxSparedPageTableBytes = 256 << 10
 )
 
 // getMaxIdleCount leaves three quarters of the process's descriptors to connections and downloads.
@@ -146,9 +144,6 @@ func (p *Pin) Release() {
 	} else if entry.reader != nil {
 		entry.idleElement = store.idle.PushFront(entry)
 		store.idleBytes += entry.reader.getMemorySize()
-		if store.idleBytes > maxIdleBytes && entry.reader.file.mapping.GetMemorySize() > maxSparedPageTableBytes {
-			store.closeReader(entry)
-		}
 		store.evictIdleFiles()
 	}
 }

@@ -51,7 +51,6 @@ func (s *Store) openReader(entry *entry) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	file.mapContents()
 	return &reader{metadata: metadata, file: file}, nil
 }
 
@@ -75,7 +74,7 @@ func (s *Store) openChunkFile(path string, expected Copy) (*trackedFile, error) 
 }
 
 func (r *reader) getMemorySize() int {
-	size := r.metadata.getMemorySize() + r.file.mapping.GetMemorySize()
+	size := r.metadata.getMemorySize()
 	if r.tree != nil {
 		size += r.tree.memorySize
 	}

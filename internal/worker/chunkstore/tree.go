@@ -153,10 +153,7 @@ func (p *Pin) openTreeFile() error {
 	}
 	p.tree.root, p.tree.file, p.tree.memorySize = header.Root, file, len(top)
 	p.tree.nodes = &proof.CachedObject{Object: io.NewSectionReader(treeFile{file}, treeHeaderSize, nodesSize), Data: top, Start: topOffset}
-	if topOffset > 0 {
-		file.mapContents()
-	}
-	p.tree.cachedNodes = &proof.CachedObject{Object: io.NewSectionReader(file.mapping, treeHeaderSize, nodesSize), Data: top, Start: topOffset}
+	p.tree.cachedNodes = &proof.CachedObject{Object: io.NewSectionReader((*cachedFile)(file), treeHeaderSize, nodesSize), Data: top, Start: topOffset}
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/worker/queryserver"
@@ -28,6 +29,7 @@ func (f fixture) isAnsweredInline(request workerapi.ProofRequest) bool {
 }
 
 func TestInlineAnswersEqualThoseOverHTTP(t *testing.T) {
+	testenv.RequireCachedReads(t)
 	// Only the top of the tree of 20 MB is in the process's memory.
 	f := newFixture(t, queryserver.Config{}, generateRows(0, 200000))
 	assert.False(t, f.isAnsweredInline(shortRequest), "opening the copy can block")
@@ -49,6 +51,7 @@ func TestInlineAnswersEqualThoseOverHTTP(t *testing.T) {
 }
 
 func TestDamagedCopyIsLeftToTheHandlerThatReportsIt(t *testing.T) {
+	testenv.RequireCachedReads(t)
 	for name, damage := range map[string]func(fixture){
 		"altered":   func(f fixture) { f.damageByte(t, 1, 520*rowSize) },
 		"truncated": func(f fixture) { require.NoError(t, os.Truncate(workerfiles.FindPath(f.directory, "chunks", 1), 0)) },
@@ -66,6 +69,7 @@ func TestDamagedCopyIsLeftToTheHandlerThatReportsIt(t *testing.T) {
 }
 
 func TestInlineAnswersObeyTheLimits(t *testing.T) {
+	testenv.RequireCachedReads(t)
 	// Either limit allows about 100 answers a second, and 10 at once.
 	for _, config := range []queryserver.Config{{QueryCapacity: 100}, {UploadLimit: 500e3}} {
 		f := newFixture(t, config, generateRows(0, 1000))
