@@ -230,7 +230,7 @@ const faultWithoutSchedulers = "without-schedulers"
 // faultForging alters a worker's answers, and faultDamaged the stored snapshot of a gateway.
 const faultForging, faultDamaged = "forging", "damaged"
 
-// runNodeFaults breaks one of nodes at a time, so that each chunk keeps a reachable replica.
+// runNodeFaults breaks one of nodes at a time, or -holders, so that each chunk keeps a reachable replica.
 func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []*node) {
 	names := append([]string{faultWithoutSchedulers}, shuffleElements(random, []string{faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack})...)
 	if c.hasRewrites {
@@ -238,15 +238,21 @@ func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []
 		copy(names[1:], shuffleElements(random, names[1:]))
 	}
 	for index := 0; sleepFor(ctx, 2*time.Second); index++ {
-		n, name := chooseElement(random, nodes), names[index%len(names)]
-		if c.hasRewrites && n.role == roleWorker {
-			n = c.findNewestHolder()
+		targets, name := []*node{chooseElement(random, nodes)}, names[index%len(names)]
+		if c.hasRewrites && nodes[0].role == roleWorker {
+			targets = c.findNewestHolders(*holderCount)
 		}
-		c.recordFault(name, n.name, func() {
-			c.injectNodeFault(n, name)
-			c.waitUntilReady(n)
-		})
-		if n.role == roleWorker {
+		var group sync.WaitGroup
+		for _, n := range targets {
+			group.Go(func() {
+				c.recordFault(name, n.name, func() {
+					c.injectNodeFault(n, name)
+					c.waitUntilReady(n)
+				})
+			})
+		}
+		group.Wait()
+		if nodes[0].role == roleWorker {
 			sleepFor(ctx, time.Second)
 			c.waitForStatus("every chunk has its floor", func(status clusterStatus) bool {
 				return status.ChunksBelowFloor == 0 && status.AliveWorkers == len(c.workers)

@@ -149,15 +149,21 @@ func (c *checker) checkFiles() {
 	c.checkRule(rulePermanentPart, len(c.RemainingParts) == 0, "%v", c.RemainingParts)
 }
 
-// findNewestHolder returns the worker that has last finished a download of a rewritten chunk or of its parts.
-func (c *cluster) findNewestHolder() *node {
-	holder, newest := c.workers[rand.IntN(len(c.workers))], time.Time{}
+// findNewestHolders returns up to count workers with the file, of a rewritten chunk or of a part, whose download has finished last.
+func (c *cluster) findNewestHolders(count int) []*node {
+	holder, name, newest := c.workers[rand.IntN(len(c.workers))], "", time.Time{}
 	for _, worker := range c.workers {
 		for _, path := range worker.listFiles("chunks") {
 			if info, err := os.Stat(path); err == nil && info.Size() > rewritePaddingBytes/2 && info.ModTime().After(newest) {
-				holder, newest = worker, info.ModTime()
+				holder, name, newest = worker, info.Name(), info.ModTime()
 			}
 		}
 	}
-	return holder
+	holders := []*node{holder}
+	for _, worker := range c.workers {
+		if _, err := os.Stat(worker.getPath("disk/data/chunks/" + name)); err == nil && worker != holder && len(holders) < count {
+			holders = append(holders, worker)
+		}
+	}
+	return holders
 }

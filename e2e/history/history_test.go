@@ -31,6 +31,7 @@ var (
 	seedCount      = flag.Uint64("seeds", 1, "the number of consecutive seeds; -parallel limits how many clusters run at once")
 	roundCount     = flag.Int("rounds", 1, "how often each seed injects every fault of the schedulers")
 	faultPattern   = flag.String("faults", "", "a regular expression that selects faults of the schedulers by name")
+	holderCount    = flag.Int("holders", 1, "how many holders of a rewritten chunk or part fail at once: 1 or 2")
 	binaryFlag     = flag.String("binary", "", "the absolute path of a chunksched to check, instead of building this checkout")
 	hasWrongClocks = flag.Bool("wrong-clocks", false, "give each process a wall clock that is up to 11 hours off; this recompiles every package")
 )
