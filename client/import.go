@@ -54,7 +54,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 	if options.SkipConflicts && (options.Atomic || options.NeedsAtomic()) {
 		return nil, errors.New("an atomic import cannot skip conflicts")
 	}
-	chunks, options.skipConflicts = omitExcessParts(chunks, options.Atomic), options.SkipConflicts
+	chunks, options.skipConflicts = omitExcessParts(chunks), options.SkipConflicts
 	if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
 		return nil, err
 	}

@@ -8,12 +8,12 @@ import (
 )
 
 // omitExcessParts returns the chunks without parts if the leader would ignore so many. They take 20 times the other bytes of a request.
-func omitExcessParts(chunks []*pb.ChunkSpec, isAtomic bool) []*pb.ChunkSpec {
+func omitExcessParts(chunks []*pb.ChunkSpec) []*pb.ChunkSpec {
 	partCount := 0
 	for _, chunk := range chunks {
 		partCount += len(chunk.GetParts())
 	}
-	if partCount <= parts.MaxCountInChange || !isAtomic && partCount <= parts.MaxPendingCount {
+	if partCount <= parts.MaxCountInChange {
 		return chunks
 	}
 	reduced := make([]*pb.ChunkSpec, len(chunks))

@@ -33,8 +33,7 @@ func TestPutDescribesPartsOfTheDatasetsSize(t *testing.T) {
 
 func TestLargeImportOmitsParts(t *testing.T) {
 	chunk := &pb.ChunkSpec{Parts: slices.Repeat([]*pb.ChunkPart{{}}, parts.MaxCount)}
-	chunks := slices.Repeat([]*pb.ChunkSpec{chunk}, 100)
-	assert.Empty(t, omitExcessParts(chunks, true)[0].Parts)
-	assert.Empty(t, omitExcessParts(slices.Repeat(chunks, 11), false)[0].Parts)
-	assert.Len(t, omitExcessParts(chunks, false)[0].Parts, parts.MaxCount)
+	chunks := slices.Repeat([]*pb.ChunkSpec{chunk}, parts.MaxCountInChange/parts.MaxCount)
+	assert.Empty(t, omitExcessParts(append(chunks, chunk))[0].Parts)
+	assert.Len(t, omitExcessParts(chunks)[0].Parts, parts.MaxCount)
 }

@@ -20,11 +20,11 @@ import (
 const (
 	// MaxCount limits the parts of one chunk.
 	MaxCount = 64
-	// MaxCountInChange limits the descriptions that the leader keeps for one change. A part is one
-	// worker's download for a cycle, so a larger change fills the fleet's budget anyway.
-	MaxCountInChange = 1 << 12
-	// MaxPendingCount is the same limit for all pending changes.
-	MaxPendingCount = 1 << 16
+	// MaxCountInChange limits the descriptions that the leader keeps for one change, to about 11 MB.
+	// A large change needs them for the few chunks that lose a worker, for which all others wait.
+	MaxCountInChange = MaxPendingCount / 2
+	// MaxPendingCount is the limit for all pending changes. Each takes at most half of what remains.
+	MaxPendingCount = 1 << 18
 	// DefaultSize is what a worker with a budget of 50 GB/h receives in the default cycle.
 	DefaultSize = 50_000_000_000 / 3600
 	// A part is 1/slackDivisor below its limit, because its last key's rows, or its proof, add to it.

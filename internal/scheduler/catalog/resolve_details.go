@@ -35,7 +35,7 @@ func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkS
 		return nil
 	}
 	selected := map[Version][]*pb.CatalogVersion{}
-	remainingCount := min(chunkparts.MaxCountInChange, chunkparts.MaxPendingCount-r.catalog.partSpecCount)
+	remainingCount := (chunkparts.MaxPendingCount - r.catalog.partSpecCount) / 2
 	for _, version := range change.adds {
 		parts := parseParts(version, requested[version.Start()])
 		if reverted := r.catalog.Version(r.revertedIDs[version.Start()]); !reverted.IsZero() {

@@ -222,10 +222,15 @@ func TestOnlyValidAndBoundedDescriptionsAllowASplit(t *testing.T) {
 	edited.Sha256 = newChunk().GetSha256()
 	assert.False(t, canSplit(edited), "the digest does not match")
 	var chunks []*pb.ChunkSpec
-	for range 65 {
+	for range 2048 {
 		chunks = append(chunks, newChunk())
 	}
-	assert.False(t, canSplit(chunks...), "the change has too many parts")
+	assert.False(t, canSplit(chunks...), "the change has over half of the remaining descriptions")
+	for index := range chunks[1:] {
+		chunks[index] = newChunk()
+	}
+	assert.True(t, canSplit(chunks[:2047]...))
+	assert.True(t, canSplit(newChunk()), "a large change leaves descriptions for small ones")
 	setParts(false)
 	assert.False(t, canSplit(newChunk()))
 

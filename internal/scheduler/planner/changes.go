@@ -292,8 +292,9 @@ func (p *Planner) countReadiness(task *task) {
 		return
 	}
 	hasFloor := task.hasFloor || awaitsParts(version) && p.countCompleteParts(version) == len(version.Parts())
-	if task.isReady && !hasFloor {
-		p.recordLoss(current)
+	task.hasUncountedLoss = !hasFloor && (task.isReady || task.hasUncountedLoss)
+	if task.hasUncountedLoss && !version.HasParts() && !p.state.CanSplit(version) {
+		p.recordLoss(task)
 	}
 	// The state skips the publication if this step leaves the version unverified after all.
 	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainUnverified(version) == ""

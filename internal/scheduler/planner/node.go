@@ -94,6 +94,8 @@ type node struct {
 type load struct {
 	// aheadSeconds is the backlog of higher priorities, and ownSeconds that of the same.
 	aheadSeconds, ownSeconds float64
+	// ownBytes is what the downloads of the same priority have yet to transfer.
+	ownBytes float64
 	// stalledCount of the ownCount downloads are stalled.
 	ownCount, stalledCount int
 	// delayWeight is the highest among the downloads that it would preempt.
@@ -132,6 +134,7 @@ func (n *node) updateLoads(model *costModel) {
 	for _, entry := range n.downloads {
 		current, seconds := &n.loads[entry.reason], entry.getRemainingSeconds(model)
 		current.ownSeconds += seconds
+		current.ownBytes += entry.getRemainingBytes()
 		current.ownCount++
 		if entry.isPart && entry.isExpedited() {
 			n.partSeconds += seconds

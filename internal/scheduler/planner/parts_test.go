@@ -213,3 +213,57 @@ func TestNothingIsSplitUnderAHighLoadOfCorrections(t *testing.T) {
 	assert.True(t, isSplit[0])
 	assert.NotContains(t, isSplit[8:], true)
 }
+
+// putEdits replaces the versions in one change, whose objects are already checked.
+func (h *harness) putEdits(bases []placement.Version, partCount int) placement.Change {
+	var chunks []*pb.ChunkSpec
+	for _, base := range bases {
+		chunk := h.NewChunkWithParts(base.Start(), base.End(), chunkSize, partCount)
+		chunk.Patch = &pb.Patch{BaseSha256: []string{base.ToSpec().GetSha256()}, Url: chunk.GetUrl() + ".patch", Size: 10}
+		chunks = append(chunks, chunk)
+	}
+	change := h.Put(chunks...)
+	var checks []*pb.Operation
+	for _, version := range change.Adds() {
+		checks = append(checks, &pb.Operation{Kind: placement.OpSetObjectState, Version: version.ID(), ObjectState: catalog.ObjectPresent})
+	}
+	h.RunCycle(checks...)
+	return change
+}
+
+func TestLargeEditSplitsOnlyTheChunksThatLoseAWorker(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	workers := h.addCurrentWorkers(400, "", 100*chunkSize, 100)
+	// Each holder has a queue of eight builds.
+	change := h.putEdits(h.addChunks(160, workers[:60]), partCount)
+	versions := slices.Clone(change.Adds())
+	for _, lost := range []int{0, 3} {
+		h.runCycles(3)
+		h.SetLiveness(workers[lost], placement.Dead)
+	}
+	assert.LessOrEqual(t, h.runUntilVisible(60, change), 4)
+	splitCount := 0
+	for _, version := range versions {
+		if version.HasParts() {
+			splitCount++
+		}
+	}
+	assert.Equal(t, 16, splitCount)
+}
+
+func TestEditWithoutPartsGetsNoSparesAfterTwoLosses(t *testing.T) {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	workers := h.addCurrentWorkers(120, "", 100*chunkSize, 100)
+	h.SetSetting("heartbeat_interval", "1s")
+	change := h.putEdits(h.addChunks(40, workers), 1)
+	h.stalled[workers[0]] = true
+	for _, lost := range []int{3, 6, 9} {
+		h.runCycles(6)
+		require.True(t, change.IsPending())
+		h.SetLiveness(workers[lost], placement.Dead)
+	}
+	h.runUntilVisible(60, change)
+	assert.Zero(t, h.assignedCount[pb.Reason_REASON_LARGE_CHANGE])
+}

@@ -135,6 +135,9 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 	if reason == repair || reason == drain {
 		p.earnSpareCredit(version.Size())
 	}
+	if task.change != nil && task.hasUncountedLoss && reason == smallChange {
+		p.recordLoss(task)
+	}
 	if task.change != nil {
 		p.admission.setReservation(task, max(task.reservedBytes-p.getCharge(version), 0))
 		p.admission.missing.recordAssignment(task, destination.worker.Operator())

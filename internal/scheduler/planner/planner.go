@@ -169,6 +169,8 @@ type task struct {
 	verifiedIn    uint64
 	split         splitProgress
 	abandonsParts bool
+	// hasUncountedLoss means that it has lost its floor, which parts may still restore; see recordLoss.
+	hasUncountedLoss bool
 
 	isBelowFloor, isUnavailable bool
 }

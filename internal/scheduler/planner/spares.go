@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"math"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -12,14 +14,17 @@ import (
 //     that loses no workers needs none, and pays for none.
 //   - A change that has lost replicas repeatedly gets spares for all its versions. With
 //     replicas on most workers, it might otherwise never have every floor at one time.
+//     A loss that parts replace within cycles does not count.
 
 const (
 	// spareCreditShare of the bytes of repairs and drains may be spent on spares.
 	spareCreditShare = 0.06
 	// maxCreditDepartures limits the credit to that of this many mean workers.
 	maxCreditDepartures = 20
-	// minLossCount is the number of losses after which a change gets spares.
-	minLossCount = 2
+	// minLossCount is the number of losses after which a change of rewrites gets spares. A spare is a whole
+	// transfer, so any other change needs one more loss for each halving of its transferShare, down to minTransferShare.
+	minLossCount     = 2
+	minTransferShare = 1.0 / 64
 	// maxSpareLateness is the factor by which a correction's spare may finish after its floor.
 	maxSpareLateness = 1.5
 )
@@ -41,8 +46,10 @@ func (p *Planner) grantSpares(current *changeTask) {
 	current.spareReason = smallChange
 }
 
-// recordLoss notes that a version of the change had its floor, and has lost it.
-func (p *Planner) recordLoss(current *changeTask) {
+// recordLoss notes that a pending version had its floor, and needs a whole transfer to regain it.
+func (p *Planner) recordLoss(task *task) {
+	current := task.change
+	task.hasUncountedLoss = false
 	// The reviews after one departure take several steps.
 	if current.lossCount == 0 || p.now-current.lostAt > p.settings.SilenceTimeout() {
 		current.lossCount++
@@ -52,7 +59,7 @@ func (p *Planner) recordLoss(current *changeTask) {
 
 // grantSparesAfterLosses is called for a change that is nearly placed.
 func (p *Planner) grantSparesAfterLosses(current *changeTask) {
-	if current.lossCount < minLossCount || current.spareReason != noReason {
+	if float64(current.lossCount) < minLossCount-math.Round(math.Log2(max(current.transferShare, minTransferShare))) || current.spareReason != noReason {
 		return
 	}
 	current.spareReason = largeChange

@@ -72,7 +72,7 @@ func (p *Planner) updateSplitBudget() {
 	p.fleet.usable.Scan(func(item indexItem) bool {
 		if current := item.node; current.entry.isDestination && current.health.penalty == 0 && current.worker.SupportsParts() {
 			b.rate, b.freeBytes, b.workerCount = b.rate+current.getRate(), b.freeBytes+current.entry.freeBytes, b.workerCount+1
-			b.backlogBytes += current.loads[smallChange].ownSeconds * current.getRate()
+			b.backlogBytes += current.loads[smallChange].ownBytes
 			b.partBytes += current.partSeconds * current.getRate()
 		}
 		return true
@@ -109,6 +109,10 @@ func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
 	onePartSeconds := float64(largestSize) / max(whole.node.getRate(), b.rate/float64(b.workerCount))
 	partsSeconds := max(onePartSeconds, backlogBytes/b.rate)
 	wholeSeconds := whole.wait + p.getPricedDuration(r, whole)
+	if whole.isLocal {
+		// To finish a change sooner than its queues of builds, the end of every queue would have to be split.
+		wholeSeconds -= whole.node.sumOtherBuildSeconds(version, &p.fleet.model)
+	}
 	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !p.hasSpaceForParts(copyCount*charge) {
 		return false
 	}
@@ -122,6 +126,16 @@ func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
 	task.split = splitProgress{startedAt: p.now, hasSpares: hasSpares}
 	p.emitOnVersion(task, placement.OpSplitVersion)
 	return true
+}
+
+// sumOtherBuildSeconds returns the remaining time of the local builds for the other versions of the same change.
+func (n *node) sumOtherBuildSeconds(version placement.Version, model *costModel) (seconds float64) {
+	for _, entry := range n.downloads {
+		if entry.isLocal && entry.version != version && entry.version.Change() == version.Change() {
+			seconds += entry.getRemainingSeconds(model)
+		}
+	}
+	return seconds
 }
 
 // splitLateVersions compares parts with the running download that completes each floor.
