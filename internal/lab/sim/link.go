@@ -66,16 +66,24 @@ type schedulerLink struct {
 	lastSize    int64
 }
 
-// reserveMessage returns the delay until copyCount copies of message have passed. It is zero for a single packet.
-func (l *schedulerLink) reserveMessage(message proto.Message, copyCount int64, now time.Duration) time.Duration {
+func (l *schedulerLink) measureMessage(message proto.Message) int64 {
 	if message != l.lastMessage {
 		l.lastMessage, l.lastSize = message, int64(proto.Size(message))
 	}
-	if l.lastSize <= packetSize {
-		return 0
+	return l.lastSize
+}
+
+// reserveMessage returns the delay until copyCount copies of message have passed. It is zero for a single packet.
+func (l *schedulerLink) reserveMessage(message proto.Message, copyCount int64, now time.Duration) time.Duration {
+	if size := l.measureMessage(message); size > packetSize {
+		return l.reserveMessageBytes(copyCount*size, now)
 	}
-	l.reserveBulk(copyCount*l.lastSize, now)
-	return l.messages.reserve(copyCount*l.lastSize, schedulerLinkRate, now)
+	return 0
+}
+
+func (l *schedulerLink) reserveMessageBytes(byteCount int64, now time.Duration) time.Duration {
+	l.reserveBulk(byteCount, now)
+	return l.messages.reserve(byteCount, schedulerLinkRate, now)
 }
 
 // reserveBulk returns the delay until byteCount bytes of an object or a full snapshot have passed.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"time"
+	"weak"
 
 	"google.golang.org/protobuf/proto"
 
@@ -138,12 +139,20 @@ func (p *schedulerProcess) sendToGateway(id schedulercore.StreamID, message any)
 
 func (p *schedulerProcess) SendDeltas(id schedulercore.StreamID, updates [][]byte) {
 	for _, encoded := range updates {
-		update := &pb.GatewayUpdate{}
-		if err := proto.Unmarshal(encoded, update); err != nil {
-			panic(err)
-		}
-		p.SendToGateway(id, update)
+		p.SendToGateway(id, p.s.decodeUpdate(encoded))
 	}
+}
+
+// decodeUpdate gives all gateways one message, for as long as any of them has yet to receive it.
+func (s *simulation) decodeUpdate(encoded []byte) *pb.GatewayUpdate {
+	key := weak.Make(&encoded[0])
+	update := s.decodedUpdates[key].Value()
+	if update == nil {
+		update = &pb.GatewayUpdate{}
+		s.abort(proto.Unmarshal(encoded, update))
+		s.decodedUpdates[key] = weak.Make(update)
+	}
+	return update
 }
 
 func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapshot.Snapshot, firstPage int) {
@@ -161,6 +170,6 @@ func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapsho
 func (p *schedulerProcess) CloseStream(id schedulercore.StreamID, _ error) {
 	if st := p.streams[id]; st != nil {
 		p.streams[id] = nil
-		st.sendToNode(streamReset{})
+		st.sendReset()
 	}
 }

@@ -15,11 +15,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+	"weak"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/lab/report"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -53,6 +55,8 @@ type simulation struct {
 	workers       []*workerHost
 	workersByName map[string]*workerHost
 	gateways      []*gatewayHost
+	// decodedUpdates is indexed by the first byte of an encoded update.
+	decodedUpdates map[weak.Pointer[byte]]weak.Pointer[pb.GatewayUpdate]
 	// These are the ends of the current outages.
 	originDownUntil, archiveDownUntil time.Duration
 	// archivedSequence is the last catalog record in the archive.
@@ -101,8 +105,9 @@ func newSimulation(spec *scenario.Scenario, options Options) *simulation {
 	s := &simulation{
 		scenario: spec, settings: spec.Settings, options: options, random: spec.NewRandom("simulation"),
 		recorder: report.NewRecorder(spec, report.Promises), catalog: spec.NewCatalog(), fleet: spec.NewFleet(),
-		parts:   partTable{numbers: map[objectRange]uint32{}},
-		network: newNetwork(spec), measuredFrom: timeline.Never, workersByName: map[string]*workerHost{},
+		decodedUpdates: map[weak.Pointer[byte]]weak.Pointer[pb.GatewayUpdate]{},
+		parts:          partTable{numbers: map[objectRange]uint32{}},
+		network:        newNetwork(spec), measuredFrom: timeline.Never, workersByName: map[string]*workerHost{},
 	}
 	for _, event := range spec.Events {
 		s.maxDiskAge = max(s.maxDiskAge, event.DiskAge)

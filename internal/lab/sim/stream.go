@@ -6,9 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // linkFaults are the faults between a node and the schedulers. They outlive a
@@ -64,6 +62,8 @@ type stream struct {
 	hasFaults bool
 	// lagged holds the messages that a lag delays, oldest first.
 	lagged []laggedMessage
+	// unsent holds the messages that wait for the scheduler's link. The first is being sent in pieces.
+	unsent []unsentMessage
 }
 
 type laggedMessage struct {
@@ -181,37 +181,6 @@ func (st *stream) transmit(message any, extraDelay time.Duration, lastArrival *t
 	} else {
 		s.schedule(*lastArrival, owner, target, message)
 	}
-}
-
-// sendToNode sends a message that no lag delays.
-func (st *stream) sendToNode(message any) {
-	delay := st.scheduler.applyDelay
-	switch message := message.(type) {
-	case *pb.WorkerUpdate:
-		if assignment := message.GetAssignment(); assignment != nil && !st.s.isPreloading() {
-			delay += st.scheduler.uplink.reserveMessage(assignment, 1, st.s.now)
-		}
-	case *pb.GatewayUpdate:
-		if delta := message.GetDelta(); delta != nil && !st.s.isPreloading() {
-			delay += st.scheduler.uplink.reserveMessage(delta, 1, st.s.now)
-		}
-	case *snapshot.Snapshot:
-		if !st.s.isPreloading() {
-			delay += st.sendPages(message)
-		}
-	}
-	st.transmit(message, delay, &st.downstreamAt, st.clientProcess, (*downstream)(st))
-}
-
-// sendPages returns the transfer time of a shared snapshot. It sends empty pages meanwhile, so that the stream is not silent.
-func (st *stream) sendPages(full *snapshot.Snapshot) time.Duration {
-	const encodedBytesPerVersion = 82
-	duration := st.scheduler.uplink.reserveBulk(encodedBytesPerVersion*int64(full.VersionCount()), st.s.now)
-	page := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: &pb.SnapshotDelta{Number: full.Number(), Full: true, MorePages: true}}}
-	for delay := st.s.settings.HeartbeatInterval; delay < duration; delay += st.s.settings.HeartbeatInterval {
-		st.transmit(page, delay, &st.downstreamAt, st.clientProcess, (*downstream)(st))
-	}
-	return duration
 }
 
 func (st *stream) isLagging() bool {
