@@ -22,21 +22,32 @@ const (
 
 // connectionPool holds a worker's connections to one source.
 type connectionPool struct {
-	// peer is nil for the origin.
-	peer              *workerProcess
 	connectionCount   int64
 	readyAt, closesAt time.Duration
 	// window is the congestion window of each connection, in bytes.
 	window int64
 }
 
+// pooledConnections lets a search read no pool but the one that it finds.
+type pooledConnections struct {
+	// peer is nil for the origin.
+	peer *workerProcess
+	pool *connectionPool
+}
+
 func (p *workerProcess) getPool(peer *workerProcess) *connectionPool {
-	p.pools = slices.DeleteFunc(p.pools, func(pool *connectionPool) bool { return pool.closesAt <= p.s.now })
-	index := slices.IndexFunc(p.pools, func(pool *connectionPool) bool { return pool.peer == peer })
-	if index < 0 {
-		index, p.pools = len(p.pools), append(p.pools, &connectionPool{peer: peer})
+	isClosed := func(entry pooledConnections) bool { return entry.pool.closesAt <= p.s.now }
+	for _, entry := range slices.Backward(p.pools) {
+		if entry.peer == peer && !isClosed(entry) {
+			return entry.pool
+		}
 	}
-	return p.pools[index]
+	if len(p.pools) == cap(p.pools) {
+		p.pools = slices.DeleteFunc(p.pools, isClosed)
+	}
+	pool := &connectionPool{}
+	p.pools = append(p.pools, pooledConnections{peer, pool})
+	return pool
 }
 
 // openConnections sets t.pool, and returns the delay until it can carry the request.

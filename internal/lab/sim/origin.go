@@ -42,6 +42,14 @@ func encodeRoot(object uint32) []byte {
 
 func formatRoot(object uint32) string { return hex.EncodeToString(encodeRoot(object)) }
 
+// hasRoot is formatRoot(object) == root, without an allocation.
+func hasRoot(object uint32, root string) bool {
+	var digits [digestLength]byte
+	computed := computeRoot(object)
+	hex.Encode(digits[:], computed[:])
+	return string(digits[:]) == root
+}
+
 // describeObject describes a chunk as `chunk put` does.
 func describeObject(chunk scenario.Chunk, spec *pb.ChunkSpec) {
 	spec.Url, spec.Format = objectURLPrefix+strconv.FormatUint(chunk.Content, 10), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE

@@ -13,7 +13,7 @@ import (
 var errWrongHash = errors.New("the file has another SHA-256 than the order")
 
 func (p *workerProcess) Verify(request workercore.VerifyRequest) {
-	delete(p.holderLists, request.Version)
+	delete(p.holderCaches, request.Version)
 	// A link reads its whole base, as a build does.
 	if request.Method == workercore.VerifyPatch || request.Method == workercore.VerifyLink {
 		p.builds = append(p.builds, request)

@@ -90,7 +90,7 @@ func (t *transfer) finish(result workercore.FetchResult) {
 	t.releaseConnections(t.received < t.request.Length && !result.Rejected && t.sentAt <= t.endedAt)
 	p.transfers = slices.DeleteFunc(p.transfers, func(other *transfer) bool { return other == t })
 	if result.Fault != workercore.FaultNone {
-		delete(p.holderLists, t.request.Version)
+		delete(p.holderCaches, t.request.Version)
 	}
 	p.worker.RangeFinished(t.request.Version, t.request.Offset, result, p.readClock())
 }
@@ -191,7 +191,7 @@ func (t *transfer) storeBytes(byteCount int64) {
 	if t.hasEnded {
 		return
 	}
-	if request.Proven && formatRoot(t.object) != request.Copy.Root {
+	if request.Proven && !hasRoot(t.object, request.Copy.Root) {
 		t.finish(workercore.FetchResult{Fault: workercore.FaultInvalidProof, Message: "invalid proof", PeerID: request.Peer.Id})
 		return
 	}

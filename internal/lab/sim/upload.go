@@ -4,115 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/proof"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file has the peer's side of a transfer.
 
 // forgedObject stands for bytes that a worker has altered. The origin has no such object.
 const forgedObject = 1 << 31
-
-// holderList is a scheduler's answer about one copy.
-type holderList struct {
-	version uint64
-	holders []*pb.RoutingWorker
-}
-
-// findPeer asks a scheduler for the holders, unless the order names its source. A download keeps
-// the answer until a range fails, and a join asks for each part during the previous one.
-func (t *transfer) findPeer() {
-	p, s := t.process, t.process.s
-	if t.request.Peer != nil {
-		t.requestFromPeer()
-		return
-	}
-	switch known, isKnown := p.holderLists[t.request.Version]; {
-	case known.version == t.request.Copy.Version:
-		t.selectPeer(known.holders)
-	case isKnown:
-		t.lookUpHolders()
-	default:
-		p.runAfter(s.getRoundTrip(p.site, s.log.hosts[p.schedulerIndex].site), t.lookUpHolders)
-	}
-}
-
-func (t *transfer) lookUpHolders() {
-	p := t.process
-	if t.hasEnded {
-		return
-	}
-	holders, isAnswered := p.listHolders(t.request.Copy.Version)
-	if !isAnswered {
-		t.reject(0, workercore.FaultTransient, "no scheduler answers the request for sources")
-		return
-	}
-	p.holderLists[t.request.Version] = holderList{t.request.Copy.Version, holders}
-	t.selectPeer(holders)
-}
-
-func (p *workerProcess) listHolders(version uint64) (holders []*pb.RoutingWorker, isAnswered bool) {
-	if p.stream == nil || p.isPartitionedFrom(p.stream.scheduler.host) {
-		return nil, false
-	}
-	// An error means that the version has ended, and so has no holder.
-	sources, _ := p.stream.scheduler.scheduler.GetChunkSources(version)
-	return slices.DeleteFunc(sources.GetPeers(), func(holder *pb.RoutingWorker) bool { return holder.Name == p.name || holder.Liveness == placement.Dead }), true
-}
-
-func (t *transfer) selectPeer(holders []*pb.RoutingWorker) {
-	t.request.Peer = t.request.SelectPeer(holders)
-	if t.request.Peer == nil {
-		t.reject(0, workercore.FaultNoPeer, "no other worker holds the version")
-		return
-	}
-	t.requestFromPeer()
-}
-
-func (t *transfer) requestFromPeer() {
-	p, s, request := t.process, t.process.s, &t.request
-	host := s.workersByName[request.Peer.Name]
-	t.peer = host.process
-	if t.peer == nil {
-		t.reject(s.getRoundTrip(p.site, host.Site), workercore.FaultTransient, "connection refused")
-		return
-	}
-	responseSize := request.Length
-	if request.Proven {
-		start := request.Offset - request.Copy.Offset
-		responseSize = proof.GetEncodedSize(request.Copy.Size, start, start+request.Length)
-	}
-	t.proofBytes = responseSize - request.Length
-	requestDelay := s.drawLatency(p.site, host.Site)
-	u := &upload{transfer: t, remainingBytes: responseSize, latency: s.drawLatency(host.Site, p.site)}
-	t.roundTrip = requestDelay + u.latency
-	t.responseDelay = t.roundTrip
-	t.sentAt = s.now + t.openConnections()
-	s.schedule(t.sentAt+requestDelay, &t.peer.process, u, nil)
-	t.connectToNextHolder()
-}
-
-// connectToNextHolder opens as many connections for the next part of a join as t uses, from t's response on.
-func (t *transfer) connectToNextHolder() {
-	p, s := t.process, t.process.s
-	next, found := t.request.GetNextPartRequest()
-	if !found {
-		return
-	}
-	holders, _ := p.listHolders(next.Copy.Version)
-	holder := next.SelectPeer(holders)
-	if holder == nil || s.workersByName[holder.Name].process == nil {
-		return
-	}
-	host := s.workersByName[holder.Name]
-	pool := p.getPool(host.process)
-	if pool.connectionCount == 0 {
-		pool.window, pool.readyAt = initialWindow, t.sentAt+t.roundTrip+(handshakeRoundTrips+1)*s.getRoundTrip(p.site, host.Site)
-	}
-	pool.connectionCount, pool.closesAt = min(pool.connectionCount+t.connectionCount, connectionsPerBudget), s.now+peerIdleTimeout
-}
 
 // upload is the response of a peer, which sends what its own budget allows.
 type upload struct {
@@ -123,45 +21,64 @@ type upload struct {
 	hasStarted bool
 }
 
-// receive runs on the peer, at the request and whenever it has budget again.
+// uploadQueue serves workerProcess.uploads in order, so only the first polls the link and the budget.
+type uploadQueue workerProcess
+
+// receive runs on the peer, when the request arrives.
 func (u *upload) receive(any) {
+	if u.peer.uploads = append(u.peer.uploads, u); len(u.peer.uploads) == 1 {
+		(*uploadQueue)(u.peer).receive(nil)
+	}
+}
+
+func (q *uploadQueue) receive(any) {
+	for len(q.uploads) > 0 {
+		if resumeAt, isWaiting := q.uploads[0].sendPiece(); isWaiting {
+			q.s.schedule(resumeAt, &q.process, q, nil)
+			return
+		}
+		q.uploads = slices.Delete(q.uploads, 0, 1)
+	}
+}
+
+// sendPiece reports whether the upload waits for the peer's link or budget, and until when.
+func (u *upload) sendPiece() (resumeAt time.Duration, isWaiting bool) {
 	peer, s := u.peer, u.peer.s
 	partitionEnd := max(peer.host.peersCutUntil, u.process.host.peersCutUntil, s.getPartitionEnd(peer.site, u.process.site))
 	if !u.isOpen() || s.now < partitionEnd {
-		return
+		return 0, false
 	}
 	if peer.host.isDiskHanging() {
 		peer.waitForDisk(func() { u.receive(nil) })
-		return
+		return 0, false
 	}
 	if s.now < peer.host.uplink.busyUntil {
-		s.schedule(peer.host.uplink.busyUntil, &peer.process, u, nil)
-		return
+		return peer.host.uplink.busyUntil, true
 	}
 	content, isIntact := peer.readFile(u.request.Copy.Version)
 	if !isIntact {
 		u.finishAfter(u.latency, workercore.FetchResult{Fault: workercore.FaultTransient, Message: "the peer cannot read the version", Rejected: !u.hasStarted})
-		return
+		return 0, false
 	}
 	if peer.host.isForging() {
 		content.object = forgedObject
 	}
-	limit, nextAt := min(u.remainingBytes, peer.host.getPieceSize()), s.now
-	if peer.host.isSlow() {
-		nextAt = s.now + s.settings.Cycle/slowPiecesPerCycle
-	}
+	limit := min(u.remainingBytes, peer.host.getPieceSize())
 	granted, retryAt := peer.worker.ChargeUpload(limit, peer.readClock())
 	// The simulated network has no send buffers.
 	peer.worker.FinishUpload(granted, peer.readClock())
-	if granted < limit {
-		nextAt = max(nextAt, retryAt-peer.clockOffset)
-	}
 	if granted > 0 {
 		u.sendBytes(content.object, granted)
 	}
-	if u.remainingBytes > 0 {
-		s.schedule(max(nextAt, peer.host.uplink.busyUntil), &peer.process, u, nil)
+	resumeAt = max(s.now, peer.host.uplink.busyUntil)
+	if granted < limit {
+		resumeAt = max(resumeAt, retryAt-peer.clockOffset)
 	}
+	if u.remainingBytes > 0 && peer.host.isSlow() {
+		s.schedule(max(resumeAt, s.now+s.settings.Cycle/slowPiecesPerCycle), &peer.process, u, nil)
+		return 0, false
+	}
+	return resumeAt, u.remainingBytes > 0
 }
 
 func (u *upload) sendBytes(object uint32, byteCount int64) {

@@ -41,9 +41,10 @@ type workerProcess struct {
 	host      *workerHost
 	worker    *workercore.Core
 	transfers []*transfer
-	pools     []*connectionPool
-	// holderLists is indexed by the version that is being downloaded.
-	holderLists map[uint64]holderList
+	pools     []pooledConnections
+	uploads   []*upload
+	// holderCaches is indexed by the version that is being downloaded.
+	holderCaches map[uint64]*holderCache
 	// resumeAt ends the cycle after the first connection, which a worker leaves to the late bytes of its former process.
 	resumeAt time.Duration
 	// readCounts holds the number of long reads in flight, by version.
@@ -123,7 +124,7 @@ func (h *workerHost) start() {
 	}
 	p := &workerProcess{
 		streamClient: streamClient{process: s.newProcess(h.Name, h.Site), operator: h.Operator, faults: &h.link},
-		host:         h, readCounts: map[uint64]int{}, holderLists: map[uint64]holderList{},
+		host:         h, readCounts: map[uint64]int{}, holderCaches: map[uint64]*holderCache{},
 	}
 	if len(config.Partials) > 0 {
 		p.resumeAt = timeline.Never
