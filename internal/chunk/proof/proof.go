@@ -19,6 +19,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"math/bits"
 
 	"lukechampine.com/blake3/guts"
@@ -162,6 +163,13 @@ func GetEncodedSize(size, start, end int64) int64 {
 		next := getFrame(size, byteRange{start, end}, offset)
 		hashCount := len(next.appendSiblings(siblings[:0], size))
 		encodedSize += int64(hashCount)*hashSize + next.leaves.getSize()
+		if offset > start && end-offset >= GroupSize && size-offset >= GroupSize {
+			// In a subtree of 2^k whole groups, the frames after the first have 2^k - 1 - k hashes together.
+			subtree := getFirstSubtree(byteRange{offset, min(end, size) &^ (GroupSize - 1)}, math.MaxInt64)
+			groupCount := subtree.getSize() / GroupSize
+			encodedSize += (groupCount-int64(bits.Len64(uint64(groupCount))))*hashSize + subtree.getSize() - GroupSize
+			next.leaves.end = subtree.end
+		}
 		offset = next.leaves.end
 	}
 	return encodedSize

@@ -209,3 +209,19 @@ func BenchmarkProof(b *testing.B) {
 		})
 	}
 }
+
+func TestEncodedSizeIsTheSumOfTheFrames(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	drawOffset := func(limit int64) int64 { return random.Int64N(limit+1) &^ (1<<random.IntN(20) - 1) }
+	for range 5000 {
+		size := drawOffset(4 << 20)
+		start, end := drawOffset(size), min(size, drawOffset(2*size))
+		var expected int64
+		for offset := start; offset < end; {
+			next := getFrame(size, byteRange{start, end}, offset)
+			expected += int64(len(next.appendSiblings(nil, size)))*hashSize + next.leaves.getSize()
+			offset = next.leaves.end
+		}
+		require.Equal(t, expected, GetEncodedSize(size, start, end), "bytes %d to %d of %d", start, end, size)
+	}
+}

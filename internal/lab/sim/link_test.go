@@ -162,3 +162,32 @@ func TestSimulatorPredictsTheThreeSiteRun(t *testing.T) {
 		assert.InEpsilon(t, test.worst, worst, tolerance, name)
 	}
 }
+
+func TestLargeDeltaSharesTheLinkWithAssignments(t *testing.T) {
+	t.Parallel()
+	// Each scheduler needs about three seconds for 100 copies of the delta, and the silence timeout is 1.5 s.
+	spec := parseText(t, `
+duration: 1s
+settle: 20s
+config: {cycle: 100ms, heartbeat_interval: 500ms}
+gateways: 300
+workers: [{count: 10, capacity: 10GB, download_budget: 1GB/s, disk_rate: 10GB/s}]
+datasets: [{name: history, chunks: 20000, chunk_size: 1kB, replicas: 1}]
+events: [{at: 0s, action: correct_chunks, count: 20000, atomic: true}]`)
+	var maxQueueTime, sendingTime time.Duration
+	s := newSimulation(spec, Options{AfterStep: func(cluster Inspector) error {
+		if s := cluster.s; s.isLoaded && len(s.checker.unserved) > 0 {
+			maxQueueTime = max(maxQueueTime, s.log.leader.uplink.messages.busyUntil-s.now)
+			sendingTime = s.now - s.checker.publications[s.checker.unserved[0].number-1].coveredUntil + s.settings.GraceWindow
+		}
+		return nil
+	}})
+	result, err := s.run(t.Context())
+	require.NoError(t, err)
+	assert.Zero(t, result.UnfinishedChanges)
+	assert.Greater(t, sendingTime, s.settings.SilenceTimeout())
+	assert.Less(t, maxQueueTime, 200*time.Millisecond)
+	for _, host := range s.gateways {
+		assert.Less(t, host.process.stream.openedAt, s.measuredFrom, "%s has reconnected", host.name)
+	}
+}

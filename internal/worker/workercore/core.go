@@ -159,7 +159,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		referenceCounts:        map[sharedFile]int32{},
 		downloads:              map[uint64]*download{},
 		budget:                 budget{startedAt: now},
-		contents:               make(contentIndex, 0, len(config.Copies)),
+		contents:               contentIndex{keys: make([]contentKey, 0, len(config.Copies)), revision: 1},
 		originDelays:           map[string]sourceDelays{},
 		slowUntil:              map[sourceKey]time.Duration{},
 		scheduleAt:             timeline.Never,
@@ -181,10 +181,10 @@ func New(config Config, output Output, now time.Duration) *Core {
 		}
 		fingerprint := nodeprotocol.ComputeFingerprint(held.SHA256)
 		c.replicas[held.Version] = replica{file: fileComplete, charge: held.Size, fingerprint: fingerprint}
-		c.contents = append(c.contents, contentKey{fingerprint, held.Version})
+		c.contents.keys = append(c.contents.keys, contentKey{fingerprint, held.Version})
 		delete(c.downloads, held.Version)
 	}
-	slices.SortFunc(c.contents, compareContentKeys)
+	slices.SortFunc(c.contents.keys, compareContentKeys)
 	for version, held := range c.replicas {
 		c.usedBytes += c.getSpace(held.charge) + c.getSpace(held.shadowed.charge)
 		if held.file == fileComplete {

@@ -17,6 +17,11 @@ const maxJoinTimeouts = 2 * peersPerRound
 type joinState struct {
 	parts        []*joinedPart
 	timeoutCount int
+	// lastFound is the last result of findNextPart.
+	lastFound *joinedPart
+	// holdsPart says whether the worker had a complete copy of a part at checkedRevision of its contentIndex.
+	holdsPart       bool
+	checkedRevision uint64
 }
 
 type joinedPart struct {
@@ -59,7 +64,10 @@ func (d *download) findNextPart() *joinedPart {
 		return nil
 	}
 	offset := d.getNextExtent().start
-	return parts[sort.Search(len(parts)-1, func(index int) bool { return offset < parts[index+1].Offset })]
+	if last := d.join.lastFound; last == nil || offset < last.Offset || offset >= last.Offset+last.Size {
+		d.join.lastFound = parts[sort.Search(len(parts)-1, func(index int) bool { return offset < parts[index+1].Offset })]
+	}
+	return d.join.lastFound
 }
 
 // judgeHolder is judgeSource for a range of a part.
@@ -97,9 +105,16 @@ func (r FetchRequest) GetNextPartRequest() (next FetchRequest, found bool) {
 // their whole budget from the other could upload nothing until their ranges timed out. The limit slows
 // a distant join, so it applies only to a worker that the other joins of this chunk read from.
 func (c *Core) getJoinWindow(d *download) int64 {
-	isHeld := func(part *joinedPart) bool { return c.replicas[part.Version].file == fileComplete }
-	if d.getNextPart() == nil || !slices.ContainsFunc(d.join.parts, isHeld) {
+	if d.getNextPart() == nil || !c.holdsPartOf(&d.join) {
 		return maxOutstandingBytes
 	}
 	return (c.getCycleBudget()+1)/2 - c.budget.downloads.outstanding
+}
+
+func (c *Core) holdsPartOf(join *joinState) bool {
+	if join.checkedRevision != c.contents.revision {
+		isHeld := func(part *joinedPart) bool { return c.replicas[part.Version].file == fileComplete }
+		join.holdsPart, join.checkedRevision = slices.ContainsFunc(join.parts, isHeld), c.contents.revision
+	}
+	return join.holdsPart
 }

@@ -11,27 +11,37 @@ import (
 // This file selects the cheapest way to make a copy: a link, an adopted file, a patch,
 // or the whole object. A failure of any but the last only selects the next.
 
-// contentIndex lists the complete copies, sorted by fingerprint and version.
-type contentIndex []contentKey
+// contentIndex lists the complete copies.
+type contentIndex struct {
+	// keys are sorted by fingerprint and version.
+	keys []contentKey
+	// revision is positive, and rises with each change.
+	revision uint64
+}
 
 type contentKey struct{ fingerprint, version uint64 }
 
 func compareContentKeys(a, b contentKey) int {
-	return cmp.Or(cmp.Compare(a.fingerprint, b.fingerprint), cmp.Compare(a.version, b.version))
+	if a.fingerprint != b.fingerprint {
+		return cmp.Compare(a.fingerprint, b.fingerprint)
+	}
+	return cmp.Compare(a.version, b.version)
 }
 
-func (keys *contentIndex) search(fingerprint, version uint64) int {
-	index, _ := slices.BinarySearchFunc(*keys, contentKey{fingerprint, version}, compareContentKeys)
+func (x *contentIndex) search(fingerprint, version uint64) int {
+	index, _ := slices.BinarySearchFunc(x.keys, contentKey{fingerprint, version}, compareContentKeys)
 	return index
 }
 
-func (keys *contentIndex) insert(fingerprint, version uint64) {
-	*keys = slices.Insert(*keys, keys.search(fingerprint, version), contentKey{fingerprint, version})
+func (x *contentIndex) insert(fingerprint, version uint64) {
+	x.keys = slices.Insert(x.keys, x.search(fingerprint, version), contentKey{fingerprint, version})
+	x.revision++
 }
 
-func (keys *contentIndex) remove(fingerprint, version uint64) {
-	index := keys.search(fingerprint, version)
-	*keys = slices.Delete(*keys, index, index+1)
+func (x *contentIndex) remove(fingerprint, version uint64) {
+	index := x.search(fingerprint, version)
+	x.keys = slices.Delete(x.keys, index, index+1)
+	x.revision++
 }
 
 // findCopy returns the newest complete copy with this SHA-256: an older one may be a separate file that
@@ -39,10 +49,10 @@ func (keys *contentIndex) remove(fingerprint, version uint64) {
 func (c *Core) findCopy(sha256 string) (version uint64, found bool) {
 	fingerprint := nodeprotocol.ComputeFingerprint(sha256)
 	index := c.contents.search(fingerprint, math.MaxUint64) - 1
-	if index < 0 || c.contents[index].fingerprint != fingerprint {
+	if index < 0 || c.contents.keys[index].fingerprint != fingerprint {
 		return 0, false
 	}
-	return c.contents[index].version, true
+	return c.contents.keys[index].version, true
 }
 
 // findCopies returns a copy for each hash, or nil if one is missing.

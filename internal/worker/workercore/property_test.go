@@ -153,5 +153,5 @@ func checkConvergence(t *rapid.T, h *harness) {
 	require.Equal(t, len(h.entries), h.core.GetStatus().EntryCount)
 	require.Zero(t, h.core.budget.downloads.outstanding)
 	require.Zero(t, h.core.transientBytes)
-	require.Len(t, h.core.contents, len(h.files))
+	require.Len(t, h.core.contents.keys, len(h.files))
 }
