@@ -60,7 +60,10 @@ func selectCommittee(roster []string) []string {
 // updateCommittee follows each commit. It reports whether the roster has changed.
 func (c *Core) updateCommittee(now time.Duration) bool {
 	committee, roster := &c.committee, c.state.Catalog().Roster()
-	committee.leasesExpireAt = max(committee.leasesExpireAt, now+c.state.Settings().WitnessLease())
+	// An empty state has the default settings, under which no lease was granted.
+	if c.state.Number() > 0 {
+		committee.leasesExpireAt = max(committee.leasesExpireAt, now+c.state.Settings().WitnessLease())
+	}
 	committee.expiryTimes.Record(c.state.Catalog().Sequence(), committee.leasesExpireAt)
 	committee.expiryTimes.Trim(now)
 	if len(c.state.UnarchivedRecords()) == 0 || len(committee.digests) > maxCommitteeSize {
