@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -65,6 +66,37 @@ func (c *testCluster) requireFloorsOnDisk() {
 			// Each part of a split chunk is a visible version with its own floor.
 			if version.Phase() == catalog.Visible && len(version.Parts()) == 0 && intactCount < version.Floor() {
 				return fmt.Errorf("version %d has %d listed copies on disk, and its floor is %d", version.ID(), intactCount, version.Floor())
+			}
+		}
+		return nil
+	})
+}
+
+// requireDeletionsWithin checks after each commit that no replica has been retired, or replaced version kept, for longer than timeout.
+func (c *testCluster) requireDeletionsWithin(timeout time.Duration) {
+	// The worker is zero for the version itself.
+	type record struct {
+		version uint64
+		worker  uint32
+	}
+	var retiredAt map[record]time.Duration
+	c.commitChecks = append(c.commitChecks, func(*schedulercore.Commit) error {
+		previous := retiredAt
+		retiredAt = map[record]time.Duration{}
+		keep := func(key record) { retiredAt[key] = cmp.Or(previous[key], c.now) }
+		for version := range c.getState().Versions() {
+			if version.Phase() == catalog.Replaced || version.Phase() == catalog.Expired {
+				keep(record{version: version.ID()})
+			}
+			for replica := range version.Replicas() {
+				if replica.State() == placement.Retired || replica.State() == placement.Dropping {
+					keep(record{version.ID(), replica.Worker().ID()})
+				}
+			}
+		}
+		for key, since := range previous {
+			if c.now-since > timeout {
+				return fmt.Errorf("%+v was kept for %s, expected at most %s", key, c.now-since, timeout)
 			}
 		}
 		return nil
@@ -277,27 +309,21 @@ events:
 			for range 30 {
 				c.runAfter(drawBetween(random, 0, time.Minute), func() { c.propose(c.edits.drawSubmission(random, c.getState())) })
 			}
+			// The corrections replace 2 kB/s. Each retires three whole copies, and of each part three and at most one spare.
 			const deletionTimeout = retention + 3*time.Second
-			require.NoError(t, c.runFor(79*time.Second-deletionTimeout))
-			var retiredParts []uint64
-			for version := range c.getState().Versions() {
-				if version.IsPart() && version.Phase() == catalog.Replaced {
-					retiredParts = append(retiredParts, version.ID())
-				}
+			wholeLimit, partLimit := int64(3*2000*deletionTimeout.Seconds()), int64(4*2000*deletionTimeout.Seconds())
+			c.requireDeletionsWithin(deletionTimeout)
+			for range 79 {
+				require.NoError(t, c.runFor(time.Second))
+				usage := c.getState().Totals()
+				require.LessOrEqual(t, usage.Bytes[placement.Retired]+usage.Bytes[placement.Dropping]-usage.RetiredPartSize, wholeLimit)
+				require.LessOrEqual(t, usage.RetiredPartSize, partLimit)
 			}
-			require.NotEmpty(t, retiredParts)
-			require.NoError(t, c.runFor(deletionTimeout))
-			for _, id := range retiredParts {
-				assert.True(t, c.getState().Version(id).IsZero(), "part %d has outlived its retention", id)
-			}
+			assert.Greater(t, c.getState().Totals().RetiredPartSize, partLimit/2, "most corrections are split")
 			for change := range c.getState().PendingChanges() {
 				assert.NotEqual(t, editedDataset, change.Dataset().Name())
 			}
 			assert.LessOrEqual(t, c.getState().PendingChangeCount(), 6)
-			// The corrections retire 6 kB/s of whole copies. The bound allows three seconds beyond the retention.
-			usage := c.getState().Totals()
-			limit := int64(6000 * (retention.Seconds() + 3))
-			assert.LessOrEqual(t, usage.Bytes[placement.Retired]+usage.Bytes[placement.Dropping]-usage.RetiredPartSize, limit)
 			require.NoError(t, c.finish())
 		})
 	}

@@ -152,7 +152,6 @@ func TestUnanimousWatermarkCausesF2(t *testing.T) {
 	// The corrections retire 3 MB/s, and the fleet has 160 MB free.
 	spec := parseScenario(t, `
 duration: 120s
-parts: false
 settle: 20s
 workers: [{count: 20, capacity: 32MB, download_budget: 1MB/s}]
 datasets: [{name: history, chunks: 160, chunk_size: 1MB}]
@@ -171,9 +170,11 @@ events:
 	mutation.InterceptMessage = editMessages(func(node string, message *pb.WorkerReport) { appliedByWorker[node] = message.Applied })
 	unmutated, mutated := runMutation(t, spec, mutation)
 
-	assert.Less(t, unmutated.RetiredBytesPeak, int64(90e6))
+	// Retired parts occupy the same free space as retired whole copies.
+	assert.Positive(t, unmutated.Parts.ChunkCount)
+	assert.Less(t, unmutated.RetiredBytesPeak+unmutated.Parts.BytesPeak, int64(90e6))
 	assert.Less(t, unmutated.CorrectionSeconds.Max, 5.0)
-	assert.Greater(t, mutated.RetiredBytesPeak, int64(130e6))
+	assert.Greater(t, mutated.RetiredBytesPeak+mutated.Parts.BytesPeak, int64(130e6))
 	assert.Greater(t, mutated.CorrectionSeconds.Max, 60.0)
 	assert.Greater(t, mutated.UnfinishedChanges, 30)
 }

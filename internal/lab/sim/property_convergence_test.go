@@ -146,18 +146,28 @@ func (c *testCluster) getLeaseRenewalTime() time.Duration {
 	return 2*c.settings.HeartbeatInterval + 4*max(roundTrip, c.settings.HeartbeatInterval)
 }
 
-// measureSpace returns the bytes that each running worker that is not draining has
-// beside its listed copies, and those that wait for a join.
+// measureSpace returns the bytes that each running worker that is not draining has beside sumLastingBytes.
 func (c *testCluster) measureSpace() map[*workerHost]int64 {
 	space := map[*workerHost]int64{}
 	for _, host := range c.listRunningWorkers() {
 		if record := c.getState().WorkerByName(host.Name); record.IsZero() {
 			space[host] = host.Class.Capacity
 		} else if !record.IsDraining() {
-			space[host] = host.Class.Capacity - record.Usage().Bytes[placement.Listed] - record.Usage().Bytes[placement.Confirmed]
+			space[host] = host.Class.Capacity - sumLastingBytes(record)
 		}
 	}
 	return space
+}
+
+// sumLastingBytes counts a worker's listed copies, and those that wait for a join.
+func sumLastingBytes(worker placement.Worker) int64 {
+	byteCount := worker.Usage().Bytes[placement.Listed]
+	for version := range worker.Versions() {
+		if version.Phase() == catalog.Visible && version.HasParts() && version.FindReplica(worker).State() == placement.Confirmed {
+			byteCount += version.Size()
+		}
+	}
+	return byteCount
 }
 
 // checkWorkers compares each worker's record with its process and its disk.
@@ -240,7 +250,10 @@ func (c *testCluster) checkChunk(version placement.Version, space map[*workerHos
 // replicas of dead and draining workers, and each of a floor of operators has a
 // worker that could hold all of it.
 func (c *testCluster) checkChanges(space map[*workerHost]int64) (errs []error) {
-	unplacedBytes := c.getState().Totals().Bytes[placement.Listed] + c.getState().Totals().Bytes[placement.Confirmed]
+	var unplacedBytes int64
+	for worker := range c.getState().Workers() {
+		unplacedBytes += sumLastingBytes(worker)
+	}
 	for host, freeBytes := range space {
 		unplacedBytes -= host.Class.Capacity - freeBytes
 	}
