@@ -132,8 +132,11 @@ func (o Object) checkDatasetFormat(dataset *pb.Dataset, prefix []byte) error {
 		return nil
 	}
 	actual := format.GetByExtension(o.Name)
-	if actual == format.Unspecified && dataset.Format != format.Opaque {
-		actual = format.Detect(prefix)
+	if detected := format.Detect(prefix); actual == format.Unspecified && (dataset.Format != format.Opaque || detected == format.Zip) {
+		actual = detected
+	}
+	if dataset.Format == format.Zip && format.IsZipFile(prefix) {
+		actual = format.Zip
 	}
 	if actual == format.Unspecified || actual == dataset.Format {
 		return nil

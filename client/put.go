@@ -125,7 +125,7 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 			return nil, err
 		}
 	}
-	if addsVersion && contentFormat == format.Parquet {
+	if addsVersion && format.HasSchema(contentFormat) {
 		if err := c.checkSchema(ctx, dataset, chunk, content, options.AllowSchemaChange); err != nil {
 			return nil, object.annotateError(err)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -55,6 +56,9 @@ type Query struct {
 	AllowGaps bool
 	// MinSnapshot raises the client's own lower bound on the snapshot number.
 	MinSnapshot uint64
+	// Snapshot, if not zero, selects exactly that snapshot, within the retention. It resumes
+	// an incomplete answer, or reads several tables or datasets at one moment.
+	Snapshot uint64
 }
 
 // QueryError is a gateway's refusal, an RFC 9457 problem document.
@@ -168,7 +172,7 @@ func (c *Client) retryGateway(ctx context.Context, query Query, consumeAnswer fu
 
 // requestRows applies timeout to the response header only.
 func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query, timeout time.Duration) (result gatewayResponse) {
-	query.MinSnapshot = max(query.MinSnapshot, c.minSnapshot.Load())
+	query.MinSnapshot = max(query.MinSnapshot, cmp.Or(query.Snapshot, c.minSnapshot.Load()))
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		if result.err != nil {
@@ -242,7 +246,10 @@ func (q Query) buildURL(gateway string) string {
 	if q.AllowGaps {
 		parameters.Set("allow_gaps", "true")
 	}
-	if q.MinSnapshot > 0 {
+	if q.Snapshot > 0 {
+		parameters.Set("snapshot", strconv.FormatUint(q.Snapshot, 10))
+	}
+	if q.MinSnapshot > q.Snapshot {
 		parameters.Set("min_snapshot", strconv.FormatUint(q.MinSnapshot, 10))
 	}
 	return strings.TrimRight(gateway, "/") + "/v1/datasets/" + url.PathEscape(q.Dataset) + "/rows?" + parameters.Encode()

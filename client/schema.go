@@ -8,9 +8,9 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// checkSchema sets the schema hash of a Parquet chunk, and refuses a schema that would fail its change.
+// checkSchema sets the schema hash of a Parquet or ZIP chunk, and refuses a schema that would fail its change.
 func (c *Client) checkSchema(ctx context.Context, dataset string, chunk *pb.ChunkSpec, content File, allowsChange bool) error {
-	schema, err := format.ReadSchema(io.NewSectionReader(content, 0, content.Size()))
+	schema, err := format.ReadSchema(io.NewSectionReader(content, 0, content.Size()), chunk.Format)
 	if err != nil {
 		return err
 	}

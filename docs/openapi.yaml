@@ -38,6 +38,8 @@ paths:
         - $ref: "#/components/parameters/AllowGaps"
         - $ref: "#/components/parameters/MinSnapshot"
         - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/Snapshot"
+        - $ref: "#/components/parameters/Table"
         - {name: limit, in: query, description: The default lists every chunk., schema: {type: integer, minimum: 1, maximum: 10000}}
         - name: cursor
           in: query
@@ -95,7 +97,7 @@ paths:
             Chunksched-Stale: {$ref: "#/components/headers/Stale"}
             Chunksched-Proven: {$ref: "#/components/headers/Proven"}
             Chunksched-Worker: {$ref: "#/components/headers/Worker"}
-            ETag: {description: The SHA-256 in quotes., schema: {type: string}}
+            ETag: {description: "The SHA-256 in quotes, for a table with its name.", schema: {type: string}}
           content:
             application/octet-stream: {}
         "206":
@@ -114,6 +116,21 @@ paths:
           description: The headers of a GET.
           headers: *versionHeaders
         default: {description: "The status of a GET, without a body."}
+  /v1/datasets/{dataset}/snapshots/{snapshot}/versions/{version}/{sha256}/{file}:
+    description: The url of a listed table.
+    parameters:
+      - $ref: "#/components/parameters/Dataset"
+      - $ref: "#/components/parameters/VisibleFrom"
+      - $ref: "#/components/parameters/Version"
+      - {name: sha256, in: path, required: true, schema: {$ref: "#/components/schemas/SHA256"}}
+      - {name: file, in: path, required: true, description: NAME.parquet or NAME.jsonl., schema: {type: string}}
+      - $ref: "#/components/parameters/MinSnapshot"
+      - $ref: "#/components/parameters/AllowStale"
+    get:
+      operationId: getTable
+      summary: Read the immutable bytes of one table of a version
+      parameters: *conditionParameters
+      responses: *versionResponses
   /v1/datasets/{dataset}/snapshots/{snapshot}/versions/{version}:
     description: A version without a check of its SHA-256. It is not cacheable.
     parameters:
@@ -138,6 +155,7 @@ paths:
         - $ref: "#/components/parameters/AllowGaps"
         - $ref: "#/components/parameters/MinSnapshot"
         - $ref: "#/components/parameters/AllowStale"
+        - $ref: "#/components/parameters/Snapshot"
       responses:
         "200":
           description: JSON Lines in key order.
@@ -226,6 +244,16 @@ components:
       in: query
       description: Wait briefly for this snapshot, then fail with snapshot_behind.
       schema: {$ref: "#/components/schemas/Number"}
+    Snapshot:
+      name: snapshot
+      in: query
+      description: Answer from exactly this snapshot, within the retention.
+      schema: {$ref: "#/components/schemas/Number"}
+    Table:
+      name: table
+      in: query
+      description: Select this table of each chunk, whose format must be zip.
+      schema: {type: string}
     AllowStale:
       name: allow_stale
       in: query
@@ -304,7 +332,7 @@ components:
         end: {$ref: "#/components/schemas/Key"}
         version: {$ref: "#/components/schemas/Number"}
         size: {type: integer, format: int64}
-        format: {type: string, enum: [jsonl, parquet, opaque], description: Absent while the version has no root.}
+        format: {type: string, enum: [jsonl, parquet, zip, opaque], description: Absent while the version has no root.}
         sha256: {$ref: "#/components/schemas/SHA256"}
         url: {type: string, format: uri-reference}
         replicas: {type: array, description: Worker names., items: {type: string}}
@@ -327,15 +355,18 @@ components:
             - unknown_route
             - unknown_dataset
             - unknown_version
+            - unknown_table
             - range_gap
             - method_not_allowed
             - version_expired
+            - snapshot_expired
             - cursor_expired
             - history_expired
             - precondition_failed
             - body_too_large
             - range_not_satisfiable
             - not_rows
+            - unsupported_data
             - too_many_queries
             - gateway_overloaded
             - internal

@@ -35,6 +35,9 @@ func TestGatewayConformsToItsOpenAPIDocument(t *testing.T) {
 	w.runCommand("dataset create events --replicas 1")
 	firstSnapshot := w.putRows(100, 0)
 	w.putChunk(200, 300, 0)
+	w.runCommand("dataset create chain --replicas 1")
+	w.writeFile("tables/logs.jsonl", buildRows(0, 10, 0))
+	w.runCommand("chunk put chain tables --range 0:10 --wait")
 
 	document, err := openapi3.NewLoader().LoadFromFile("../docs/openapi.yaml")
 	require.NoError(t, err)
@@ -59,6 +62,11 @@ func TestGatewayConformsToItsOpenAPIDocument(t *testing.T) {
 		{"GET", events + "/chunks?cursor=damaged", "", "", 400},
 		{"GET", events + "/changes?since=" + fmt.Sprint(firstSnapshot), "", "", 200},
 		{"GET", events + "/changes?cursor=1.0.other", "", "", 410},
+		{"GET", "/v1/datasets/chain/chunks", "", "", 200},
+		{"GET", "/v1/datasets/chain/chunks?table=logs", "", "", 200},
+		{"GET", "/v1/datasets/chain/chunks?table=other", "", "", 404},
+		{"GET", strings.TrimPrefix(getTableURL(t, gateway, "chain", "logs"), gateway.URL), "", "", 200},
+		{"GET", events + "/rows?snapshot=" + fmt.Sprint(firstSnapshot), "", "", 200},
 		{"GET", path.Dir(version), "", "", 200},
 		{"GET", version, "", "", 200},
 		{"GET", version, "Range: bytes=1-5", "", 206},

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -22,12 +24,15 @@ type putFlags struct {
 
 func newChunkPutCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "put DATASET FILE --range START:END",
+		Use:   "put DATASET FILE|DIRECTORY --range START:END",
 		Short: "Upload a file, and append it or correct the chunk with its range",
 		Long: `Upload FILE (- for standard input) to the origin, and submit it as an append, or as
 a correction if a chunk has exactly its range. FILE must have the dataset's format, and
 every key must be in the range. JSON Lines must be sorted by the dataset's key field,
 and may be compressed with gzip or zstd.
+
+The files NAME.parquet and NAME.jsonl of a DIRECTORY become the tables of one chunk, in
+the format zip. They are placed and corrected together. --base also takes a directory.
 
 A correction also gets a patch, from which the holders of the old version build the
 new one. The old bytes are read from --base, or else from the origin.
@@ -44,7 +49,7 @@ already visible are a success.`,
 	flags.bindWithAdditions(command)
 	addRangeFlag(command, &flags.keys, "key range `START:END` of the chunk; END is exclusive")
 	addParsedFlag(command.Flags(), &flags.format, manifest.ParseFormat, "format", "auto",
-		"`FORMAT`: jsonl, parquet, opaque, or auto for that of the dataset, which its first chunk sets")
+		"`FORMAT`: jsonl, parquet, zip, opaque, or auto for that of the dataset, which its first chunk sets")
 	command.Flags().StringArrayVar(&flags.basePaths, "base", nil, "local copy `FILE` of a replaced chunk, which saves reading it from the origin; repeatable")
 	command.Flags().BoolVar(&flags.noPatch, "no-patch", false, "make no patch, so that workers download the whole file")
 	command.MarkFlagsMutuallyExclusive("base", "no-patch")
@@ -64,6 +69,9 @@ func (f *putFlags) putChunk(call invocation) error {
 		object := client.Object{Start: f.keys.Start, End: f.keys.End, Content: content, Size: content.Size(), Format: f.format, Name: path}
 		if path == standardInputPath {
 			object.Name = "standard input"
+		} else if info, err := os.Stat(path); err == nil && info.IsDir() {
+			// The final separator keeps the extension of a directory from implying a format.
+			object.Name = filepath.Clean(path) + "/"
 		}
 		change, err := call.client.Put(ctx, dataset, object, client.PutOptions{
 			ChangeOptions: f.options,

@@ -61,7 +61,7 @@ func newDatasetSetCommand() *cobra.Command {
 			return errZeroReplicas
 		}
 		if call.Flags().Changed("format") && *format == chunkformat.Unspecified {
-			return errors.New("--format is auto, but a dataset's format cannot be unset: expected jsonl, parquet or opaque")
+			return errors.New("--format is auto, but a dataset's format cannot be unset: expected jsonl, parquet, zip or opaque")
 		}
 		update := &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *format}
 		if call.Flags().Changed("parts") {
@@ -77,7 +77,7 @@ func newDatasetSetCommand() *cobra.Command {
 
 func addDatasetFormatFlag(command *cobra.Command) *pb.ChunkFormat {
 	format := new(pb.ChunkFormat)
-	addParsedFlag(command.Flags(), format, manifest.ParseFormat, "format", "", "`FORMAT` of new chunks: jsonl, parquet or opaque. A dataset without one takes that of its first chunk")
+	addParsedFlag(command.Flags(), format, manifest.ParseFormat, "format", "", "`FORMAT` of new chunks: jsonl, parquet, zip or opaque. A dataset without one takes that of its first chunk")
 	return format
 }
 

@@ -55,7 +55,7 @@ func (i inputFiles) containsFile(other os.FileInfo) bool {
 	})
 }
 
-// openSeekable opens a file. It first copies a pipe to a temporary file.
+// openSeekable opens a file. It first copies a pipe, or packs the tables of a directory, to a temporary file.
 func openSeekable(path string, standardInput io.Reader) (*os.File, int64, error) {
 	if path == standardInputPath {
 		return tempfile.CreateFrom(standardInput)
@@ -69,10 +69,17 @@ func openSeekable(path string, standardInput io.Reader) (*os.File, int64, error)
 		return file, info.Size(), nil
 	}
 	defer file.Close()
-	if err != nil || info.IsDir() {
+	if err != nil {
 		return nil, 0, fmt.Errorf("%s is not a readable file", path)
 	}
-	return tempfile.CreateFrom(file)
+	if !info.IsDir() {
+		return tempfile.CreateFrom(file)
+	}
+	packed, size, err := client.PackTables(os.DirFS(path))
+	if err != nil {
+		return nil, 0, fmt.Errorf("%s: %w", path, err)
+	}
+	return packed, size, nil
 }
 
 // readUntilCancelled abandons read when ctx ends, because nothing interrupts a blocked open

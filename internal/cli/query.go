@@ -38,10 +38,15 @@ snapshot, stale and rows.`,
 	command.Flags().BoolVar(&query.AllowGaps, "allow-gaps", false, "accept a range that chunks do not fully cover")
 	command.Flags().BoolVar(&query.AllowStale, "allow-stale", false, "if no gateway is current, accept rows that may have been corrected or deleted since")
 	addParsedFlag(command.Flags(), &query.MinSnapshot, parseID, "min-snapshot", "", "read snapshot `N` or a newer one")
+	addParsedFlag(command.Flags(), &query.Snapshot, parseID, "snapshot", "", "read exactly snapshot `N`, within the retention")
+	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query.Dataset = arguments[0]
 		query.IsFromLiteral, query.IsToLiteral = command.Flags().Changed("from"), command.Flags().Changed("to")
+		if command.Flags().Changed("snapshot") && query.Snapshot == 0 {
+			return errors.New("--snapshot is 0: expected the snapshot of an earlier answer")
+		}
 		if err := checkKeyFlags(query.From, query.To); err != nil {
 			return err
 		}

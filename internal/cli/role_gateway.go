@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,6 +45,9 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM `FILE` with the certificate chain for clients; selects HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key", "", "PEM `FILE` with the key of --tls-cert")
 	flags.StringVar(&config.PublicURL, "public-url", "", "`URL` prefix of chunk URLs, behind a proxy (default: that of each request)")
+	trustedProxies := flags.StringSlice("trusted-proxy", nil, "`CIDR` or address of a proxy whose --client-header names the client, for limits and logs; repeatable")
+	flags.StringVar(&config.ClientHeader, "client-header", "", "`NAME` of the header in which a trusted proxy passes a client's address or ID (default "+gateway.DefaultClientHeader+")")
+	flags.BoolVar(&config.AccessLog, "access-log", false, "log each API request, with its client, result and size")
 	flags.IntVar(&config.MaxConcurrentQueries, "max-concurrent-queries", gateway.DefaultMaxConcurrentQueries, "answer 429 above `N` requests in progress")
 	addParsedFlag(flags, &config.MaxQueryBodySize, parsePositiveSize, "max-query-body", "",
 		"`SIZE` limit on the body of a POST query (default "+units.FormatSize(gateway.DefaultMaxQueryBodySize)+")")
@@ -49,6 +55,13 @@ func newGatewayCommand() *cobra.Command {
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return bindRole(command, func(ctx context.Context, logger *slog.Logger) error {
 		config.Logger = logger
+		for _, text := range *trustedProxies {
+			network, err := parseNetwork(strings.TrimSpace(text))
+			if err != nil {
+				return fmt.Errorf("invalid --trusted-proxy %q: expected an IP address or a network, such as 10.0.0.0/8", text)
+			}
+			config.TrustedProxies = append(config.TrustedProxies, network)
+		}
 		if !flags.Changed("shutdown-delay") && !httpserver.IsLoopback(config.ListenAddress) {
 			config.ShutdownDelay = defaultShutdownDelay
 		}
@@ -57,4 +70,12 @@ func newGatewayCommand() *cobra.Command {
 		go runtimetuner.LimitHeapGrowth(ctx)
 		return gateway.Run(ctx, config)
 	})
+}
+
+// parseNetwork also accepts a single address.
+func parseNetwork(text string) (netip.Prefix, error) {
+	if address, err := netip.ParseAddr(text); err == nil {
+		return address.Unmap().Prefix(address.Unmap().BitLen())
+	}
+	return netip.ParsePrefix(text)
 }

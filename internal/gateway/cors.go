@@ -26,7 +26,7 @@ func allowCrossOrigin(allowedOrigin, method string, next http.Handler) http.Hand
 			return
 		}
 		header.Set("Access-Control-Allow-Methods", listAllowedMethods(method))
-		header.Set("Access-Control-Allow-Headers", "Accept, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range")
+		header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range")
 		header.Set("Access-Control-Max-Age", "86400")
 		writer.WriteHeader(http.StatusNoContent)
 	})

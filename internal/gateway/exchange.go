@@ -49,8 +49,10 @@ type exchange struct {
 	parameters url.Values
 	// minSnapshot is the parameter min_snapshot, or zero.
 	minSnapshot uint64
-	allowStale  bool
-	query       *router.Query
+	// exactSnapshot is the parameter snapshot once the history of query is known to have it, or zero.
+	exactSnapshot uint64
+	allowStale    bool
+	query         *router.Query
 	// slot is valid once isAdmitted is set.
 	slot       admission.Slot
 	isAdmitted bool
@@ -159,6 +161,9 @@ func (e *exchange) findDataset() (*router.Dataset, error) {
 	dataset := e.query.Snapshot().Dataset(name)
 	if dataset == nil || dataset.Deleted {
 		return nil, newProblem(codeUnknownDataset, "dataset %q does not exist in snapshot %d", name, e.query.Snapshot().Number())
+	}
+	if e.exactSnapshot != 0 && e.exactSnapshot < dataset.CreatedAt {
+		return nil, newProblem(codeUnknownDataset, "dataset %q was created in snapshot %d, after snapshot %d", name, dataset.CreatedAt, e.exactSnapshot)
 	}
 	return dataset, nil
 }

@@ -9,11 +9,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/netip"
 	"net/url"
 	"runtime"
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
@@ -25,6 +28,7 @@ import (
 const (
 	DefaultMaxConcurrentQueries = 4096
 	DefaultMaxQueryBodySize     = 1 << 20
+	DefaultClientHeader         = "X-Forwarded-For"
 	DefaultQueueTimeout         = 15 * time.Second
 	// DefaultIdleTimeout exceeds the 600 s for which Google Cloud's load balancer reuses a connection.
 	DefaultIdleTimeout = 620 * time.Second
@@ -65,6 +69,13 @@ type Config struct {
 	// PublicURL is the prefix of chunk URLs, for a gateway behind a proxy. Empty
 	// selects the scheme and host of each request.
 	PublicURL string
+	// TrustedProxies are the networks whose requests name their client in ClientHeader.
+	TrustedProxies []netip.Prefix
+	// ClientHeader has a list of addresses, or any name of a client. Empty selects DefaultClientHeader.
+	ClientHeader string
+	// AccessLog logs each API request. It is off by default because a busy gateway would log
+	// tens of megabytes a second; set it to meter clients (journal/client-identity.md).
+	AccessLog bool
 	// MaxConcurrentQueries is the number of API requests above which one gets 429.
 	// Zero selects DefaultMaxConcurrentQueries.
 	MaxConcurrentQueries int
@@ -90,7 +101,13 @@ func (c *Config) applyDefaults() error {
 	c.CORSOrigin = strings.TrimRight(c.CORSOrigin, "/")
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, DefaultIdleTimeout)
 	c.QueueTimeout = cmp.Or(c.QueueTimeout, DefaultQueueTimeout)
+	if c.ClientHeader != "" && len(c.TrustedProxies) == 0 {
+		return fmt.Errorf("the client header %q has no effect without a trusted proxy: set --trusted-proxy", c.ClientHeader)
+	}
+	c.ClientHeader = http.CanonicalHeaderKey(cmp.Or(c.ClientHeader, DefaultClientHeader))
 	switch {
+	case !httpguts.ValidHeaderFieldName(c.ClientHeader):
+		return fmt.Errorf("invalid client header %q: expected the name of an HTTP header, such as %s", c.ClientHeader, DefaultClientHeader)
 	case c.QueueTimeout < 0:
 		return fmt.Errorf("invalid queue timeout %s: expected a positive duration", c.QueueTimeout)
 	case c.ListenAddress == "" && c.Listener == nil:

@@ -8,7 +8,10 @@ import (
 	"iter"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
@@ -20,6 +23,8 @@ const (
 	maxPageChunks = 10000
 	// listingBufferSize is all the memory that a listing takes, whatever its length.
 	listingBufferSize = 32 << 10
+	// tableBatchSize is the number of directories that a listing of a table reads at once.
+	tableBatchSize = 64
 )
 
 type chunkEntry struct {
@@ -56,7 +61,65 @@ func serveChunks(e *exchange) error {
 		return nil
 	}
 	e.isMetadata = true
-	return e.writeListing(position, chunks, limit)
+	datasetURL := e.getDatasetURL(position.Dataset)
+	entries := e.listChunkEntries(chunks, datasetURL)
+	if e.parameters.Has(tableParameter) {
+		entries = e.listTableEntries(chunks, datasetURL, position.Table, limit)
+	}
+	return e.writeListing(position, entries, limit)
+}
+
+func (e *exchange) listChunkEntries(chunks iter.Seq[*router.Chunk], datasetURL string) iter.Seq2[chunkEntry, error] {
+	return func(yield func(chunkEntry, error) bool) {
+		for chunk := range chunks {
+			if !yield(e.newChunkEntry(chunk, datasetURL, ""), nil) {
+				return
+			}
+		}
+	}
+}
+
+// listTableEntries describes one table of each chunk as a plain file. An entry beyond limit has only its Start.
+func (e *exchange) listTableEntries(chunks iter.Seq[*router.Chunk], datasetURL, name string, limit int) iter.Seq2[chunkEntry, error] {
+	return func(yield func(chunkEntry, error) bool) {
+		var batch []*router.Chunk
+		yieldBatch := func() bool {
+			entries, err := e.describeTables(batch, datasetURL, name)
+			if err != nil {
+				yield(chunkEntry{}, err)
+				return false
+			}
+			batch = batch[:0]
+			return !slices.ContainsFunc(entries, func(entry chunkEntry) bool { return !yield(entry, nil) })
+		}
+		chunkCount := 0
+		for chunk := range chunks {
+			if chunkCount++; chunkCount > limit {
+				_ = yieldBatch() && yield(chunkEntry{Start: chunk.Start}, nil)
+				return
+			}
+			if batch = append(batch, chunk); len(batch) == tableBatchSize && !yieldBatch() {
+				return
+			}
+		}
+		yieldBatch()
+	}
+}
+
+// describeTables reads the directories of chunks concurrently.
+func (e *exchange) describeTables(chunks []*router.Chunk, datasetURL, name string) ([]chunkEntry, error) {
+	entries := make([]chunkEntry, len(chunks))
+	group, ctx := errgroup.WithContext(e.request.Context())
+	for index, chunk := range chunks {
+		group.Go(func() error {
+			table, err := e.findTable(ctx, chunk, name)
+			entry := e.newChunkEntry(chunk, datasetURL, table.GetFileName())
+			entry.Size, entry.Format, entry.SHA256 = table.Size, format.GetName(table.Format), ""
+			entries[index] = entry
+			return err
+		})
+	}
+	return entries, group.Wait()
 }
 
 func (e *exchange) parseLimit() (int, error) {
@@ -73,22 +136,28 @@ func (e *exchange) parseLimit() (int, error) {
 
 // pinCursor pins a snapshot that is at least as new as the listing, and returns the listing's position.
 func (e *exchange) pinCursor() (cursor, error) {
-	text := e.parameters.Get(cursorParameter)
+	text, table := e.parameters.Get(cursorParameter), e.parameters.Get(tableParameter)
 	if !e.parameters.Has(cursorParameter) {
-		var position cursor
-		err := e.serveKeyRange(func(dataset *router.Dataset, keys keyRange) error {
-			position = cursor{Snapshot: e.query.Snapshot().Number(), Dataset: dataset.Name, From: keys.Start, To: keys.End, ClusterID: e.server.router.ClusterID()}
-			return nil
-		})
-		return position, err
+		request, err := e.pinRangeRequest()
+		if err != nil {
+			return cursor{}, err
+		}
+		dataset, keys, err := e.resolveKeyRange(request)
+		if err != nil {
+			return cursor{}, err
+		}
+		return cursor{Snapshot: e.getSnapshotNumber(), Dataset: dataset.Name, Table: table, From: keys.Start, To: keys.End, ClusterID: e.server.router.ClusterID()}, nil
 	}
 	// The cluster ID is known once a snapshot is.
 	if err := e.pinSnapshot(0); err != nil {
 		return cursor{}, err
 	}
-	position, err := decodeCursor(text, e.request.PathValue("dataset"), e.server.router.ClusterID())
+	position, err := decodeCursor(text, e.request.PathValue("dataset"), table, e.server.router.ClusterID())
 	if err != nil {
 		return cursor{}, err
+	}
+	if exact := e.parameters.Get(snapshotParameter); e.parameters.Has(snapshotParameter) && exact != strconv.FormatUint(position.Snapshot, 10) {
+		return cursor{}, newProblem(codeInvalidCursor, "the cursor continues snapshot %d, and the parameter snapshot is %.80q", position.Snapshot, exact)
 	}
 	if position.Snapshot < e.minSnapshot {
 		return cursor{}, newProblem(codeCursorExpired, "snapshot %d of the cursor is below min_snapshot %d; list again without a cursor, or omit min_snapshot", position.Snapshot, e.minSnapshot)
@@ -98,7 +167,7 @@ func (e *exchange) pinCursor() (cursor, error) {
 }
 
 // writeListing streams one JSON object, so a truncated listing is never valid JSON.
-func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk], limit int) error {
+func (e *exchange) writeListing(position cursor, entries iter.Seq2[chunkEntry, error], limit int) error {
 	// A bufio.Writer returns its first error from every later call.
 	output := bufio.NewWriterSize(e, listingBufferSize)
 	staleField := ""
@@ -106,15 +175,17 @@ func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk],
 		staleField = `"stale":true,`
 	}
 	fmt.Fprintf(output, `{"snapshot":%d,%s"chunks":[`, position.Snapshot, staleField)
-	datasetURL := e.getDatasetURL(position.Dataset)
 	chunkCount, cursorField := 0, ""
-	for chunk := range chunks {
+	for chunk, err := range entries {
+		if err != nil {
+			return err
+		}
 		if chunkCount == limit {
 			position.From = chunk.Start
 			cursorField = fmt.Sprintf(`,"next_cursor":%q`, position.encode())
 			break
 		}
-		entry, err := json.Marshal(e.newChunkEntry(chunk, datasetURL))
+		entry, err := json.Marshal(chunk)
 		if err != nil {
 			return err
 		}
@@ -130,10 +201,11 @@ func (e *exchange) writeListing(position cursor, chunks iter.Seq[*router.Chunk],
 	return output.Flush()
 }
 
-func (e *exchange) newChunkEntry(chunk *router.Chunk, datasetURL string) chunkEntry {
+// newChunkEntry takes the file name of a table, or "".
+func (e *exchange) newChunkEntry(chunk *router.Chunk, datasetURL, fileName string) chunkEntry {
 	entry := chunkEntry{
 		Start: chunk.Start, End: chunk.End, Version: chunk.Version, Size: chunk.Size,
-		URL: e.formatVersionURL(datasetURL, chunk), Replicas: []string{},
+		URL: e.formatVersionURL(datasetURL, chunk, fileName), Replicas: []string{},
 	}
 	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
 		entry.Format = format.GetName(chunk.Format)

@@ -65,7 +65,7 @@ func (s *server) limitRequests(next http.Handler) http.Handler {
 			next.ServeHTTP(writer, request)
 			return
 		}
-		client, size := httpserver.ParseClient(request.RemoteAddr), requestMemory+headerCopyCount*headerSize
+		client, size := s.config.identifyClient(request), requestMemory+headerCopyCount*headerSize
 		if scopes := listScopes(requestScope, client); s.memory.AddBytes(scopes, size) == nil {
 			defer s.memory.RemoveBytes(scopes, size)
 			next.ServeHTTP(writer, request)

@@ -16,6 +16,8 @@ const (
 	allowGapsParameter        = "allow_gaps"
 	allowStaleParameter       = "allow_stale"
 	minSnapshotParameter      = "min_snapshot"
+	snapshotParameter         = "snapshot"
+	tableParameter            = "table"
 	cursorParameter           = "cursor"
 	limitParameter            = "limit"
 	sinceParameter            = "since"
@@ -98,15 +100,31 @@ func (e *exchange) parseBoolean(name string, defaultValue bool) (bool, error) {
 	return value, nil
 }
 
-// serveKeyRange pins a snapshot, and calls serve with the requested dataset and range.
-// Until the first byte of the answer, it may call serve again on a newer snapshot.
-func (e *exchange) serveKeyRange(serve func(*router.Dataset, keyRange) error) error {
+// pinRangeRequest is parseRangeRequest, and pins the snapshot that the request selects.
+func (e *exchange) pinRangeRequest() (rangeRequest, error) {
 	request, err := e.parseRangeRequest()
+	switch {
+	case err != nil:
+		return request, err
+	case e.parameters.Has(snapshotParameter):
+		return request, e.pinExactSnapshot()
+	}
+	return request, e.pinSnapshot(0)
+}
+
+// serveKeyRange pins a snapshot, and calls serve with the requested dataset and range.
+// Until the first byte of the answer, it may call serve again on a newer snapshot, unless the request names one.
+func (e *exchange) serveKeyRange(serve func(*router.Dataset, keyRange) error) error {
+	request, err := e.pinRangeRequest()
 	if err != nil {
 		return err
 	}
-	if err := e.pinSnapshot(0); err != nil {
-		return err
+	if e.exactSnapshot != 0 {
+		dataset, keys, err := e.resolveKeyRange(request)
+		if err != nil {
+			return err
+		}
+		return serve(dataset, keys)
 	}
 	return e.query.RunWithRestart(e.request.Context(), func(query *router.Query) error {
 		if query.Snapshot() != e.query.Snapshot() {
@@ -131,7 +149,7 @@ func (e *exchange) resolveKeyRange(request rangeRequest) (*router.Dataset, keyRa
 		return nil, keyRange{}, err
 	}
 	if !request.hasFrom || !request.hasTo {
-		start, end, hasChunks := dataset.Bounds()
+		start, end, hasChunks := e.findBounds(dataset)
 		if !hasChunks {
 			return dataset, keyRange{}, nil
 		}
@@ -145,9 +163,9 @@ func (e *exchange) resolveKeyRange(request rangeRequest) (*router.Dataset, keyRa
 	if request.allowGaps {
 		return dataset, request.keyRange, nil
 	}
-	if start, end, found := e.query.Snapshot().FindGap(dataset.Name, request.Start, request.End); found {
+	if start, end, found := e.findGap(dataset, request.keyRange); found {
 		failure := newProblem(codeRangeGap, "no visible chunk of dataset %q covers the keys [%d, %d) in snapshot %d; set allow_gaps=true to skip gaps",
-			dataset.Name, start, end, e.query.Snapshot().Number())
+			dataset.Name, start, end, e.getSnapshotNumber())
 		failure.Gap = &keyRange{Start: start, End: end}
 		return nil, keyRange{}, failure
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -25,15 +26,18 @@ const (
 	codeUnknownRoute        code = "unknown_route"
 	codeUnknownDataset      code = "unknown_dataset"
 	codeUnknownVersion      code = "unknown_version"
+	codeUnknownTable        code = "unknown_table"
 	codeRangeGap            code = "range_gap"
 	codeMethodNotAllowed    code = "method_not_allowed"
 	codeVersionExpired      code = "version_expired"
+	codeSnapshotExpired     code = "snapshot_expired"
 	codeCursorExpired       code = "cursor_expired"
 	codeHistoryExpired      code = "history_expired"
 	codePreconditionFailed  code = "precondition_failed"
 	codeBodyTooLarge        code = "body_too_large"
 	codeRangeNotSatisfiable code = "range_not_satisfiable"
 	codeNotRows             code = "not_rows"
+	codeUnsupportedData     code = "unsupported_data"
 	codeTooManyQueries      code = "too_many_queries"
 	codeInternal            code = "internal"
 	codeNoEngine            code = "no_engine"
@@ -62,15 +66,18 @@ var statusByCode = map[code]int{
 	codeUnknownRoute:        http.StatusNotFound,
 	codeUnknownDataset:      http.StatusNotFound,
 	codeUnknownVersion:      http.StatusNotFound,
+	codeUnknownTable:        http.StatusNotFound,
 	codeRangeGap:            http.StatusNotFound,
 	codeMethodNotAllowed:    http.StatusMethodNotAllowed,
 	codeVersionExpired:      http.StatusGone,
+	codeSnapshotExpired:     http.StatusGone,
 	codeCursorExpired:       http.StatusGone,
 	codeHistoryExpired:      http.StatusGone,
 	codePreconditionFailed:  http.StatusPreconditionFailed,
 	codeBodyTooLarge:        http.StatusRequestEntityTooLarge,
 	codeRangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
 	codeNotRows:             http.StatusUnprocessableEntity,
+	codeUnsupportedData:     http.StatusUnprocessableEntity,
 	codeTooManyQueries:      http.StatusTooManyRequests,
 	codeInternal:            http.StatusInternalServerError,
 	codeNoEngine:            http.StatusNotImplemented,
@@ -99,6 +106,8 @@ var codeByError = map[error]code{
 	router.ErrNoAgreement:    codeNoAgreement,
 	router.ErrRejected:       codeQueryRejected,
 	router.ErrQueryTimeout:   codeQueryTimeout,
+	format.ErrInvalidZip:     codeUnsupportedData,
+	format.ErrInvalidParquet: codeUnsupportedData,
 }
 
 // problem is an RFC 9457 document. Its type is "about:blank", so the title is the status text.

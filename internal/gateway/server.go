@@ -27,24 +27,27 @@ type endpoint struct {
 func listEndpoints() []endpoint {
 	const dataset = "/v1/datasets/{dataset}"
 	keyRange := []string{fromParameter, toParameter, allowGapsParameter}
+	selection := append([]string{snapshotParameter, tableParameter}, keyRange...)
 	return []endpoint{
 		{"datasets", http.MethodGet, "/v1/datasets", nil, serveDatasets},
-		{"chunks", http.MethodGet, dataset + "/chunks", append([]string{cursorParameter, limitParameter}, keyRange...), serveChunks},
+		{"chunks", http.MethodGet, dataset + "/chunks", append([]string{cursorParameter, limitParameter}, selection...), serveChunks},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}", nil, serveVersion},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}", nil, serveVersion},
+		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}/{file}", nil, serveVersion},
 		{"changes", http.MethodGet, dataset + "/changes", []string{sinceParameter, cursorParameter}, serveChanges},
-		{"rows", http.MethodGet, dataset + "/rows", keyRange, serveRows},
+		{"rows", http.MethodGet, dataset + "/rows", append([]string{snapshotParameter}, keyRange...), serveRows},
 		{"query", http.MethodPost, dataset + "/query", append([]string{requireAgreementParameter}, keyRange...), serveEngineQuery},
 	}
 }
 
 type server struct {
-	config     Config
-	router     *router.Router
-	metrics    *metrics
-	queryCount atomic.Int64
-	querySlots *httpserver.ClientLimit
-	memory     memorybudget.Budget
+	config      Config
+	router      *router.Router
+	metrics     *metrics
+	queryCount  atomic.Int64
+	querySlots  *httpserver.ClientLimit
+	memory      memorybudget.Budget
+	directories *directoryCache
 	// delayedBufferCount counts the reservations in bufferScope that have succeeded after a wait.
 	delayedBufferCount atomic.Int64
 	gate               *admission.Gate
@@ -56,7 +59,7 @@ type server struct {
 }
 
 func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
-	s := &server{config: config, router: chunkRouter, gate: gate, failureLog: rate.Sometimes{Interval: time.Second}}
+	s := &server{config: config, router: chunkRouter, gate: gate, directories: newDirectoryCache(), failureLog: rate.Sometimes{Interval: time.Second}}
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
 	s.metrics = newMetrics(registry, &s.queryCount, gate)
 	return s
@@ -107,10 +110,13 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 		startedAt := time.Now()
 		// HTTP/2 resets a stream at its deadline even when no write is in progress.
 		setWriteDeadline(writer, time.Time{})
-		current := &exchange{server: s, writer: writer, request: request, client: httpserver.ParseClient(request.RemoteAddr), status: http.StatusOK}
+		current := &exchange{server: s, writer: writer, request: request, client: s.config.identifyClient(request), status: http.StatusOK}
 		err := s.serveExchange(route, current)
 		if err == nil {
 			observe(codeOK, startedAt, current.sentBytes)
+			if s.config.AccessLog {
+				current.logAccess(route.name, nil, startedAt)
+			}
 			return
 		}
 		failure := convertError(err)
@@ -118,6 +124,9 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 			failure = newProblem(codeClientClosed, "the client closed the connection")
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
+		if s.config.AccessLog {
+			current.logAccess(route.name, failure, startedAt)
+		}
 		// A client can poll for a snapshot with min_snapshot.
 		if failure.Status >= http.StatusInternalServerError && failure.Code != codeSnapshotBehind {
 			s.failureLog.Do(func() {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"io"
-	"iter"
 	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
@@ -43,7 +42,7 @@ type rowStream struct {
 // streamAnswers concatenates the answers for the chunks that overlap keys.
 func (e *exchange) streamAnswers(dataset *router.Dataset, keys keyRange, open router.OpenFunc) error {
 	first := dataset.Lookup(keys.Start)
-	isSingleChunk := first != nil && keys.End <= first.End
+	isSingleChunk := first != nil && keys.End <= first.End && first.VisibleFrom <= e.getSnapshotNumber()
 	stream := rowStream{exchange: e}
 	for reader, err := range router.OpenInOrder(memorybudget.WithAccount(e.request.Context(), e), e.listChunks(dataset, keys), open) {
 		if err != nil {
@@ -54,10 +53,6 @@ func (e *exchange) streamAnswers(dataset *router.Dataset, keys keyRange, open ro
 		}
 	}
 	return stream.sendBytes(nil)
-}
-
-func (e *exchange) listChunks(dataset *router.Dataset, keys keyRange) iter.Seq[*router.Chunk] {
-	return e.query.Snapshot().Chunks(dataset.Name, keys.Start, keys.End)
 }
 
 // findFirstVersion returns zero, which is no version, if no chunk overlaps keys.

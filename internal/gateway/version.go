@@ -6,10 +6,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -34,10 +36,13 @@ func (e *exchange) getDatasetURL(dataset string) string {
 // formatVersionURL names VisibleFrom, by which a gateway that is behind tells a version that it has
 // yet to see from an expired one. It names the SHA-256 because a rebuilt cluster repeats both numbers.
 // It repeats allow_stale, because readers such as DuckDB take the URLs of a listing as they are.
-func (e *exchange) formatVersionURL(datasetURL string, chunk *router.Chunk) string {
+func (e *exchange) formatVersionURL(datasetURL string, chunk *router.Chunk, fileName string) string {
 	location := fmt.Sprintf("%s/snapshots/%d/versions/%d", datasetURL, chunk.VisibleFrom, chunk.Version)
 	if chunk.HasSHA256() {
 		location += "/" + hex.EncodeToString(chunk.SHA256[:])
+	}
+	if fileName != "" {
+		location += "/" + fileName
 	}
 	if e.allowStale && e.parameters.Has(allowStaleParameter) {
 		location += "?" + allowStaleParameter + "=true"
@@ -45,21 +50,27 @@ func (e *exchange) formatVersionURL(datasetURL string, chunk *router.Chunk) stri
 	return location
 }
 
-// serveVersion serves the bytes of one exact version, visible or retained.
+// serveVersion serves the bytes of one exact version, visible or retained, or of one of its tables.
 func serveVersion(e *exchange) error {
 	chunk, err := e.pinVersion()
 	if err != nil {
 		return err
 	}
-	e.describeVersion(chunk)
-	offset, length, err := e.evaluateRange(chunk.Size)
+	file := format.Table{Size: chunk.Size}
+	if fileName := e.request.PathValue("file"); fileName != "" {
+		if file, err = e.findTableFile(chunk, fileName); err != nil {
+			return err
+		}
+	}
+	e.describeVersion(chunk, file.Name)
+	offset, length, err := e.evaluateRange(file.Size)
 	if err != nil || length == 0 || e.request.Method == http.MethodHead {
 		return err
 	}
 	if err := e.admitRead(admission.ClassifySize(length), chunk.Version); err != nil {
 		return err
 	}
-	reader, err := e.query.OpenBytes(e.request.Context(), chunk, offset, length)
+	reader, err := e.query.OpenBytes(e.request.Context(), chunk, file.Offset+offset, length)
 	if err != nil {
 		return err
 	}
@@ -68,6 +79,20 @@ func serveVersion(e *exchange) error {
 	defer copyBuffers.Put(buffer)
 	_, err = io.CopyBuffer(versionWriter{e, reader}, reader, buffer[:])
 	return err
+}
+
+// findTableFile admits the query only if it has to read the directory, so that the size of the answer selects its class.
+func (e *exchange) findTableFile(chunk *router.Chunk, fileName string) (format.Table, error) {
+	if !e.server.directories.Contains(chunk.Root) {
+		if err := e.admitRead(admission.ClassSmall, chunk.Version); err != nil {
+			return format.Table{}, err
+		}
+	}
+	table, err := e.findTable(e.request.Context(), chunk, strings.TrimSuffix(fileName, path.Ext(fileName)))
+	if err == nil && table.GetFileName() != fileName {
+		err = newProblem(codeUnknownTable, "version %d has no file %.80q: expected %s", chunk.Version, fileName, table.GetFileName())
+	}
+	return table, err
 }
 
 // versionWriter receives the bytes of source.
@@ -119,11 +144,15 @@ func (e *exchange) checkSHA256(chunk *router.Chunk) error {
 	return newProblem(codeUnknownVersion, "dataset %q has no version %d with the SHA-256 %q; list the chunks again", chunk.Dataset(), chunk.Version, expected)
 }
 
-func (e *exchange) describeVersion(chunk *router.Chunk) {
+// describeVersion takes the name of a table, or "".
+func (e *exchange) describeVersion(chunk *router.Chunk, table string) {
 	header := e.writer.Header()
 	header.Set("Content-Type", "application/octet-stream")
+	if table != "" {
+		table = "-" + table
+	}
 	if chunk.HasSHA256() {
-		header.Set("Etag", `"`+hex.EncodeToString(chunk.SHA256[:])+`"`)
+		header.Set("Etag", `"`+hex.EncodeToString(chunk.SHA256[:])+table+`"`)
 	}
 	header[provenHeader] = trueValue
 	// A cache would keep the stale mark for as long as the rest.

@@ -99,5 +99,5 @@ func (s *server) readSchema(ctx context.Context, spec *pb.ChunkSpec) (format.Sch
 	if err != nil {
 		return nil, err
 	}
-	return format.ReadSchema(io.NewSectionReader(object, 0, object.Size))
+	return format.ReadSchema(io.NewSectionReader(object, 0, object.Size), spec.GetFormat())
 }

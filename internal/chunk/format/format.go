@@ -19,6 +19,7 @@ const (
 	JSONLines   = pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES
 	Parquet     = pb.ChunkFormat_CHUNK_FORMAT_PARQUET
 	Opaque      = pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+	Zip         = pb.ChunkFormat_CHUNK_FORMAT_ZIP
 )
 
 // DetectionSize is the number of leading bytes that Detect examines.
@@ -30,8 +31,14 @@ func Detect(prefix []byte) pb.ChunkFormat {
 	if bytes.HasPrefix(prefix, []byte(parquetMagic)) {
 		return Parquet
 	}
+	if hasTablesMarker(prefix) {
+		return Zip
+	}
 	return rows.DetectFormat(prefix)
 }
+
+// HasSchema reports whether ReadSchema accepts the files of a format.
+func HasSchema(format pb.ChunkFormat) bool { return format == Parquet || format == Zip }
 
 // ReadPrefix returns the argument of Detect.
 func ReadPrefix(object io.ReaderAt) ([]byte, error) {
@@ -62,6 +69,8 @@ func GetName(format pb.ChunkFormat) string {
 		return "jsonl"
 	case Parquet:
 		return "parquet"
+	case Zip:
+		return "zip"
 	case Opaque:
 		return "opaque"
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/parquet-go/parquet-go/deprecated"
 	parquet "github.com/parquet-go/parquet-go/format"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // maxSchemaDepth bounds the recursion over nested columns.
@@ -18,6 +20,7 @@ const maxSchemaDepth = 100
 // Schema holds the type of each top-level column of a Parquet file, by name. It omits what
 // differs between writers of the same table: the order of columns, nullability, the physical
 // type of a decimal, and the names of the groups inside a list or a map.
+// For a ZIP file, it has the columns of every table; see readTableSchemas.
 type Schema map[string]string
 
 // convertedTypeNames has the logical type that each deprecated annotation stands for.
@@ -36,8 +39,11 @@ var integerTypeNames = map[string]string{
 	"INT(8,false)": "UINT8", "INT(16,false)": "UINT16", "INT(32,false)": "UINT32", "INT(64,false)": "UINT64",
 }
 
-// ReadSchema reads only the footer of a Parquet file.
-func ReadSchema(file *io.SectionReader) (Schema, error) {
+// ReadSchema reads only the footers of a file. Any format but Zip stands for Parquet.
+func ReadSchema(file *io.SectionReader, format pb.ChunkFormat) (Schema, error) {
+	if format == Zip {
+		return readTableSchemas(file)
+	}
 	footer, release, err := readFooter(file)
 	if err != nil {
 		return nil, err
@@ -60,14 +66,14 @@ func ReadSchema(file *io.SectionReader) (Schema, error) {
 func (s Schema) DescribeDifference(expected Schema) string {
 	for _, name := range slices.Sorted(maps.Keys(expected)) {
 		if actual, exists := s[name]; !exists {
-			return fmt.Sprintf("column %.80q is missing", name)
+			return fmt.Sprintf("%s is missing", describeSchemaKey(name))
 		} else if actual != expected[name] {
-			return fmt.Sprintf("column %.80q has the type %.100s, expected %.100s", name, actual, expected[name])
+			return fmt.Sprintf("%s has the type %.100s, expected %.100s", describeSchemaKey(name), actual, expected[name])
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s)) {
 		if _, exists := expected[name]; !exists {
-			return fmt.Sprintf("column %.80q is new", name)
+			return fmt.Sprintf("%s is new", describeSchemaKey(name))
 		}
 	}
 	return ""

@@ -14,7 +14,7 @@ import (
 
 func readSchema[Row any](t *testing.T) format.Schema {
 	file := formattest.EncodeParquet(t, make([]Row, 1))
-	schema, err := format.ReadSchema(io.NewSectionReader(strings.NewReader(file), 0, int64(len(file))))
+	schema, err := format.ReadSchema(io.NewSectionReader(strings.NewReader(file), 0, int64(len(file))), format.Parquet)
 	require.NoError(t, err)
 	return schema
 }

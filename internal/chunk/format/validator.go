@@ -15,7 +15,7 @@ const maxSignatureSize = 4
 // encodingsBySignature has the first bytes of files that are mistaken for JSON Lines.
 var encodingsBySignature = map[string]string{
 	"\xff\xfe": "UTF-16", "\xfe\xff": "UTF-16", parquetMagic: "Parquet",
-	gzipMagic: "gzip", "\x28\xb5\x2f\xfd": "zstd", "BZh": "bzip2", "\xfd7zX": "xz", "PK\x03\x04": "ZIP",
+	gzipMagic: "gzip", "\x28\xb5\x2f\xfd": "zstd", "BZh": "bzip2", "\xfd7zX": "xz", zipMagic: "ZIP",
 }
 
 // Result describes a validated object.
@@ -31,7 +31,7 @@ type Result struct {
 // IsInvalid reports whether err is a defect of an object, and not a failure to read it.
 func IsInvalid(err error) bool {
 	_, isLineError := errors.AsType[*rows.LineError](err)
-	return isLineError || errors.Is(err, ErrInvalidParquet)
+	return isLineError || errors.Is(err, ErrInvalidParquet) || errors.Is(err, ErrInvalidZip)
 }
 
 // Validator is an io.Writer that checks an object. Its result does not depend on how
@@ -71,8 +71,8 @@ func (v *Validator) addEncodingHint(err error) error {
 	return err
 }
 
-// Finish ends the object. It reads the prefix and parts of a Parquet file from object, which
-// holds the bytes that were written. The Result is also valid with ErrInvalidParquet.
+// Finish ends the object. It reads the prefix, parts of a Parquet file and the tables of a ZIP file from
+// object, which holds the bytes that were written. The Result is also valid with ErrInvalidParquet.
 func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	index, err := v.rows.Finish()
 	if err != nil {
@@ -88,6 +88,11 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 			return result, err
 		}
 		result.Format = Detect(prefix)
+	}
+	if result.Format == Zip {
+		hasRows, err := validateTables(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
+		result.IsEmpty = err == nil && !hasRows
+		return result, err
 	}
 	if result.Format != Parquet {
 		return result, nil

@@ -147,10 +147,10 @@ func (c *Completer) describeContent(ctx context.Context, listed *pb.ChunkSpec, c
 	if chunk != nil && !IsCompletionOf(chunk, listed) {
 		return nil, fmt.Errorf("%w: it has size %d, sha256 %s and blake3 %s", errMismatch, chunk.Size, chunk.Sha256, chunk.Root)
 	}
-	if err != nil || chunk.Format != format.Parquet {
+	if err != nil || !format.HasSchema(chunk.Format) {
 		return chunk, err
 	}
-	schema, err := format.ReadSchema(content)
+	schema, err := format.ReadSchema(content, chunk.Format)
 	chunk.SchemaHash = schema.ComputeHash()
 	return chunk, err
 }

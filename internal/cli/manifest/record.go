@@ -210,8 +210,10 @@ func ParseFormat(name string) (pb.ChunkFormat, error) {
 		return format.JSONLines, nil
 	case "parquet":
 		return format.Parquet, nil
+	case "zip":
+		return format.Zip, nil
 	case "opaque":
 		return format.Opaque, nil
 	}
-	return 0, fmt.Errorf("unknown format %.80q: expected auto, jsonl, parquet or opaque", name)
+	return 0, fmt.Errorf("unknown format %.80q: expected auto, jsonl, parquet, zip or opaque", name)
 }

@@ -140,7 +140,7 @@ func (e *editor) putDataset(message *pb.Dataset) error {
 		e.datasetNames = append(e.datasetNames, name)
 	}
 	dataset.KeyField, dataset.Replicas = message.KeyField, message.Replicas
-	dataset.Format, dataset.Deleted = message.Format, message.Deleted
+	dataset.Format, dataset.Deleted, dataset.CreatedAt = message.Format, message.Deleted, message.CreatedAt
 	e.entrySum.add(hashDataset(dataset.Dataset))
 	return nil
 }

@@ -67,7 +67,7 @@ func (s *Snapshot) iteratePages(isTransient bool) iter.Seq[*pb.SnapshotDelta] {
 				return
 			}
 			p.page.Datasets = append(p.page.Datasets, &pb.Dataset{
-				Name: dataset.Name, Replicas: dataset.Replicas, KeyField: dataset.KeyField, Format: dataset.Format, Deleted: dataset.Deleted,
+				Name: dataset.Name, Replicas: dataset.Replicas, KeyField: dataset.KeyField, Format: dataset.Format, Deleted: dataset.Deleted, CreatedAt: dataset.CreatedAt,
 			})
 		}
 		for worker := range s.Workers() {

@@ -94,6 +94,9 @@ type Dataset struct {
 	Format   pb.ChunkFormat
 	// Deleted means that the dataset remains only for its retained versions.
 	Deleted bool
+	// CreatedAt is the snapshot of its creation, or zero if unknown. The versions of earlier
+	// snapshots belong to a deleted dataset of the same name, which may have had another KeyField.
+	CreatedAt uint64
 
 	handle   unique.Handle[string]
 	nameHash uint64

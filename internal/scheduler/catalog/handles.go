@@ -126,5 +126,12 @@ func (d Dataset) Format() pb.ChunkFormat { return d.format }
 // CreatedAt is the snapshot of its creation, or zero if that is unknown.
 func (d Dataset) CreatedAt() uint64 { return d.createdAt }
 
+// ToRouting returns its entry in a routing snapshot.
+func (d Dataset) ToRouting() *pb.Dataset {
+	entry := d.ToProto()
+	entry.CreatedAt = d.createdAt
+	return entry
+}
+
 // CreatedSequence is the record of its creation, or zero if that is unknown.
 func (d Dataset) CreatedSequence() uint64 { return d.createdSequence }

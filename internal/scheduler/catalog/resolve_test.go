@@ -17,21 +17,23 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	f.publishRequest(newAddition(newChunk("A", 0, 10)))
 	sequence := f.Sequence()
 	for text, modifyRequest := range map[string]func(*pb.ChangeRequest, *pb.ChunkSpec){
-		"does not exist":          func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Dataset = "other" },
-		"no chunk to add":         func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Add = nil },
-		"invalid range 0:0":       func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.End = 0 },
-		"invalid range 9:3":       func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Replace = newDeletion(9, 3).GetReplace() },
-		"sha256 \"00\"":           func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Sha256 = "00" },
-		"root \"xy\"":             func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Root = "xy" },
-		"size -1":                 func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Size = -1 },
-		"url must have":           func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Url = "" },
-		"the patch has 0 bases":   func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Patch = &pb.Patch{} },
-		"of the change overlap":   func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Add = append(r.Add, newChunk("C", 5, 15)) },
-		"overlaps chunk 0:10":     func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.End = 5 },
-		"covers only part":        func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Replace = newDeletion(5, 20).GetReplace() },
-		"set allow_empty":         func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Size = 0 },
-		"set allow_shrink":        func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Size = 49 },
-		"state its format":        func(r *pb.ChangeRequest, c *pb.ChunkSpec) { r.DetectedFormats, c.Format = true, formatParquet },
+		"does not exist":        func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Dataset = "other" },
+		"no chunk to add":       func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Add = nil },
+		"invalid range 0:0":     func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.End = 0 },
+		"invalid range 9:3":     func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Replace = newDeletion(9, 3).GetReplace() },
+		"sha256 \"00\"":         func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Sha256 = "00" },
+		"root \"xy\"":           func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Root = "xy" },
+		"size -1":               func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Size = -1 },
+		"url must have":         func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Url = "" },
+		"the patch has 0 bases": func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Patch = &pb.Patch{} },
+		"of the change overlap": func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Add = append(r.Add, newChunk("C", 5, 15)) },
+		"overlaps chunk 0:10":   func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.End = 5 },
+		"covers only part":      func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Replace = newDeletion(5, 20).GetReplace() },
+		"set allow_empty":       func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Size = 0 },
+		"set allow_shrink":      func(_ *pb.ChangeRequest, c *pb.ChunkSpec) { c.Size = 49 },
+		"state its format": func(r *pb.ChangeRequest, c *pb.ChunkSpec) {
+			r.DetectedFormats, c.Format = true, pb.ChunkFormat_CHUNK_FORMAT_PARQUET
+		},
 		"idempotency key has 513": func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.IdempotencyKey = strings.Repeat("k", 513) },
 		"above the current":       func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.BasedOn = new(f.number + 1) },
 		"change 99 does not":      func(r *pb.ChangeRequest, _ *pb.ChunkSpec) { r.Supersede = 99 },
@@ -156,8 +158,8 @@ func TestDatasetFormat(t *testing.T) {
 	}
 	for name, runCase := range map[string]func(*testing.T, *fixture, Dataset){
 		"pending chunk sets it until it fails": func(t *testing.T, f *fixture, dataset Dataset) {
-			first, second := submitChunk(f, "a", 0, formatParquet), submitChunk(f, "b.jsonl", 10, formatUnknown)
-			assert.Equal(t, formatParquet, second.Format())
+			first, second := submitChunk(f, "a", 0, pb.ChunkFormat_CHUNK_FORMAT_PARQUET), submitChunk(f, "b.jsonl", 10, formatUnknown)
+			assert.Equal(t, pb.ChunkFormat_CHUNK_FORMAT_PARQUET, second.Format())
 			assert.Equal(t, formatUnknown, dataset.ToProto().GetFormat())
 			f.mustApply(NewFailEffect(first.change.id, "invalid"))
 			f.mustApply(NewFailEffect(second.change.id, "invalid"))
@@ -170,17 +172,17 @@ func TestDatasetFormat(t *testing.T) {
 			f.requireRefusal(request, Conflict, "state its format")
 		},
 		"correction of the only chunk changes only an opaque format": func(t *testing.T, f *fixture, dataset Dataset) {
-			for _, format := range []pb.ChunkFormat{formatOpaque, formatLines, formatParquet} {
+			for _, format := range []pb.ChunkFormat{formatOpaque, formatLines, pb.ChunkFormat_CHUNK_FORMAT_PARQUET} {
 				f.completeChange(submitChunk(f, "a", 0, format).change.id)
 			}
 			assert.Equal(t, formatLines, dataset.format)
 		},
 		"explicit format stays": func(t *testing.T, f *fixture, dataset Dataset) {
-			effect, err := f.ResolveUpdateDataset(&pb.Dataset{Name: datasetName, Format: formatParquet})
+			effect, err := f.ResolveUpdateDataset(&pb.Dataset{Name: datasetName, Format: pb.ChunkFormat_CHUNK_FORMAT_PARQUET})
 			require.NoError(t, err)
 			f.mustApply(effect)
 			f.completeChange(submitChunk(f, "a", 0, formatLines).change.id)
-			assert.Equal(t, formatParquet, dataset.format)
+			assert.Equal(t, pb.ChunkFormat_CHUNK_FORMAT_PARQUET, dataset.format)
 			effect, _ = f.ResolveCreateDataset(&pb.Dataset{Name: datasetName, Format: formatLines})
 			assert.ErrorContains(t, f.applyEffect(effect).Err, "does not have the format")
 		},
@@ -197,7 +199,7 @@ func TestDatasetFormat(t *testing.T) {
 			request.DetectedFormats = true
 			resolution, err := f.ResolveChange(request, "", f.number)
 			require.NoError(t, err)
-			submitChunk(f, "a", 0, formatParquet)
+			submitChunk(f, "a", 0, pb.ChunkFormat_CHUNK_FORMAT_PARQUET)
 			assert.Equal(t, Stale, getErrorCode(f.applyEffect(resolution.Effect).Err))
 		},
 	} {

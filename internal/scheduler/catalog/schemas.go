@@ -3,28 +3,27 @@ package catalog
 import (
 	"slices"
 
+	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// An added Parquet chunk must have the schema of a chunk that it replaces or adjoins. The catalog
+// An added Parquet or ZIP chunk must have the schema of a chunk that it replaces or adjoins. The catalog
 // holds only hashes of schemas. Unless one of them matches, the leader compares the files' footers.
-
-const formatParquet = pb.ChunkFormat_CHUNK_FORMAT_PARQUET
 
 // AwaitsSchemaCheck reports whether the version cannot become visible before a pb.AcceptSchema.
 func (v Version) AwaitsSchemaCheck() bool {
-	return v.phase == Pending && v.needsSchemaCheck && v.Format() == formatParquet
+	return v.phase == Pending && v.needsSchemaCheck && chunkformat.HasSchema(v.Format())
 }
 
-func (v Version) mayBeParquet() bool {
-	return v.Format() == formatParquet || v.Format() == formatUnknown
+func (v Version) mayHaveSchema() bool {
+	return chunkformat.HasSchema(v.Format()) || v.Format() == formatUnknown
 }
 
 // ListSchemaReferences returns the chunks of which an addition of [start, end) must match one: of the visible
 // chunks and of the accepted pending ones, the first inside the range, and the nearest on each side.
 func (d Dataset) ListSchemaReferences(start, end int64) (references []Version) {
 	add := func(_ int64, version Version) bool {
-		if !version.IsZero() && version.mayBeParquet() && !slices.Contains(references, version) {
+		if !version.IsZero() && version.mayHaveSchema() && !slices.Contains(references, version) {
 			references = append(references, version)
 		}
 		return false
@@ -47,13 +46,13 @@ func IsKnownSchema(schemaHash uint64, references []Version) bool {
 
 // acceptKnownSchema precedes the insertion of a submitted version.
 func (v Version) acceptKnownSchema() {
-	v.needsSchemaCheck = v.needsSchemaCheck && v.mayBeParquet() && !IsKnownSchema(v.SchemaHash(), v.dataset.ListSchemaReferences(v.start, v.end))
+	v.needsSchemaCheck = v.needsSchemaCheck && v.mayHaveSchema() && !IsKnownSchema(v.SchemaHash(), v.dataset.ListSchemaReferences(v.start, v.end))
 }
 
 // indexPendingSchema follows every change of a version.
 func (v Version) indexPendingSchema() {
 	index := &v.dataset.pendingWithSchema
-	if v.phase == Pending && v.mayBeParquet() && !v.needsSchemaCheck {
+	if v.phase == Pending && v.mayHaveSchema() && !v.needsSchemaCheck {
 		index.Set(v.start, v)
 	} else if indexed, _ := index.Get(v.start); indexed == v {
 		index.Delete(v.start)

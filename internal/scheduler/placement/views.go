@@ -69,7 +69,7 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 	}
 	for _, dataset := range result.Datasets {
 		if s.catalog.RoutedDataset(dataset.Name(), s.ArchivedSequence()) == dataset {
-			delta.Datasets = append(delta.Datasets, dataset.ToProto())
+			delta.Datasets = append(delta.Datasets, dataset.ToRouting())
 		}
 	}
 	for _, worker := range s.transaction.workers {
@@ -120,7 +120,7 @@ func (s *State) TransientRoutingPages(bufferCount int) iter.Seq[*pb.SnapshotDelt
 		page := newPage()
 		page.Settings, page.RevokedNodes = s.routedSettings.ToProto(), s.RevokedNodes()
 		for dataset := range s.catalog.RoutedDatasets(s.ArchivedSequence()) {
-			page.Datasets = append(page.Datasets, dataset.ToProto())
+			page.Datasets = append(page.Datasets, dataset.ToRouting())
 		}
 		for worker := range s.Workers() {
 			page.Workers = append(page.Workers, worker.ToRouting())

@@ -31,8 +31,10 @@ const (
 	// Any bytes. The rows endpoint refuses the chunk.
 	ChunkFormat_CHUNK_FORMAT_OPAQUE ChunkFormat = 2
 	// Workers refuse the object unless its footer is valid, and the statistics of its
-	// key column are within the range. The rows endpoint refuses the chunk.
+	// key column are within the range.
 	ChunkFormat_CHUNK_FORMAT_PARQUET ChunkFormat = 3
+	// An uncompressed ZIP file of tables, named NAME.jsonl or NAME.parquet. Workers check each of them.
+	ChunkFormat_CHUNK_FORMAT_ZIP ChunkFormat = 4
 )
 
 // Enum value maps for ChunkFormat.
@@ -42,12 +44,14 @@ var (
 		1: "CHUNK_FORMAT_JSON_LINES",
 		2: "CHUNK_FORMAT_OPAQUE",
 		3: "CHUNK_FORMAT_PARQUET",
+		4: "CHUNK_FORMAT_ZIP",
 	}
 	ChunkFormat_value = map[string]int32{
 		"CHUNK_FORMAT_UNSPECIFIED": 0,
 		"CHUNK_FORMAT_JSON_LINES":  1,
 		"CHUNK_FORMAT_OPAQUE":      2,
 		"CHUNK_FORMAT_PARQUET":     3,
+		"CHUNK_FORMAT_ZIP":         4,
 	}
 )
 
@@ -672,7 +676,9 @@ type Dataset struct {
 	// Whether new chunks may be placed in parts. If not set, they may unless most workers have an engine.
 	Parts *bool `protobuf:"varint,100,opt,name=parts,proto3,oneof" json:"parts,omitempty"`
 	// Output of ListDatasets only: the bytes of a part that publishers should describe, or zero for none.
-	PartSize      int64 `protobuf:"varint,101,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	PartSize int64 `protobuf:"varint,101,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	// In routing snapshots only, and outside their checksums: the snapshot of its creation, or zero if unknown.
+	CreatedAt     uint64 `protobuf:"varint,220,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +758,13 @@ func (x *Dataset) GetParts() bool {
 func (x *Dataset) GetPartSize() int64 {
 	if x != nil {
 		return x.PartSize
+	}
+	return 0
+}
+
+func (x *Dataset) GetCreatedAt() uint64 {
+	if x != nil {
+		return x.CreatedAt
 	}
 	return 0
 }
@@ -2174,7 +2187,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xe6\x01\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\x86\x02\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12\x1b\n" +
@@ -2182,7 +2195,9 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\x06format\x18\x04 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x19\n" +
 	"\x05parts\x18d \x01(\bH\x00R\x05parts\x88\x01\x01\x12\x1b\n" +
-	"\tpart_size\x18e \x01(\x03R\bpartSizeB\b\n" +
+	"\tpart_size\x18e \x01(\x03R\bpartSize\x12\x1e\n" +
+	"\n" +
+	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAtB\b\n" +
 	"\x06_parts\"\x89\x03\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
@@ -2322,12 +2337,13 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\rWorkerContact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1a\n" +
-	"\boperator\x18\x03 \x01(\tR\boperator*{\n" +
+	"\boperator\x18\x03 \x01(\tR\boperator*\x91\x01\n" +
 	"\vChunkFormat\x12\x1c\n" +
 	"\x18CHUNK_FORMAT_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17CHUNK_FORMAT_JSON_LINES\x10\x01\x12\x17\n" +
 	"\x13CHUNK_FORMAT_OPAQUE\x10\x02\x12\x18\n" +
-	"\x14CHUNK_FORMAT_PARQUET\x10\x03*\x99\x01\n" +
+	"\x14CHUNK_FORMAT_PARQUET\x10\x03\x12\x14\n" +
+	"\x10CHUNK_FORMAT_ZIP\x10\x04*\x99\x01\n" +
 	"\vObjectState\x12\x1c\n" +
 	"\x18OBJECT_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16OBJECT_STATE_UNCHECKED\x10\x01\x12\x18\n" +

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go"
@@ -56,3 +57,12 @@ func CompressGzip(t testing.TB, text string) string {
 
 // CompressZstd returns text as a zstd file.
 func CompressZstd(text string) string { return string(zstd.EncodeTo(nil, []byte(text))) }
+
+// BuildDirectory takes the contents of files by name.
+func BuildDirectory(files map[string]string) fstest.MapFS {
+	directory := fstest.MapFS{}
+	for name, content := range files {
+		directory[name] = &fstest.MapFile{Data: []byte(content)}
+	}
+	return directory
+}

@@ -1,0 +1,200 @@
+package format
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	zipMagic = "PK\x03\x04"
+	// MaxTableCount limits the tables of one chunk.
+	MaxTableCount = 64
+	// maxDirectoryReadSize bounds the memory that package zip allocates for a central directory.
+	maxDirectoryReadSize = 256 << 10
+	zipEncryptionFlag    = 1
+	// tableSeparator ends the name of a table in the keys of a Schema.
+	tableSeparator = "\x00"
+)
+
+// ErrInvalidZip means that a ZIP file is damaged, or that one of its files is no valid table.
+var ErrInvalidZip = errors.New("invalid ZIP file of tables")
+
+var tableNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,63}$`)
+
+// Table is one file of a chunk in the format Zip.
+type Table struct {
+	Name string
+	// Format is JSONLines or Parquet.
+	Format pb.ChunkFormat
+	// Offset and Size locate the table's bytes in the chunk.
+	Offset, Size int64
+}
+
+// GetFileName returns NAME.jsonl or NAME.parquet.
+func (t Table) GetFileName() string { return t.Name + "." + GetName(t.Format) }
+
+// Open returns the table's bytes, given those of its chunk.
+func (t Table) Open(chunk io.ReaderAt) *io.SectionReader {
+	return io.NewSectionReader(chunk, t.Offset, t.Size)
+}
+
+// IsZipFile reports whether a file that starts with prefix is a ZIP file of any contents.
+func IsZipFile(prefix []byte) bool { return bytes.HasPrefix(prefix, []byte(zipMagic)) }
+
+// addTable appends the table that a file name stands for.
+func addTable(tables []Table, fileName string) ([]Table, error) {
+	table := Table{Name: fileName[:max(strings.LastIndexByte(fileName, '.'), 0)], Format: GetByExtension(fileName)}
+	switch {
+	case table.Format == Unspecified || !tableNamePattern.MatchString(table.Name):
+		return nil, fmt.Errorf("file %.80q is no table: expected NAME.parquet or NAME.jsonl, with a NAME of 1 to 64 letters, digits and \"_.-\"", fileName)
+	case slices.ContainsFunc(tables, func(other Table) bool { return other.Name == table.Name }):
+		return nil, fmt.Errorf("table %q has several files: expected one", table.Name)
+	case len(tables) == MaxTableCount:
+		return nil, fmt.Errorf("it has over %d tables", MaxTableCount)
+	}
+	return append(tables, table), nil
+}
+
+// directoryReader limits the bytes read, and tells a failure of the source from a defect of the file.
+type directoryReader struct {
+	source    io.ReaderAt
+	byteCount int
+	sourceErr error
+}
+
+func (r *directoryReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.byteCount += len(buffer); r.byteCount > maxDirectoryReadSize {
+		return 0, fmt.Errorf("its directory exceeds the limit of %d KiB", maxDirectoryReadSize>>10)
+	}
+	count, err := r.source.ReadAt(buffer, offset)
+	if err != nil && err != io.EOF {
+		r.sourceErr = err
+	}
+	return count, err
+}
+
+// ListTables reads the directory of a ZIP file, and returns its tables by name.
+func ListTables(file *io.SectionReader) ([]Table, error) {
+	reader := &directoryReader{source: file}
+	tables, err := readDirectory(reader, file.Size())
+	switch {
+	case reader.sourceErr != nil:
+		return nil, reader.sourceErr
+	case err != nil:
+		return nil, fmt.Errorf("%w: %s", ErrInvalidZip, err.Error())
+	}
+	slices.SortFunc(tables, func(a, b Table) int { return strings.Compare(a.Name, b.Name) })
+	return tables, nil
+}
+
+func readDirectory(file io.ReaderAt, size int64) (tables []Table, _ error) {
+	archive, err := zip.NewReader(file, size)
+	if err != nil {
+		return nil, err
+	}
+	// Tables that overlap would multiply the work of a validation.
+	remainingSize := uint64(size)
+	for _, member := range archive.File {
+		if tables, err = addTable(tables, member.Name); err != nil {
+			return nil, err
+		}
+		if member.Method != zip.Store || member.Flags&zipEncryptionFlag != 0 || member.CompressedSize64 != member.UncompressedSize64 {
+			return nil, fmt.Errorf("file %q is compressed or encrypted: publish the directory of the tables instead", member.Name)
+		}
+		table := &tables[len(tables)-1]
+		if table.Offset, err = member.DataOffset(); err != nil {
+			return nil, fmt.Errorf("file %q: %w", member.Name, err)
+		}
+		table.Size = int64(member.CompressedSize64)
+		if member.CompressedSize64 > remainingSize || table.Offset < 0 || table.Size > size-table.Offset {
+			return nil, fmt.Errorf("the %d bytes of file %q exceed the archive", member.CompressedSize64, member.Name)
+		}
+		remainingSize -= member.CompressedSize64
+	}
+	if len(tables) == 0 {
+		return nil, errors.New("it has no table")
+	}
+	return tables, nil
+}
+
+// annotateError replaces the kind of a defect by ErrInvalidZip, since no release has published such a table unchecked.
+func (t Table) annotateError(err error) error {
+	if IsInvalid(err) {
+		return fmt.Errorf("%w: %s: %s", ErrInvalidZip, t.GetFileName(), err.Error())
+	}
+	return err
+}
+
+// validateTables checks each table as it would a chunk of that table's format.
+func validateTables(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string) (hasRows bool, _ error) {
+	tables, err := ListTables(file)
+	if err != nil {
+		return false, err
+	}
+	for _, table := range tables {
+		spec := &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Size: table.Size, Format: table.Format}
+		hasTableRows, err := validateTable(table.Open(file), spec, keyField)
+		if err != nil {
+			return false, table.annotateError(err)
+		}
+		hasRows = hasRows || hasTableRows
+	}
+	return hasRows, nil
+}
+
+func validateTable(file *io.SectionReader, spec *pb.ChunkSpec, keyField string) (hasRows bool, _ error) {
+	if spec.Format == Parquet {
+		summary, err := ValidateParquet(file, spec, keyField)
+		return summary.HasRows, err
+	}
+	validator := NewValidator(spec, keyField)
+	if _, err := io.CopyBuffer(validator, file, make([]byte, min(spec.Size+1, rows.MaxLineSize/4))); err != nil {
+		return false, err
+	}
+	result, err := validator.Finish(file)
+	return !result.IsEmpty, err
+}
+
+// readTableSchemas returns the format of each table under the key NAME + tableSeparator,
+// and the type of each Parquet column under that key followed by the column's name.
+func readTableSchemas(file *io.SectionReader) (Schema, error) {
+	tables, err := ListTables(file)
+	if err != nil {
+		return nil, err
+	}
+	schema := Schema{}
+	for _, table := range tables {
+		schema[table.Name+tableSeparator] = GetName(table.Format)
+		if table.Format != Parquet {
+			continue
+		}
+		columns, err := ReadSchema(table.Open(file), Parquet)
+		if err != nil {
+			return nil, table.annotateError(err)
+		}
+		for name, columnType := range columns {
+			schema[table.Name+tableSeparator+name] = columnType
+		}
+	}
+	return schema, nil
+}
+
+func describeSchemaKey(key string) string {
+	switch table, column, hasTable := strings.Cut(key, tableSeparator); {
+	case !hasTable:
+		return fmt.Sprintf("column %.80q", key)
+	case column == "":
+		return fmt.Sprintf("table %.80q", table)
+	default:
+		return fmt.Sprintf("column %.80q of table %.80q", column, table)
+	}
+}
