@@ -111,7 +111,7 @@ func TestTransferOutlastsTheCertificateThatBeganIt(t *testing.T) {
 	schedulerAddress := schedulerServer.Listener.Addr().String()
 	cluster := pkitest.New(t, schedulerAddress)
 	scheduler := cluster.Issue(pki.RoleScheduler, "s1")
-	scheduler.MountIdentityService(mux)
+	scheduler.MountIdentityService(mux, nil)
 	schedulerServer.Listener = tls.NewListener(schedulerServer.Listener, scheduler.PublicServerTLS())
 	schedulerServer.Start()
 	t.Cleanup(schedulerServer.Close)

@@ -3,31 +3,21 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestWorkerSurvivesAFullFileSystem(t *testing.T) {
 	const fileSystemSize = 1 << 20
 	w := newWorkspace(t)
 	mountPoint := w.getPath("small")
-	require.NoError(t, os.Mkdir(mountPoint, 0o700))
-	if err := syscall.Mount("tmpfs", mountPoint, "tmpfs", 0, "size=1m"); err != nil {
-		testenv.SkipUnlessRequired(t, "mounting a tmpfs is not permitted: %v", err)
-	}
-	t.Cleanup(func() { assert.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
+	mountDisk(t, mountPoint, "size=1m")
 	// A worker gets no download for repair_delay after a disk failure.
 	dev := w.startWithRows(1, 1, shortRetention+",repair_delay=10s")
 	worker, gateway := dev.getNode("worker-1"), dev.getNode("gateway-1")
-	killNode(t, worker)
-	worker.DataDirectory, worker.Command = mountPoint, append(worker.Command, "--data-dir", mountPoint)
-	started := w.startNode(&worker)
+	w.moveWorker(&worker, mountPoint)
 	waitUntilHolding(t, worker, buildRows(0, 100, 0))
 	waitUntilNodeIsReady(t, worker)
 
@@ -35,9 +25,12 @@ func TestWorkerSurvivesAFullFileSystem(t *testing.T) {
 	require.ErrorIs(t, os.WriteFile(fillerPath, make([]byte, fileSystemSize), 0o600), syscall.ENOSPC)
 	w.writeFile("rows.jsonl", buildRows(0, 100, 1))
 	change := runJSONCommand[struct{ ID uint64 }](w, "chunk put events rows.jsonl --range 0:100 --force")
-	waitUntil(t, "the worker logs the full disk", func() bool {
-		output, _ := os.ReadFile(started.outputPath)
-		return strings.Contains(string(output), "the disk is full")
+	waitUntil(t, "the worker counts for no further space", func() bool {
+		status := runJSONCommand[struct {
+			UsableCapacity int64 `json:"usable_capacity"`
+			UsedBytes      int64 `json:"used_bytes"`
+		}](w, "worker status --data-dir %s", mountPoint)
+		return status.UsableCapacity <= status.UsedBytes
 	})
 	requireRevision(t, gateway, 0)
 

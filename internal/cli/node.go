@@ -79,6 +79,9 @@ func describeWorkerState(worker *pb.WorkerInfo) string {
 	} else if status.GetLiveness() == pb.Liveness_LIVENESS_ALIVE && (!status.GetReconciled() || !status.GetReachable()) {
 		states = append(states, "starting")
 	}
+	if offered := worker.Spec.GetOfferedCapacity(); offered > worker.Spec.GetCapacity() {
+		states = append(states, "lacks space for the "+units.FormatSize(offered)+" that it offers")
+	}
 	if worker.Problem != "" {
 		states = append(states, "faulty: "+worker.Problem)
 	}

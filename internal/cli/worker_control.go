@@ -116,7 +116,10 @@ func writeWorkerStatus(output table, status *worker.Status) {
 		output.addRow("site", status.Site)
 	}
 	output.addRow("state", describeWorkerCondition(status))
-	output.addRow("disk", fmt.Sprintf("%s of %s used", units.FormatSize(status.UsedBytes), units.FormatSize(status.Capacity)))
+	for _, warning := range status.Warnings {
+		output.addRow("warning", warning)
+	}
+	output.addRow("disk", fmt.Sprintf("%s of %s used", units.FormatSize(status.UsedBytes), units.FormatSize(cmp.Or(status.UsableCapacity, status.Capacity))))
 	output.addRow("replicas", fmt.Sprintf("%d; %d downloading, %d failed", status.EntryCount, status.DownloadCount, status.FailureCount))
 	output.addRow("download budget", units.FormatSize(int64(status.DownloadBudget*3600))+"/h")
 	output.addRow("upload limit", uploadLimit)
@@ -155,7 +158,7 @@ func describeWorkerCondition(status *worker.Status) string {
 
 // Usages of the limits, which worker and worker set share.
 const (
-	capacityUsage       = "`SIZE` of the chunks to store, such as 200GB"
+	capacityUsage       = "`SIZE` of the chunks to store, such as 200GB, if the file system has the space"
 	downloadBudgetUsage = "`RATE` limit on downloads and on uploads to peers, such as 50GB/h"
 	uploadLimitUsage    = "`RATE` limit on all responses, such as 10MB/s; 0 for none"
 )

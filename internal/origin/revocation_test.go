@@ -21,7 +21,7 @@ func TestFileOriginRefusesTheFirstReadOfARevokedName(t *testing.T) {
 	t.Parallel()
 	cluster, mux := pkitest.New(t), http.NewServeMux()
 	scheduler := cluster.Issue(pki.RoleScheduler, "s1")
-	scheduler.MountIdentityService(mux)
+	scheduler.MountIdentityService(mux, nil)
 	var isSchedulerDown atomic.Bool
 	var callCount atomic.Int64
 	schedulerAddress := pkitest.Serve(t, scheduler.PublicServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

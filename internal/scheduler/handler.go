@@ -55,7 +55,7 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 
 	services := http.NewServeMux()
 	identityMux := http.NewServeMux()
-	s.credentials.MountIdentityService(identityMux)
+	s.credentials.MountIdentityService(identityMux, s.admitWorker)
 	services.Handle("/"+api.IdentityServiceName+"/", limitIdentityCalls(identityMux))
 	// Ignoring a misspelled field could turn a request into one that its caller did not intend.
 	strictJSON := connectproto.NewJSONCodec()

@@ -3,11 +3,27 @@ package worker
 import (
 	"context"
 	"encoding/json"
+	"net"
 	"net/http"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
+
+// serveControl retries in the background, because a full disk must not keep the worker from serving its copies.
+func (w *worker) serveControl() error {
+	var listener net.Listener
+	var secret string
+	listen := func() (err error) {
+		listener, secret, err = listenControl(w.config.DataDirectory)
+		return err
+	}
+	if !w.retryFileOperation("serve the commands worker status, leave and set", listen) {
+		return nil
+	}
+	return httpserver.Serve(w.ctx, listener, httpserver.Config{Handler: requireSecret(secret, w.newControlHandler()), Logger: w.logger})
+}
 
 func (w *worker) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -83,6 +99,11 @@ func (w *worker) setLimits(changes LimitChanges) error {
 		w.queryServer.SetUploadLimit(limits.UploadLimit)
 	}
 	w.logger.Info("the operator has changed the limits", "limits", limits)
-	w.runEvent(func(now time.Duration) { w.core.SetSpec(w.buildSpec(limits), now) })
+	w.runEvent(func(now time.Duration) {
+		spec := w.buildSpec(limits)
+		spec.Capacity = selectCapacity(0, limits.Capacity, w.storedBytes, w.space)
+		w.core.SetSpec(spec, now)
+		w.logCapacity()
+	})
 	return nil
 }

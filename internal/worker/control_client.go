@@ -27,19 +27,29 @@ const (
 var ErrNotRunning = errors.New("no worker is running")
 
 // ControlClient controls the worker that runs on a local data directory.
-type ControlClient struct {
-	dataDirectory string
-	client        *http.Client
-}
+type ControlClient struct{ dataDirectory string }
 
 // NewControlClient returns a client that connects at each call.
 func NewControlClient(dataDirectory string) *ControlClient {
+	return &ControlClient{dataDirectory}
+}
+
+// roundTrip uses the loopback address if the data directory has one, and otherwise its socket.
+func (c *ControlClient) roundTrip(request *http.Request) (*http.Response, error) {
+	address, secret, err := readLoopbackAddress(c.dataDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	request.Header.Set(secretHeader, secret)
 	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return useSocketPath(dataDirectory, func(path string) (net.Conn, error) {
+		if address != "" {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+		return useSocketPath(c.dataDirectory, func(path string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "unix", path)
 		})
 	}
-	return &ControlClient{dataDirectory, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}}
+	return (&http.Transport{DialContext: dial, DisableKeepAlives: true}).RoundTrip(request)
 }
 
 // GetStatus returns the worker's status, with every replica if listReplicas is set.
@@ -68,7 +78,7 @@ func (c *ControlClient) sendRequest(ctx context.Context, method, path string, bo
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.client.Do(request)
+	response, err := c.roundTrip(request)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
 		return nil, fmt.Errorf("%w in the data directory %s", ErrNotRunning, c.dataDirectory)
 	}

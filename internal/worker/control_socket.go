@@ -1,7 +1,9 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -34,9 +36,20 @@ func useSocketPath[T any](dataDirectory string, use func(path string) (T, error)
 	return use(fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketName))
 }
 
-// listenControl replaces the socket of an earlier process. The caller holds the
-// lock of the data directory.
-func listenControl(dataDirectory string) (net.Listener, error) {
+// listenControl replaces the endpoint of an earlier process. The secret of a socket is empty.
+// The caller holds the lock of the data directory.
+func listenControl(dataDirectory string) (listener net.Listener, secret string, err error) {
+	// A client prefers this file to the socket.
+	if err := os.Remove(filepath.Join(dataDirectory, addressFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, "", err
+	}
+	if listener, err = listenSocket(dataDirectory); err != nil {
+		return listenLoopback(dataDirectory)
+	}
+	return listener, "", nil
+}
+
+func listenSocket(dataDirectory string) (net.Listener, error) {
 	directory := filepath.Join(dataDirectory, controlDirectory)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err

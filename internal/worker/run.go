@@ -22,6 +22,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // credentialsDirectory is inside the data directory.
@@ -68,6 +69,8 @@ type Config struct {
 	SoftwareVersion string
 	// Logger may be nil, for slog.Default.
 	Logger *slog.Logger
+
+	mountPointHash uint64
 }
 
 func (c Config) getLimits() Limits {
@@ -113,20 +116,32 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	for {
 		err := openAndRun(ctx, config)
-		if !chunkstore.IsNoSpace(err) {
+		var canRetry bool
+		switch unmounted, isUnmounted := errors.AsType[unmountedDiskError](err); {
+		case isUnmounted:
+			config.Logger.Error("waiting for the data disk", "error", unmounted)
+			canRetry = waitForMount(ctx, unmounted.mountPoint)
+		case chunkstore.IsNoSpace(err):
+			config.Logger.Error("cannot store the worker's identity; waiting for disk space", "error", err)
+			canRetry = ctxtime.Sleep(ctx, startRetryInterval)
+		default:
 			return err
 		}
-		config.Logger.Error("cannot store the worker's identity; waiting for disk space", "error", err)
-		if !ctxtime.Sleep(ctx, noSpaceRetryInterval) {
+		if !canRetry {
 			return nil
 		}
 	}
 }
 
-// noSpaceRetryInterval is fixed, because a worker that has not joined has no settings.
-const noSpaceRetryInterval = 2 * time.Second
+// startRetryInterval is fixed, because a worker that has not joined has no settings.
+const startRetryInterval = 2 * time.Second
 
 func openAndRun(ctx context.Context, config Config) error {
+	located, err := createAndLocateDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	config.mountPointHash = hashPath(located.mountPoint)
 	// The store's lock comes first, so that a second process changes nothing.
 	store, err := chunkstore.Open(config.DataDirectory)
 	if err != nil {
@@ -147,6 +162,12 @@ func openAndRun(ctx context.Context, config Config) error {
 	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
 		Role: pki.RoleWorker, Token: config.JoinToken, Schedulers: config.Schedulers, Logger: config.Logger,
 		Directory: filepath.Join(config.DataDirectory, credentialsDirectory),
+		AcceptJoin: func(response *pb.JoinResponse) error {
+			if response.PreviousMountPointHash == nil || store.ClusterID() != "" {
+				return nil
+			}
+			return located.acceptEmptyDirectory(response.GetPreviousMountPointHash(), config)
+		},
 	})
 	if err == nil {
 		err = runWorker(ctx, config, store, credentials, listener)
@@ -179,20 +200,14 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 		monitoring := httpserver.Monitoring{Registry: w.newRegistry(), CheckReady: w.checkReady, Profiling: config.Profiling}
 		return monitoring.ListenAndServe(ctx, config.MetricsAddress)
 	})
-	if control, err := listenControl(config.DataDirectory); err != nil {
-		// A full disk must not keep the worker from serving its copies.
-		w.logger.Error("the commands worker status, leave and set are unavailable", "error", err)
-	} else {
-		group.Go(func() error {
-			return httpserver.Serve(ctx, control, httpserver.Config{Handler: w.newControlHandler(), Logger: w.logger})
-		})
-	}
+	group.Go(w.serveControl)
 	w.startTask(func() { w.stream.Run(ctx) })
 	w.startTask(func() { credentials.RunRenewal(ctx, w.logger) })
 	w.startTask(func() {
 		store.Scrub(ctx, cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.ScrubInterval, DefaultScrubInterval), w.reportCorruption)
 	})
 	w.startTask(w.monitorDisk)
+	w.startTask(w.monitorSpace)
 	w.startTask(w.inspectCopies)
 	w.startTask(w.saveStateChanges)
 	w.startTask(w.buildMissingTrees)

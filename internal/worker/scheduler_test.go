@@ -69,7 +69,7 @@ func startScheduler(t testing.TB, cluster *pkitest.Cluster) *scriptedScheduler {
 	chunkschedv1connect.RegisterNodeServiceHandler(server, s)
 	connecthttp.Mount(procedures, server, httpserver.ConnectOptions()...)
 	credentials := cluster.Issue(pki.RoleScheduler, "scheduler")
-	credentials.MountIdentityService(mux)
+	credentials.MountIdentityService(mux, nil)
 	mux.Handle("/", credentials.Require(procedures, pki.RoleWorker))
 	s.address = pkitest.Serve(t, credentials.PublicServerTLS(), mux)
 	return s

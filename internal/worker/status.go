@@ -23,6 +23,10 @@ type Status struct {
 	Site      string `json:"site"`
 	ClusterID string `json:"cluster_id"`
 	Limits
+	// UsableCapacity is below Capacity if the file system cannot hold that.
+	UsableCapacity int64 `json:"usable_capacity"`
+	// Warnings say where the worker differs from its flags.
+	Warnings []string `json:"warnings,omitempty"`
 	// UsedBytes counts downloads in progress at their full size.
 	UsedBytes int64 `json:"used_bytes"`
 	// Applied is the number of the assignment in force, or zero.
@@ -75,6 +79,7 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 	w.mutex.Lock()
 	core := w.core.GetStatus()
 	problem := describeProblem(core, w.getStreamError())
+	capacityWarning := w.describeCapacity()
 	if listReplicas {
 		replicas = w.core.ListReplicas()
 	}
@@ -85,6 +90,9 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 		Leaving: core.Leaving, Draining: core.Worker.GetDraining(), SafeToSwitchOff: isDrained(core),
 		DrainedByAdministrator: isDrainedByAdministrator(core), DiskError: core.DiskError,
 		EntryCount: core.EntryCount, DownloadCount: core.DownloadCount, FailureCount: core.FailureCount,
+	}
+	if status.UsableCapacity = core.Spec.Capacity; capacityWarning != "" {
+		status.Warnings = append(status.Warnings, capacityWarning)
 	}
 	for _, replica := range replicas {
 		status.Replicas = append(status.Replicas, describeReplica(replica))

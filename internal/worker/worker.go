@@ -81,6 +81,10 @@ type worker struct {
 	// loggedProblem and loggedDrained are the condition that was last logged.
 	loggedProblem string
 	loggedDrained bool
+	// space and storedBytes are those of the last measurement.
+	space             chunkstore.Space
+	storedBytes       int64
+	isCapacityLimited bool
 }
 
 func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config, store *chunkstore.Store, credentials *pki.Credentials) (*worker, error) {
@@ -130,6 +134,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 			w.logger.Error("cannot open a copy, which does not count as a replica", "version", held.Version)
 		}
 	}
+	w.limitInitialCapacity()
 	w.settings.Store(new(w.core.GetSettings()))
 	w.timerDeadline = timeline.Never
 	w.timer = time.AfterFunc(timeline.Never, w.runTimers)
@@ -165,6 +170,7 @@ func (w *worker) buildSpec(limits Limits) *pb.WorkerSpec {
 		QueryCapacity: w.config.QueryCapacity, SoftwareVersion: w.config.SoftwareVersion, Adopts: w.config.AdoptDirectory != "",
 		Site: w.config.Site, UploadLimit: min(cmp.Or(limits.UploadLimit, limits.DownloadBudget), limits.DownloadBudget),
 		FeatureLevel: nodeprotocol.FeatureLevel, BlockSize: w.store.GetBlockSize(), HasEngine: w.config.EngineURL != "",
+		OfferedCapacity: limits.Capacity, MountPointHash: w.config.mountPointHash,
 	}
 }
 

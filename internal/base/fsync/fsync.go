@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -15,7 +16,14 @@ func SyncPath(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	err = file.Sync()
+	if errors.Is(err, syscall.EINVAL) {
+		// Some network and shared file systems cannot flush a directory.
+		if info, statErr := file.Stat(); statErr == nil && info.IsDir() {
+			err = nil
+		}
+	}
+	return errors.Join(err, file.Close())
 }
 
 // WriteFile replaces a file atomically and durably. Package renameio does not flush the rename.

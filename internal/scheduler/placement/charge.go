@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -128,4 +130,15 @@ func (s *State) ListContentHolders(version Version) (holders []Worker) {
 
 func (s *State) hasSpace(worker Worker, version Version) bool {
 	return worker.GetCharge(version) <= worker.spec.GetCapacity()-worker.usage.UsedBytes || slices.Contains(s.ListContentHolders(version), worker)
+}
+
+// setCapacity may leave the worker above its capacity, as a registration can.
+func (s *State) setCapacity(worker Worker, capacity int64) bool {
+	spec := proto.CloneOf(worker.spec)
+	if spec.Capacity = capacity; capacity == worker.spec.GetCapacity() || ValidateWorkerSpec(spec) != nil {
+		return false
+	}
+	s.touchStatus(worker)
+	worker.spec = spec
+	return true
 }

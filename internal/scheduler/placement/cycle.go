@@ -14,6 +14,7 @@ const (
 	OpRecordProbe      = pb.OperationKind_OPERATION_KIND_RECORD_PROBE
 	OpReconcileWorker  = pb.OperationKind_OPERATION_KIND_RECONCILE_WORKER
 	OpDrainWorker      = pb.OperationKind_OPERATION_KIND_DRAIN_WORKER
+	OpSetCapacity      = pb.OperationKind_OPERATION_KIND_SET_CAPACITY
 	OpUndrainWorker    = pb.OperationKind_OPERATION_KIND_UNDRAIN_WORKER
 	OpRemoveWorker     = pb.OperationKind_OPERATION_KIND_REMOVE_WORKER
 	OpRecordComplete   = pb.OperationKind_OPERATION_KIND_RECORD_COMPLETE
@@ -154,6 +155,8 @@ func (s *State) applyWorkerOperation(operation *pb.Operation, worker Worker) boo
 	case kind == OpSetQuarantine && operation.GetMessage() != worker.quarantineReason:
 		s.touchStatus(worker)
 		worker.quarantineReason, worker.quarantineCount, worker.quarantineChangedAt = operation.GetMessage(), uint32(operation.GetAmount()), s.elapsed
+	case kind == OpSetCapacity && isCurrent:
+		return s.setCapacity(worker, operation.GetAmount())
 	case kind == OpRecordProbe && isCurrent:
 		s.touchStatus(worker)
 		worker.reachable, worker.probeError = operation.GetMessage() == "", operation.GetMessage()

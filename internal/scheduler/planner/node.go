@@ -51,6 +51,8 @@ type node struct {
 	connection   connectionHistory
 	// hasDeferredAdoption means that a review passed over one of its copies because it lags.
 	hasDeferredAdoption bool
+	// hasDeferredRelisting means that it is in Planner.deferredRelistings.
+	hasDeferredRelisting bool
 	// delay is the highest recent Lag.Delay beyond a cycle, which holds until delayUntil.
 	delay, delayUntil time.Duration
 	throughput        throughput

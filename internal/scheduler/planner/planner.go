@@ -67,7 +67,9 @@ type Planner struct {
 	startTimers, hangTimers timerQueue[*node]
 	// flappingTimers holds the flapping nodes by the time at which they would be stable.
 	flappingTimers timerQueue[*node]
-	extraReduction extraReduction
+	// deferredRelistings holds the nodes whose retired copies a review could not yet list again.
+	deferredRelistings []*node
+	extraReduction     extraReduction
 	// massFailureAt is the last step with MassFailure, or zero.
 	massFailureAt time.Duration
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
@@ -280,6 +282,7 @@ func (p *Planner) Plan(step *Step) {
 	p.expireStarts()
 	p.expireDiskHangs()
 	p.expireFlapping()
+	p.resumeRelistings()
 	if p.state.IsRestoring() {
 		// Further inventories would mark the reviewed versions again, and scanUnsettledVersions follows the last.
 		p.sweep = sweepQueue{}

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
@@ -15,7 +17,7 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 	// A dirty task has operations in this step, which c does not show.
 	isStable := version.Phase() == catalog.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
 	// During a drain, a retired copy may be that of a task.unreliableHolder.
-	if !isStable || !p.canRebalance() || hasDrainingCopy(version) || version.IsPart() {
+	if !isStable || hasDrainingCopy(version) || version.IsPart() {
 		return
 	}
 	for replica := range version.Replicas() {
@@ -23,6 +25,10 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 			continue
 		}
 		destination := p.fleet.getNode(replica.Worker())
+		if !p.canRelistOn(destination) {
+			p.deferRelisting(destination)
+			continue
+		}
 		source := p.findRelistingSource(version, c.holders, destination)
 		if source == nil {
 			continue
@@ -37,11 +43,38 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 	}
 }
 
+// canRelistOn is false for temporary reasons. A worker that has just woken is lagging, for example.
+func (p *Planner) canRelistOn(destination *node) bool {
+	return p.canRebalance() && destination.entry.isDestination && !destination.connection.isFlapping
+}
+
+func (p *Planner) deferRelisting(destination *node) {
+	if !destination.hasDeferredRelisting && destination.worker.IsMember() {
+		destination.hasDeferredRelisting = true
+		p.deferredRelistings = append(p.deferredRelistings, destination)
+	}
+}
+
+// resumeRelistings precedes the step's reviews, so that they come before its balance moves.
+func (p *Planner) resumeRelistings() {
+	if !p.canRebalance() {
+		return
+	}
+	p.deferredRelistings = slices.DeleteFunc(p.deferredRelistings, func(destination *node) bool {
+		canRelist, worker := p.canRelistOn(destination), destination.worker
+		if canRelist {
+			p.sweep.addWorker(worker)
+		}
+		destination.hasDeferredRelisting = !canRelist && worker.IsMember() && worker.Usage().Count[placement.Retired] > 0
+		return !destination.hasDeferredRelisting
+	})
+}
+
 // findRelistingSource returns the fullest holder that the destination's copy can replace, or nil.
 func (p *Planner) findRelistingSource(version placement.Version, holders []placement.Worker, destination *node) (source *node) {
 	// The copies of a worker that was quarantined for wrong answers may be damaged.
-	isTrusted := destination.entry.isDestination && destination.worker.QuarantineCount() == 0 && !destination.hasLost(version)
-	if !isTrusted || destination.connection.isFlapping || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {
+	isTrusted := destination.worker.QuarantineCount() == 0 && !destination.hasLost(version)
+	if !isTrusted || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {
 		return nil
 	}
 	for _, worker := range holders {

@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,6 +36,35 @@ func TestReturningWorkerIsFilledFromItsOwnCopiesUnlessTheyAreDistrusted(t *testi
 			for _, version := range versions {
 				assert.Len(t, listWorkers(version, placement.Listed), 3)
 			}
+		})
+	}
+}
+
+func TestReturningWorkerIsFilledFromItsOwnCopiesAfterATemporaryObstacle(t *testing.T) {
+	for name, setObstacle := range map[string]func(h *harness, worker placement.Worker, isSet bool){
+		"lagging": func(h *harness, worker placement.Worker, isSet bool) { h.lagging[worker] = isSet },
+		"paused rebalance": func(h *harness, _ placement.Worker, isSet bool) {
+			h.SetSetting("pause_rebalance", strconv.FormatBool(isSet))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.SetSetting("max_query_duration", "10m")
+			workers := h.AddWorkers(4, 100*chunkSize)
+			returning := workers[0]
+			h.addChunks(40, workers)
+			h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: returning.ID(), Message: "disk error"})
+			h.runUntil(200, func() bool { return returning.Usage().Bytes[placement.Listed] == 0 })
+
+			setObstacle(h, returning, true)
+			h.RunCycle(&pb.Operation{Kind: placement.OpSetQuarantine, Worker: returning.ID()})
+			h.runCycles(10)
+			assert.Zero(t, returning.Usage().Bytes[placement.Listed])
+
+			setObstacle(h, returning, false)
+			h.runCycles(5)
+			assert.EqualValues(t, 29*chunkSize, returning.Usage().Bytes[placement.Listed])
+			assert.Zero(t, returning.Usage().Count[placement.Assigned])
 		})
 	}
 }

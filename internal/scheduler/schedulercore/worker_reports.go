@@ -59,7 +59,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	}
 	tracker.report = nil
 	hasDifferences := len(report.GetComplete())+len(report.GetAbsent())+len(report.GetUnknown()) > 0
-	if hasDifferences || !worker.IsReconciled() || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
+	if hasDifferences || hasOtherCapacity(worker, report) || !worker.IsReconciled() || getDrainOperation(worker, report) != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		tracker.report = report
 		t.markChanged(tracker)
 	}
@@ -200,6 +200,9 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 	if !worker.IsReconciled() && matchesRecords && !isDead {
 		add(placement.OpReconcileWorker, 0, 0)
 	}
+	if hasOtherCapacity(worker, report) {
+		add(placement.OpSetCapacity, 0, report.GetCapacity())
+	}
 	if kind := getDrainOperation(worker, report); kind != pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
 		add(kind, 0, 0)
 	}
@@ -238,6 +241,10 @@ func countOrphanRecords(worker placement.Worker) (count int) {
 		}
 	}
 	return count
+}
+
+func hasOtherCapacity(worker placement.Worker, report *pb.WorkerReport) bool {
+	return report.GetCapacity() > 0 && report.GetCapacity() != worker.Spec().GetCapacity() && report.GetCapacity() <= worker.Spec().GetOfferedCapacity()
 }
 
 // getDrainOperation returns the operation, if any, that the worker's request to leave or its withdrawal needs.

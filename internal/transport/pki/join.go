@@ -41,6 +41,8 @@ type JoinConfig struct {
 	Directory string
 	// Schedulers, if not empty, replaces the token's or the directory's addresses.
 	Schedulers []string
+	// AcceptJoin, if set, can refuse a new certificate before it is stored.
+	AcceptJoin func(*pb.JoinResponse) error
 	// Logger may be nil, for slog.Default.
 	Logger *slog.Logger
 }
@@ -136,6 +138,11 @@ func joinAndSave(ctx context.Context, config JoinConfig, token *Token, addresses
 	leaf, leafErr := x509.ParseCertificate(response.Certificate)
 	if caErr != nil || leafErr != nil || sha256.Sum256(ca.Raw) != token.CAFingerprint {
 		return nil, fmt.Errorf("join as %s: the scheduler returned invalid certificates", token.Identity)
+	}
+	if config.AcceptJoin != nil {
+		if err := config.AcceptJoin(response); err != nil {
+			return nil, err
+		}
 	}
 	credentials, err := newCredentials(ca, &tls.Certificate{Leaf: leaf, PrivateKey: key}, token.Schedulers, config.Directory)
 	if err != nil || config.Directory == "" {

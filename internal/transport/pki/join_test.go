@@ -119,7 +119,7 @@ func TestJoinRetriesPastUnavailableSchedulers(t *testing.T) {
 	require.NoError(t, err)
 	defer paused.Close()
 	scheduler, mux := cluster.Issue(pki.RoleScheduler, "s1"), http.NewServeMux()
-	scheduler.MountIdentityService(mux)
+	scheduler.MountIdentityService(mux, nil)
 	var requestCount atomic.Int32
 	starting := pkitest.Serve(t, scheduler.PublicServerTLS(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if requestCount.Add(1) == 1 {

@@ -43,10 +43,13 @@ func (c *Credentials) NewJoinHandler(role Role) http.Handler {
 	return identityService{credentials: c, onlyRole: role}.newHandler()
 }
 
+// WorkerAdmission adds the replicated state's part to the response for a worker, or refuses its join.
+type WorkerAdmission func(ctx context.Context, identity Identity, response *pb.JoinResponse) error
+
 // MountIdentityService registers IdentityService on a scheduler's mux, which must
-// be served with PublicServerTLS and must not itself be behind Require.
-func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
-	handler := identityService{credentials: c}.newHandler()
+// be served with PublicServerTLS and must not itself be behind Require. admitWorker may be nil.
+func (c *Credentials) MountIdentityService(mux *http.ServeMux, admitWorker WorkerAdmission) {
+	handler := identityService{credentials: c, admitWorker: admitWorker}.newHandler()
 	mux.Handle(chunkschedv1connect.IdentityServiceJoinProcedure, handler)
 	// Schedulers sign their own certificates.
 	mux.Handle(chunkschedv1connect.IdentityServiceRenewProcedure, c.Require(handler, RoleWorker, RoleGateway, RoleOrigin, RolePublisher, RoleAdmin))
@@ -56,10 +59,11 @@ func (c *Credentials) MountIdentityService(mux *http.ServeMux) {
 type identityService struct {
 	credentials *Credentials
 	// onlyRole, if not empty, is the only role that may join.
-	onlyRole Role
+	onlyRole    Role
+	admitWorker WorkerAdmission
 }
 
-func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
+func (s identityService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
 	token, err := s.credentials.authority.verifyTokenAt(request.Token, s.credentials.clock.getTime())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err.Error())
@@ -74,7 +78,13 @@ func (s identityService) Join(_ context.Context, request *pb.JoinRequest) (*pb.J
 	if err != nil {
 		return nil, err
 	}
-	return &pb.JoinResponse{Certificate: certificate, CaCertificate: s.credentials.ca.Raw}, nil
+	response := &pb.JoinResponse{Certificate: certificate, CaCertificate: s.credentials.ca.Raw}
+	if token.Identity.Role == RoleWorker && s.admitWorker != nil {
+		if err := s.admitWorker(ctx, token.Identity, response); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
 }
 
 func (s identityService) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.RenewResponse, error) {

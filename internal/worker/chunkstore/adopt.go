@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -162,6 +163,9 @@ func (a *Adopter) Adopt(ctx context.Context, version uint64, order *pb.DownloadO
 		if err == nil {
 			err = a.store.publishLink(metadata, tree, file.path)
 		}
+		if errors.Is(err, errNoSymbolicLinks) {
+			err = a.store.copyFile(version, order, file.path)
+		}
 		return err == nil, err
 	}
 	return false, nil
@@ -250,12 +254,34 @@ func (s *Store) openDigested(ctx context.Context, path string, digest *digest) (
 	return file, nil
 }
 
+var errNoSymbolicLinks = errors.New("the file system has no symbolic links")
+
+// copyFile stores and verifies the file at path like a download.
+func (s *Store) copyFile(version uint64, order *pb.DownloadOrder, path string) error {
+	original, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	partial, err := s.OpenDownload(version, order)
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.NewOffsetWriter(partial, 0), original); err != nil {
+		return errors.Join(err, partial.Discard())
+	}
+	return partial.Commit()
+}
+
 // publishLink makes a symbolic link to target the chunk of a complete copy.
 func (s *Store) publishLink(metadata *metadata, tree []byte, target string) error {
 	// The name of a partial file would let a later download write to target.
 	path := s.getPath(partialDirectory, metadata.Version) + ".link" + temporarySuffix
 	removeLink := func() error { return s.TrackOperation(func() error { return removeIfExists(path) }) }
 	err := errors.Join(removeLink(), classifyError(s.TrackOperation(func() error { return os.Symlink(target, path) })))
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EPERM) {
+		return errNoSymbolicLinks
+	}
 	if err == nil {
 		err = s.publishCopy(metadata, tree, path, func() error { return syncOriginal(target) })
 	}

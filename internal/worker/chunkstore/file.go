@@ -29,7 +29,7 @@ func (f *trackedFile) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *trackedFile) WriteAt(data []byte, offset int64) (int, error) {
-	return f.transferBytes((*os.File).WriteAt, data, offset)
+	return f.writeBytes((*os.File).WriteAt, data, offset)
 }
 
 func (f *trackedFile) readDirect(data []byte, offset int64) (int, error) {
@@ -37,7 +37,14 @@ func (f *trackedFile) readDirect(data []byte, offset int64) (int, error) {
 }
 
 func (f *trackedFile) writeDirect(data []byte, offset int64) (int, error) {
-	return f.transferBytes(directio.WriteAt, data, offset)
+	return f.writeBytes(directio.WriteAt, data, offset)
+}
+
+func (f *trackedFile) writeBytes(write func(*os.File, []byte, int64) (int, error), data []byte, offset int64) (int, error) {
+	if err := f.store.admitWrite(len(data)); err != nil {
+		return 0, err
+	}
+	return f.transferBytes(write, data, offset)
 }
 
 func (f *trackedFile) transferBytes(transfer func(*os.File, []byte, int64) (int, error), data []byte, offset int64) (count int, err error) {

@@ -146,12 +146,12 @@ func (c *Core) CopyCorrupted(version uint64, now time.Duration) bool {
 
 // AdoptLocalFile makes a file of the adopt directory a copy of version. It returns
 // false if the version has a file already or an order to download or delete it, or
-// if the copy does not fit. A second link to the same bytes occupies no space, and always fits.
+// if the copy exceeds the offered capacity: it needs no free space. A second link to the same bytes occupies no space, and always fits.
 func (c *Core) AdoptLocalFile(version uint64, order *pb.DownloadOrder, now time.Duration) bool {
 	held := c.replicas[version]
 	known := held.file != fileNone || held.state == stateAssigned || held.awaitsDelete()
 	_, hasSameBytes := c.findCopy(order.Chunk.Sha256)
-	if known || c.session.incarnation == 0 || !hasSameBytes && order.Chunk.Size > c.spec.Capacity-c.usedBytes {
+	if known || c.session.incarnation == 0 || !hasSameBytes && order.Chunk.Size > max(c.spec.Capacity, c.spec.OfferedCapacity)-c.usedBytes {
 		return false
 	}
 	held.file = filePartial

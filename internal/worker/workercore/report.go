@@ -128,6 +128,7 @@ func (c *Core) sendReport(now time.Duration) {
 	if c.session.incarnation == 0 {
 		report.Spec = c.spec
 	} else {
+		report.Capacity = c.spec.Capacity
 		c.addDifferences(report)
 		if !c.stream.synchronized {
 			report.AssignmentChecksum = new(c.session.checksum)

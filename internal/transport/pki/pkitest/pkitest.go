@@ -79,7 +79,7 @@ func (c *Cluster) CreateToken(role pki.Role, name string, schedulers ...string) 
 func (c *Cluster) ServeScheduler(name string, mux *http.ServeMux) (*pki.Credentials, string) {
 	c.t.Helper()
 	credentials := c.Issue(pki.RoleScheduler, name)
-	credentials.MountIdentityService(mux)
+	credentials.MountIdentityService(mux, nil)
 	return credentials, Serve(c.t, credentials.PublicServerTLS(), mux)
 }
 
