@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -14,6 +15,9 @@ import (
 
 // This file holds the rules of parts. A part's replicas follow the rules of any version's. While a
 // visible version has parts, its whole copies stay confirmed, and only the join lists them.
+
+// OriginSource is the Replica.Source of a whole copy that is read from the origin, although its version has parts.
+const OriginSource = math.MaxUint32
 
 // partFamily is shared by a version and its unexpired parts.
 type partFamily struct {

@@ -199,6 +199,7 @@ func (s *State) BuildAssignment(worker Worker, versions []Version) *pb.Assignmen
 				entry.Download = version.ToDownloadOrder(replica.Reason(), replica.Since())
 				entry.Download.NeedsObjectRead = s.needsObjectRead(version)
 				entry.Download.NeedsRows = version.NeedsRows()
+				entry.Download.PrefersOrigin = replica.Source() == OriginSource
 				if source := s.Worker(replica.Source()); !source.IsZero() {
 					entry.Download.Source = source.ToRouting()
 				}

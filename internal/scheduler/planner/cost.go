@@ -158,6 +158,8 @@ type offer struct {
 	// only transferSize bytes.
 	isLocal      bool
 	transferSize int64
+	// prefersOrigin means that a join reads the origin, and not the parts.
+	prefersOrigin bool
 }
 
 func (o *offer) getFinishTime() float64 { return o.wait + o.duration }

@@ -146,7 +146,7 @@ func (p *Planner) addDownload(version placement.Version, reason pb.Reason, accep
 	entry := &download{
 		version: version, size: version.Size(), destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
 		assignedAt: p.now, comparedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize,
-		isPart: version.IsPart(), isJoin: isJoining(version) && !accepted.isLocal,
+		isPart: version.IsPart(), isJoin: isJoining(version) && !accepted.isLocal && !accepted.prefersOrigin,
 	}
 	if replica := version.FindReplica(current.worker); !replica.IsZero() {
 		entry.number = replica.Since()
@@ -203,6 +203,7 @@ func (p *Planner) observeDownload(version placement.Version, replica placement.R
 	}
 	// If it is a local build, the worker's first report says so.
 	quoted := p.fleet.model.quoteRequest(&request{version: version, reason: replica.Reason()}, current)
+	quoted.prefersOrigin = replica.Source() == placement.OriginSource
 	entry := p.addDownload(version, replica.Reason(), &quoted, source)
 	entry.dueAt, entry.isInherited = p.now.Seconds(), true
 }

@@ -25,6 +25,13 @@ func (p *Planner) getJoinReason(version placement.Version) pb.Reason {
 	return smallChange
 }
 
+// shouldJoinFromOrigin applies the rule of mass repairs: while they use every budget, the uploads of the parts' holders
+// would delay them, and halve the join's speed. Any doubt about the origin, or a limit on it, selects the parts.
+func (p *Planner) shouldJoinFromOrigin(task *task) bool {
+	isOriginUsable := p.settings.OriginBudget == 0 && len(task.failedOn) == 0 && !p.isOriginFailing() && !p.isObjectSuspect(task.version) && !p.isHostStalled(task.version)
+	return isOriginUsable && (p.arePeersSaturated(repair) || p.arePeersSaturated(lastCopy))
+}
+
 // reserveWholeCopies continues the reservation of a published change. A join that
 // cannot fit reserves nothing, so that it blocks no change.
 func (p *Planner) reserveWholeCopies(task *task) {

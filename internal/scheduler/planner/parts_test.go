@@ -267,3 +267,78 @@ func TestEditWithoutPartsGetsNoSparesAfterTwoLosses(t *testing.T) {
 	h.runUntilVisible(60, change)
 	assert.Zero(t, h.assignedCount[pb.Reason_REASON_LARGE_CHANGE])
 }
+
+func TestNewLeaderSplitsOnceEnoughWorkersHaveReported(t *testing.T) {
+	h, workers, _ := newPartsHarness(t)
+	h.changeLeader()
+	for _, worker := range workers[4:] {
+		h.overdue[worker] = true
+	}
+	change, version := h.putWithParts(0)
+	h.runCycles(2)
+	require.Len(t, listWorkers(version, placement.Assigned), 3)
+	clear(h.overdue)
+	assert.LessOrEqual(t, h.runUntilVisible(20, change), 3)
+}
+
+// newMassRepairHarness returns a fleet of workerCount workers that each have about 20 repairs to run.
+func newMassRepairHarness(t *testing.T, workerCount int) *harness {
+	h := newHarness(t)
+	h.SetSetting("pause_rebalance", "true")
+	lostCount := workerCount / 8
+	workers := h.addCurrentWorkers(workerCount+lostCount, "", 400*chunkSize, 100)
+	change := h.Put(h.newChunks(0, int64(20*workerCount))...)
+	h.Start(change)
+	var operations []*pb.Operation
+	for index, version := range change.Adds() {
+		for _, worker := range []placement.Worker{workers[index%workerCount], workers[(index+1)%workerCount], workers[workerCount+index%lostCount]} {
+			assignment := h.NewOperation(placement.OpAssign, version, worker)
+			assignment.Reason = pb.Reason_REASON_CHANGE
+			operations = append(operations, assignment, h.NewOperation(placement.OpRecordComplete, version, worker))
+		}
+	}
+	h.RunCycle(operations...)
+	require.True(t, h.TryPublish(change))
+	for _, worker := range workers[workerCount:] {
+		h.SetLiveness(worker, placement.Dead)
+	}
+	h.runCycles(5)
+	return h
+}
+
+func TestPartsTakeAFixedShareOfAMassRepairInAnyFleet(t *testing.T) {
+	t.Parallel()
+	for _, workerCount := range []int{10, 40, 80} {
+		h, partBytes := newMassRepairHarness(t, workerCount), 0
+		for index := range int64(10) {
+			change, version := h.putWithParts(index)
+			h.runUntilVisible(30, change)
+			for _, part := range version.Parts() {
+				partBytes += part.ReplicaCount() * int(part.Size())
+			}
+			h.runCycles(2)
+		}
+		assert.Positive(t, partBytes, "%d workers", workerCount)
+		assert.LessOrEqual(t, float64(partBytes), 0.04*float64(20*workerCount*chunkSize), "%d workers", workerCount)
+	}
+}
+
+func TestJoinReadsTheOriginOnlyDuringAMassRepair(t *testing.T) {
+	listPreferences := func(h *harness) (prefersOrigin []bool) {
+		change, version := h.putWithParts(0)
+		h.runUntilVisible(20, change)
+		h.runCycles(1)
+		for _, worker := range listWorkers(version, placement.Assigned) {
+			order := h.BuildAssignment(worker, []placement.Version{version}).GetEntries()[0].GetDownload()
+			assert.Len(t, order.GetParts(), partCount)
+			prefersOrigin = append(prefersOrigin, order.GetPrefersOrigin())
+		}
+		return prefersOrigin
+	}
+	idle, _, _ := newPartsHarness(t)
+	assert.Equal(t, []bool{false, false, false}, listPreferences(idle))
+	assert.Equal(t, []bool{true, true, true}, listPreferences(newMassRepairHarness(t, 56)))
+	limited := newMassRepairHarness(t, 56)
+	limited.SetSetting("origin_budget", "1GB/s")
+	assert.Equal(t, []bool{false, false, false}, listPreferences(limited))
+}

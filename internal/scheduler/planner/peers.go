@@ -100,7 +100,16 @@ func (p *Planner) findSource(task *task, reason pb.Reason, accepted *offer) (sou
 // would delay it by more than peerTimeout, as in a mass repair.
 func (p *Planner) arePeersSaturated(reason pb.Reason) bool {
 	f := &p.fleet
-	waitingCount := len(p.queues[reason].demands) + len(p.sweep.lost)
-	uploadBytes := float64(waitingCount)*f.model.meanSize + float64(p.copyBytes[reason])
+	uploadBytes := p.getBacklogBytes(reason) + p.getUnreviewedBytes()
 	return uploadBytes/f.getTotalRate() > f.getTolerance()+policies[reason].peerTimeout*f.model.transferSeconds
+}
+
+// getBacklogBytes estimates the size of the queued and assigned copies of one reason.
+func (p *Planner) getBacklogBytes(reason pb.Reason) float64 {
+	return float64(len(p.queues[reason].demands))*p.fleet.model.meanSize + float64(p.copyBytes[reason])
+}
+
+// getUnreviewedBytes estimates the size of the lost copies that are not yet queued.
+func (p *Planner) getUnreviewedBytes() float64 {
+	return float64(len(p.sweep.lost)) * p.fleet.model.meanSize
 }

@@ -57,7 +57,7 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		return p.blockDemand(task)
 	}
 	if isJoining(task.version) {
-		task.lacksJoinCapacity = false
+		task.lacksJoinCapacity, selected.prefersOrigin = false, !selected.isLocal && p.shouldJoinFromOrigin(task)
 		p.assign(task, r.reason, &selected, nil)
 		c.incoming = append(c.incoming, selected.node.worker)
 		return demandContinues
@@ -118,6 +118,8 @@ func (p *Planner) assign(task *task, reason pb.Reason, accepted *offer, source *
 	if source != nil {
 		operation.SourceWorker = source.worker.ID()
 		p.fleet.reindex(source)
+	} else if accepted.prefersOrigin {
+		operation.SourceWorker = placement.OriginSource
 	}
 	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
 	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+destination.worker.GetCharge(version), true

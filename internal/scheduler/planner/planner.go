@@ -50,7 +50,8 @@ type Planner struct {
 
 	splitBudget    splitBudget
 	correctionLoad correctionLoad
-	// lateTasks holds the splittable versions of which the current step found a download late.
+	repairDebt     repairDebt
+	// lateTasks holds the splittable versions of which the current step found a download late, or that have retriesSplit.
 	lateTasks []*task
 
 	// tasks has an entry for each version that is not settled.
@@ -171,6 +172,8 @@ type task struct {
 	verifiedIn    uint64
 	split         splitProgress
 	abandonsParts bool
+	// retriesSplit means that parts were last considered before all workers had reported.
+	retriesSplit bool
 	// hasUncountedLoss means that it has lost its floor, which parts may still restore; see recordLoss.
 	hasUncountedLoss bool
 

@@ -2,9 +2,7 @@ package planner
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -19,10 +17,6 @@ const (
 	// Parts move every byte twice, so they must be minSplitSpeedup times as fast, and save minSplitCycles.
 	minSplitSpeedup = 2
 	minSplitCycles  = 1.5
-	// Parts and joins triple the budget that a correction takes, so none is split while the others need over
-	// maxCorrectionLoad of the fleet's. That is a mean over loadWindowTransfers mean transfers.
-	maxCorrectionLoad   = 0.1
-	loadWindowTransfers = 8
 	// maxPartSpaceShare limits the parts, retained ones included, as a share of the free space.
 	maxPartSpaceShare = 0.25
 )
@@ -33,28 +27,13 @@ type splitBudget struct {
 	rate        float64
 	freeBytes   int64
 	workerCount int
+	// isIncomplete means that some usable worker has yet to report to this leader.
+	isIncomplete bool
 	// backlogBytes are assigned or queued at the priority of small changes, and partBytes are those of parts.
 	backlogBytes, partBytes float64
 	// plannedCharge is the space for the parts that this step creates. previousCharge is that
 	// of the last step, whose replicas this one assigns.
 	plannedCharge, previousCharge int64
-}
-
-// correctionLoad is the exponentially decayed sum, as of updatedAt, of the bytes that small corrections need.
-type correctionLoad struct {
-	byteCount float64
-	updatedAt time.Duration
-}
-
-// recordCorrectionLoad adds a change that starts, and reports whether those before it exceed maxCorrectionLoad.
-func (p *Planner) recordCorrectionLoad(current *changeTask) (isHigh bool) {
-	load, window := &p.correctionLoad, loadWindowTransfers*p.fleet.model.transferSeconds
-	load.byteCount, load.updatedAt = load.byteCount*math.Exp((load.updatedAt-p.now).Seconds()/window), p.now
-	isHigh = load.byteCount > maxCorrectionLoad*window*p.fleet.getTotalRate()
-	if current.reason == smallChange && !current.isAppend {
-		load.byteCount += current.transferShare * float64(current.footprint)
-	}
-	return isHigh
 }
 
 func (p *Planner) isSplittable(task *task) bool {
@@ -75,6 +54,7 @@ func (p *Planner) updateSplitBudget() {
 			b.backlogBytes += current.loads[smallChange].ownBytes
 			b.partBytes += current.partSeconds * current.getRate()
 		}
+		b.isIncomplete = b.isIncomplete || !item.node.isHeard
 		return true
 	})
 	for _, entry := range demands {
@@ -93,11 +73,13 @@ func (p *Planner) updateSplitBudget() {
 func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
 	b, version, cycle := &p.splitBudget, task.version, p.fleet.model.cycleSeconds
 	delaysChange := r.reason == smallChange && !r.isExtra && !r.hasFloorWithDraining
-	if b.rate == 0 || !delaysChange || whole.node == nil || !p.isSplittable(task) || task.change.startedUnderLoad || p.isHostStalled(version) {
+	if !delaysChange || whole.node == nil || !p.isSplittable(task) || task.change.startedUnderLoad || p.isHostStalled(version) {
 		return false
 	}
-	if p.getJoinReason(version) != smallChange && len(p.queues[repair].demands) > 0 {
-		// Its join would wait for all these repairs, and the parts would take much of their budget.
+	if task.retriesSplit = b.isIncomplete; task.retriesSplit {
+		p.markDirty(task)
+	}
+	if b.rate == 0 {
 		return false
 	}
 	var largestSize, charge int64
@@ -113,16 +95,18 @@ func (p *Planner) splitIfFaster(task *task, r *request, whole *offer) bool {
 		// To finish a change sooner than its queues of builds, the end of every queue would have to be split.
 		wholeSeconds -= whole.node.sumOtherBuildSeconds(version, &p.fleet.model)
 	}
-	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !p.hasSpaceForParts(copyCount*charge) {
+	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !p.hasSpaceForParts(copyCount*charge) || !p.canDelayRepairs(float64(copyCount)*size) {
 		return false
 	}
 	// Spares that had to queue would delay the floors.
-	hasSpares := !task.change.isAppend && b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate && p.hasSpaceForParts((copyCount+1)*charge)
+	hasSpares := !task.change.isAppend && b.partBytes+float64(copyCount+1)*size <= max(onePartSeconds, cycle)*b.rate &&
+		p.hasSpaceForParts((copyCount+1)*charge) && p.canDelayRepairs(float64(copyCount+1)*size)
 	if hasSpares {
 		backlogBytes, copyCount = backlogBytes+size, copyCount+1
 	}
 	b.backlogBytes, b.plannedCharge = backlogBytes, b.plannedCharge+copyCount*charge
 	b.partBytes += float64(copyCount) * size
+	p.repairDebt.addSeconds(p.estimateRepairDelay(float64(copyCount)*size), p.now)
 	task.split = splitProgress{startedAt: p.now, hasSpares: hasSpares}
 	p.emitOnVersion(task, placement.OpSplitVersion)
 	return true

@@ -116,7 +116,8 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 		hasMarked = hasMarked || entry.isStraggler
 		hasSlowTransfer = hasSlowTransfer || entry.isStraggler && !entry.isLocal
 	}
-	if isLate && p.isSplittable(task) {
+	if (isLate || task.retriesSplit) && p.isSplittable(task) {
+		task.retriesSplit = false
 		p.lateTasks = append(p.lateTasks, task)
 	}
 	if !hasMarked {

@@ -162,6 +162,10 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 	}
 	if isNewOrder || len(previous.Parts) != len(order.Parts) {
 		d.join = newJoinState(order)
+		if order.PrefersOrigin {
+			// handlePeerFailure starts the join once the origin has failed.
+			d.join = joinState{}
+		}
 	}
 	if d.method == VerifyPatch && order.Chunk.Patch == nil {
 		d.method, d.restarting = VerifyDownload, true

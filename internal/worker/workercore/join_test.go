@@ -97,6 +97,24 @@ func TestJoinReturnsToHoldersDuringAnOutageOfTheOrigin(t *testing.T) {
 	assert.Less(t, h.measureDownload(1, newJoinOrder()), 40*time.Second)
 }
 
+func TestJoinThatPrefersTheOriginReadsHoldersOnlyIfItFails(t *testing.T) {
+	for _, originFault := range []Fault{FaultNone, FaultTransient} {
+		h, order := startIdleWorker(t), newJoinOrder()
+		order.PrefersOrigin = true
+		h.getFetchFault = func(request FetchRequest) Fault {
+			switch {
+			case request.Source == sourceOrigin:
+				return originFault
+			case request.Copy.Version < firstPartVersion:
+				return FaultNoPeer
+			}
+			return FaultNone
+		}
+		assert.Less(t, h.measureDownload(1, order), 12*time.Second)
+		assert.Equal(t, originFault != FaultNone, h.countRequestedBytes(sourcePeer) > 0)
+	}
+}
+
 func TestFailedJoinBlamesTheObjectAndNoHolder(t *testing.T) {
 	h := startIdleWorker(t)
 	h.getVerifyFault = func(VerifyRequest) Fault { return FaultObject }

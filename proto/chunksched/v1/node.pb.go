@@ -1188,7 +1188,9 @@ type DownloadOrder struct {
 	PartOffset int64 `protobuf:"varint,12,opt,name=part_offset,json=partOffset,proto3" json:"part_offset,omitempty"`
 	ObjectSize int64 `protobuf:"varint,13,opt,name=object_size,json=objectSize,proto3" json:"object_size,omitempty"`
 	// Set for a whole copy that the worker joins from these parts' holders. They tile the chunk.
-	Parts         []*JoinedPart `protobuf:"bytes,14,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*JoinedPart `protobuf:"bytes,14,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The parts' holders are busy, so the worker reads them only if the origin fails.
+	PrefersOrigin bool `protobuf:"varint,15,opt,name=prefers_origin,json=prefersOrigin,proto3" json:"prefers_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,13 @@ func (x *DownloadOrder) GetParts() []*JoinedPart {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *DownloadOrder) GetPrefersOrigin() bool {
+	if x != nil {
+		return x.PrefersOrigin
+	}
+	return false
 }
 
 type JoinedPart struct {
@@ -4308,7 +4317,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1b.chunksched.v1.ReplicaStateR\x05state\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\bR\breplaced\x128\n" +
-	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownloadJ\x04\b\x05\x10\x06\"\x97\x04\n" +
+	"\bdownload\x18\x04 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\bdownloadJ\x04\b\x05\x10\x06\"\xbe\x04\n" +
 	"\rDownloadOrder\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12\x1b\n" +
 	"\tkey_field\x18\x02 \x01(\tR\bkeyField\x12.\n" +
@@ -4326,7 +4335,8 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"partOffset\x12\x1f\n" +
 	"\vobject_size\x18\r \x01(\x03R\n" +
 	"objectSize\x12/\n" +
-	"\x05parts\x18\x0e \x03(\v2\x19.chunksched.v1.JoinedPartR\x05partsJ\x04\b\v\x10\f\"N\n" +
+	"\x05parts\x18\x0e \x03(\v2\x19.chunksched.v1.JoinedPartR\x05parts\x12%\n" +
+	"\x0eprefers_origin\x18\x0f \x01(\bR\rprefersOriginJ\x04\b\v\x10\f\"N\n" +
 	"\n" +
 	"JoinedPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
