@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -239,9 +238,5 @@ func (m *costModel) quoteLocalBuild(reason pb.Reason, candidate *node, size, tra
 
 // getBuildDuration estimates a local build until its worker reports progress.
 func (m *costModel) getBuildDuration(builder *node, size, transferSize int64) float64 {
-	// A disk without a reported rate is assumed to be this fast, and several times faster than its link.
-	const defaultDiskRate, defaultDiskSpeedup = 200e6, 4
-	rate := builder.getRate()
-	diskRate := cmp.Or(builder.buildRate, max(defaultDiskRate, defaultDiskSpeedup*rate))
-	return max(m.getDuration(float64(transferSize), rate), m.getDuration(float64(size), diskRate))
+	return max(m.getDuration(float64(transferSize), builder.getRate()), m.getDuration(float64(size), builder.getBuildRate()))
 }

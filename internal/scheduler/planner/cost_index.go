@@ -21,6 +21,8 @@ var costOrders = append([]pb.Reason{partOrder}, servingOrder...)
 type pool struct {
 	poolKey
 	byCost [reasonCount]costHeap
+	// buildRate tracks the median of its workers' reported build rates, or is zero.
+	buildRate float64
 }
 
 type poolKey struct {

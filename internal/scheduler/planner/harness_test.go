@@ -41,6 +41,8 @@ type harness struct {
 	delays  map[placement.Worker]time.Duration
 	// bytesPerCycle overrides a worker's rate, which is otherwise its budget.
 	bytesPerCycle map[placement.Worker]int64
+	// buildRates holds the rates that workers report for their disks.
+	buildRates map[placement.Worker]int64
 	// failure, if set, makes every download fail.
 	failure *pb.DownloadFailure
 	// failures overrides failure for single workers.
@@ -61,6 +63,7 @@ func newHarness(t *testing.T) *harness {
 		reports: map[placement.Worker]*pb.WorkerReport{}, received: map[placement.Worker]map[uint64]int64{}, assignedCount: map[pb.Reason]int{},
 	}
 	h.failures, h.hung, h.bytesPerCycle = map[placement.Worker]*pb.DownloadFailure{}, map[placement.Worker]bool{}, map[placement.Worker]int64{}
+	h.buildRates = map[placement.Worker]int64{}
 	h.Fixture = placementtest.New(t, func(_ *pb.Command, result *placement.Result) {
 		if h.planner != nil {
 			h.planner.ObserveCommit(result, h.now)
@@ -102,6 +105,7 @@ func (h *harness) runWorker(worker placement.Worker, step *planner.Step) {
 	}
 	previous := h.reports[worker]
 	report := &pb.WorkerReport{Session: worker.Session(), Applied: h.Number(), ReceivedBytes: previous.GetReceivedBytes(), BusyNanoseconds: previous.GetBusyNanoseconds()}
+	report.BuildRate = h.buildRates[worker]
 	var downloads []placement.Version
 	for version := range worker.Versions() {
 		switch placementtest.GetReplicaState(version, worker) {

@@ -289,15 +289,15 @@ func newMassRepairHarness(t *testing.T, workerCount int) *harness {
 	workers := h.addCurrentWorkers(workerCount+lostCount, "", 400*chunkSize, 100)
 	change := h.Put(h.newChunks(0, int64(20*workerCount))...)
 	h.Start(change)
-	var operations []*pb.Operation
-	for index, version := range change.Adds() {
-		for _, worker := range []placement.Worker{workers[index%workerCount], workers[(index+1)%workerCount], workers[workerCount+index%lostCount]} {
-			assignment := h.NewOperation(placement.OpAssign, version, worker)
-			assignment.Reason = pb.Reason_REASON_CHANGE
-			operations = append(operations, assignment, h.NewOperation(placement.OpRecordComplete, version, worker))
+	for _, kind := range []pb.OperationKind{placement.OpAssign, placement.OpRecordComplete} {
+		var operations []*pb.Operation
+		for index, version := range change.Adds() {
+			for _, workerIndex := range []int{index % workerCount, (index + 1) % workerCount, workerCount + index%lostCount} {
+				operations = append(operations, h.NewOperation(kind, version, workers[workerIndex]))
+			}
 		}
+		h.RunCycle(operations...)
 	}
-	h.RunCycle(operations...)
 	require.True(t, h.TryPublish(change))
 	for _, worker := range workers[workerCount:] {
 		h.SetLiveness(worker, placement.Dead)
@@ -341,4 +341,18 @@ func TestJoinReadsTheOriginOnlyDuringAMassRepair(t *testing.T) {
 	limited := newMassRepairHarness(t, 56)
 	limited.SetSetting("origin_budget", "1GB/s")
 	assert.Equal(t, []bool{false, false, false}, listPreferences(limited))
+}
+
+func TestDiskWithoutAReportedRateIsExpectedToBeLikeItsPool(t *testing.T) {
+	for buildRate, expectsParts := range map[int64]bool{50: true, 1000: false} {
+		h, workers, versions := newPartsHarness(t)
+		for _, worker := range workers[3:] {
+			h.buildRates[worker] = buildRate
+		}
+		h.buildRates[workers[59]] = 1
+		h.runCycles(3)
+		version := h.putEdits(versions[:1], partCount).Adds()[0]
+		h.runCycles(1)
+		assert.Equal(t, expectsParts, version.HasParts(), "build rate %d", buildRate)
+	}
 }

@@ -72,10 +72,7 @@ func (p *Planner) ObserveReport(worker placement.Worker, report *pb.WorkerReport
 		}
 		current.delay, current.delayUntil = delay, now+2*p.settings.SilenceTimeout()
 	}
-	current.buildRate = 0
-	if rate := float64(report.GetBuildRate()); rate >= 1 {
-		current.buildRate = rate
-	}
+	current.observeBuildRate(report.GetBuildRate())
 	p.updateHealth(current, truncate(report.GetDiskError()))
 	for _, progress := range report.GetProgress() {
 		if entry := p.findReported(current, progress.GetVersion(), report); entry != nil {

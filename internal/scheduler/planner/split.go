@@ -139,6 +139,10 @@ func (p *Planner) splitLateVersions() {
 		if missingCount := task.version.Floor() - len(c.holders) - len(c.drainingHolders); missingCount > 0 && missingCount <= len(entries) {
 			last := entries[missingCount-1]
 			running := offer{node: last.destination, duration: last.finishAt - p.now.Seconds(), isLocal: last.isLocal, transferSize: last.transferSize}
+			if last.isLocal && last.isExpedited() {
+				// The free cycles of a build count from its assignment.
+				running.duration += min(p.now-last.assignedAt, freeBuildCycles*p.settings.Cycle).Seconds()
+			}
 			p.splitIfFaster(task, &request{version: task.version, reason: task.change.reason}, &running)
 		}
 	}
