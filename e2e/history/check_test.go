@@ -27,6 +27,9 @@ const (
 	ruleRepeatedDownload = "no worker downloads a copy that it has"
 	ruleWrongRange       = "P1, P6: a range of bytes or keys has the submitted content"
 	ruleWrongParquet     = "P1, P6: a Parquet reader gets the submitted rows"
+	ruleWrongSnapshot    = "an answer to snapshot=N shows that snapshot"
+	ruleLostSnapshot     = "snapshot=N works for max_query_duration, unless a recovery intervenes"
+	ruleMixedTables      = "the tables of one snapshot have one revision"
 	ruleForgedAnswer     = "P10: a forging worker neither falsifies nor fails a read"
 	ruleFloor            = "P3: a version becomes visible only at its floor"
 	ruleBudget           = "P5: a worker stays within its budget"
@@ -65,6 +68,8 @@ func checkHistory(h *history) *checker {
 	c.checkSnapshotOrder()
 	c.checkDownloads()
 	c.checkRangeReads()
+	c.checkRevisionReads()
+	c.checkSnapshotReads()
 	c.checkFiles()
 	c.checkBudgets()
 	c.checkFeed()
@@ -112,12 +117,19 @@ func (c *checker) checkAnswers() {
 // isUnavoidable accepts a failure of the gateway itself, and the end of a lease that could not be renewed.
 // No fault of a worker or of the archive excuses a failed query.
 func (c *checker) isUnavoidable(r read) bool {
+	if r.Failure == "stale_snapshot" {
+		return !r.AllowStale && c.mayPreventRenewal(r)
+	}
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
-		if r.Failure == "stale_snapshot" {
-			preventsRenewal := f.Target == r.Gateway || f.Target == roleScheduler && f.Name != "archive-outage"
-			return !r.AllowStale && preventsRenewal && f.overlaps(interval{r.Start - graceWindow, r.End})
-		}
 		return f.Target == r.Gateway && f.Name != faultWithoutSchedulers && f.overlaps(r.interval)
+	})
+}
+
+// mayPreventRenewal reports whether a fault may have kept new snapshots from the gateway of r.
+func (c *checker) mayPreventRenewal(r read) bool {
+	return slices.ContainsFunc(c.Faults, func(f fault) bool {
+		preventsRenewal := f.Target == r.Gateway || f.Target == roleScheduler && f.Name != "archive-outage"
+		return preventsRenewal && f.overlaps(interval{r.Start - graceWindow, r.End})
 	})
 }
 

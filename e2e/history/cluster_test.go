@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,6 +58,8 @@ type cluster struct {
 	hasRewrites bool
 	// contents maps the SHA-256 of each submitted file to its bytes.
 	contents sync.Map
+	// revisions maps the SHA-256 of each file of fileDatasets to its revision.
+	revisions sync.Map
 	// forgeryCount includes forgedFrameCount.
 	forgeryCount, forgedFrameCount atomic.Int64
 	// ctx ends with the test, or at the first failure of the harness.
@@ -193,7 +196,7 @@ func (c *cluster) runProgram(directory string, timeout time.Duration, arguments 
 	defer cancel()
 	command := exec.CommandContext(ctx, c.program, strings.Fields(arguments)...)
 	var stderr strings.Builder
-	command.Dir, command.Stderr = directory, &stderr
+	command.Dir, command.Stderr, command.SysProcAttr = directory, &stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.Env = append(buildEnvironment(directory), "CHUNKSCHED_CONFIG=pki/client.yaml")
 	start := c.getTime()
 	stdout, _ := command.Output()

@@ -97,9 +97,9 @@ func (c *cluster) requireValidHistory() {
 	for rule, messages := range verdict.violations {
 		c.t.Errorf("%d violations of %q:\n%.3000s", len(messages), rule, strings.Join(messages[:min(3, len(messages))], "\n"))
 	}
-	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed}
+	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed, ruleWrongSnapshot}
 	if c.hasRewrites {
-		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount)
+		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleMixedTables, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount)
 		assert.Positive(c.t, c.forgeryCount.Load(), "forged responses")
 		c.t.Logf("forged %d responses, %d of them in frames", c.forgeryCount.Load(), c.forgedFrameCount.Load())
 	}
@@ -130,6 +130,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	}
 	startTask(&readers, func(random *rand.Rand) { c.runVersionReader(readContext, random) })
 	startTask(&readers, func(random *rand.Rand) { c.runFeedReader(readContext, random) })
+	startTask(&readers, func(random *rand.Rand) { c.runSnapshotReader(readContext, random) })
 	readers.Go(func() { c.runObserver(readContext) })
 	for _, worker := range c.workers {
 		c.scanDisk(worker)
@@ -138,6 +139,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	if c.hasRewrites {
 		publishers = append(publishers[:0], c.runRewriter, c.runFileRewriter)
 		startTask(&readers, func(random *rand.Rand) { c.runParquetReader(readContext, random) })
+		startTask(&readers, func(random *rand.Rand) { c.runTableReader(readContext, random) })
 		for _, gateway := range c.gateways {
 			startTask(&readers, func(random *rand.Rand) { c.runRangeReader(readContext, random, gateway) })
 		}

@@ -58,6 +58,7 @@ func buildValidHistory() *history {
 	h.addJob(40, 20, "cancelled")
 	h.addRead(60, 40, 2).Failure = "stale_snapshot"
 	h.KeyRangeReads = []keyRangeRead{{h.Reads[0], 1, 3, hashBytes(h.Jobs[0].Chunks[0].buildKeyRows(1, 3))}}
+	h.SnapshotReads = []snapshotRead{{h.Reads[0], 10, 10 * time.Second}}
 	h.FloorScans = []floorScan{{buildInterval(70), 1, floor, 0}}
 	h.FeedReads = []feedRead{{10, 20, []listedChunk{{End: slotKeys}}}}
 	h.SpaceScans = []spaceScan{{UsedBytes: 1000, CapacityBytes: 1000}}
@@ -127,6 +128,10 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.ByteRangeReads = []byteRangeRead{{Read: read{interval: buildInterval(70), Failure: "chunk_unavailable"}, ListedAt: time.Minute}}
 		}},
 		{"Parquet file has other rows", ruleWrongParquet, func(h *history) { h.ParquetReads = []byteRangeRead{{}} }},
+		{"snapshot=N shows a later one", ruleWrongSnapshot, func(h *history) { h.SnapshotReads[0].Read.SlotHashes = h.Reads[1].SlotHashes }},
+		{"snapshot=N is ignored", ruleWrongSnapshot, func(h *history) { h.SnapshotReads[0].Read.Snapshot++ }},
+		{"snapshot expires early", ruleLostSnapshot, func(h *history) { h.SnapshotReads[0].Read.Failure = "snapshot_expired" }},
+		{"table has another revision", ruleMixedTables, func(h *history) { h.RevisionReads = []revisionRead{{}} }},
 		{"forged bytes are served", ruleForgedAnswer, func(h *history) {
 			h.Faults[1].Name, h.ByteRangeReads = faultForging, []byteRangeRead{{Read: read{interval: buildInterval(70)}}}
 		}},

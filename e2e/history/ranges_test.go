@@ -106,10 +106,13 @@ func (c *checker) checkRangeReads() {
 }
 
 func (c *checker) checkByteRangeRead(rule string, r byteRangeRead) {
-	// Replaced versions are not repaired, and a listing does not name the holders of parts.
-	mayHaveNoCopy := c.countFaultyWorkers(r.Read.interval, r.ListedAt-graceWindow) >= floor
-	isExcused := mayHaveNoCopy || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
+	isExcused := c.mayHaveNoCopy(r.Read, r.ListedAt) || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
 	c.checkRule(rule, r.HasSubmittedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
+}
+
+// mayHaveNoCopy allows for replaced versions, which are not repaired. A listing does not name the holders of parts.
+func (c *checker) mayHaveNoCopy(r read, listedAt time.Duration) bool {
+	return c.countFaultyWorkers(r.interval, listedAt-graceWindow) >= floor
 }
 
 // mayPrecedeItsChange reports whether r may be the first answer that shows a change to which a recovery gave a later number.

@@ -38,25 +38,30 @@ func (c *cluster) sendQuery(r *read, gateway *node, path string) []byte {
 
 func (c *cluster) queryGateway(gateway *node, slots slotRange, isListing, allowStale bool) read {
 	r := read{Slots: slots, IsListing: isListing, AllowStale: allowStale}
+	c.readEvents(&r, gateway, "")
+	appendRecord(c, &c.history.Reads, r)
+	return r
+}
+
+// readEvents sends the request that r describes, with further parameters, and fills r with its outcome.
+func (c *cluster) readEvents(r *read, gateway *node, parameters string) {
 	endpoint := "rows"
-	if isListing {
+	if r.IsListing {
 		endpoint = "chunks"
 	}
-	path := fmt.Sprintf("/v1/datasets/events/%s?from=%d&to=%d&allow_gaps=true", endpoint, slots.From*slotKeys, slots.To*slotKeys)
-	if allowStale && c.hasPreconditions {
+	path := fmt.Sprintf("/v1/datasets/events/%s?from=%d&to=%d&allow_gaps=true%s", endpoint, r.Slots.From*slotKeys, r.Slots.To*slotKeys, parameters)
+	if r.AllowStale && c.hasPreconditions {
 		path += "&allow_stale=true"
 	}
-	switch body := c.sendQuery(&r, gateway, path); {
+	switch body := c.sendQuery(r, gateway, path); {
 	case r.Failure != "":
-	case isListing:
+	case r.IsListing:
 		var listing struct{ Chunks []listedChunk }
 		c.checkError(json.Unmarshal(body, &listing))
 		r.Chunks = listing.Chunks
 	default:
-		r.SlotHashes = hashSlots(body, slots)
+		r.SlotHashes = hashSlots(body, r.Slots)
 	}
-	appendRecord(c, &c.history.Reads, r)
-	return r
 }
 
 // hashSlots cuts rows before the first line that belongs to a later slot. The last slot gets all remaining bytes.
@@ -75,16 +80,20 @@ func hashSlots(rows []byte, slots slotRange) (hashes []string) {
 	return append(hashes, hashBytes(rows))
 }
 
+func (c *cluster) drawSlots(random *rand.Rand) slotRange {
+	slots := c.getUsedSlots()
+	if c.hasRewrites {
+		slots.To = 2 * groupSlots
+	} else if random.IntN(10) > 0 {
+		slots.From = slots.To - 1 - random.IntN(activeGroupCount*groupSlots)
+		slots.To = slots.From + 1 + random.IntN(slots.To-slots.From)
+	}
+	return slots
+}
+
 func (c *cluster) runReader(ctx context.Context, random *rand.Rand, gateway *node, allowStale bool) {
 	for sleepFor(ctx, 30*time.Millisecond) {
-		slots := c.getUsedSlots()
-		if c.hasRewrites {
-			slots.To = 2 * groupSlots
-		} else if random.IntN(10) > 0 {
-			slots.From = slots.To - 1 - random.IntN(activeGroupCount*groupSlots)
-			slots.To = slots.From + 1 + random.IntN(slots.To-slots.From)
-		}
-		c.queryGateway(gateway, slots, random.IntN(2) == 0, allowStale)
+		c.queryGateway(gateway, c.drawSlots(random), random.IntN(2) == 0, allowStale)
 	}
 }
 

@@ -160,6 +160,13 @@ type keyRangeRead struct {
 	Hash           string
 }
 
+// snapshotRead names the snapshot of an earlier listing.
+type snapshotRead struct {
+	Read      read
+	Requested uint64
+	ListedAt  time.Duration
+}
+
 type read struct {
 	interval
 	Gateway                        string
@@ -223,6 +230,8 @@ type history struct {
 	IdleDownloads                []idleDownload
 	ByteRangeReads, ParquetReads []byteRangeRead
 	KeyRangeReads                []keyRangeRead
+	SnapshotReads                []snapshotRead
+	RevisionReads                []revisionRead
 	FloorScans                   []floorScan
 	SpaceScans                   []spaceScan
 	Transfers                    []transfer

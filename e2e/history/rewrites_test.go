@@ -62,6 +62,7 @@ type fileDataset struct {
 }
 
 var fileDatasets = []fileDataset{
+	{tablesDataset, "zip", (*cluster).packTables},
 	{"blobs", "opaque", func(_ *cluster, revision int) []byte {
 		return chunk{Job: pinnedChunk.Job - revision, Slots: slotRange{0, 1}, PaddingBytes: 100_000 + 2*rand.IntN(10_000)}.buildRows(slotRange{0, 1})
 	}},
@@ -92,6 +93,7 @@ func (c *cluster) runFileRewriter(ctx context.Context, random *rand.Rand) {
 func (c *cluster) putRevision(dataset fileDataset, revision int) result {
 	content := dataset.buildFile(c, revision)
 	c.contents.Store(hashBytes(content), content)
+	c.revisions.Store(hashBytes(content), revision)
 	c.checkError(os.WriteFile(filepath.Join(c.directory, "revision"), content, 0o600))
 	return c.runProgram(c.directory, 8*time.Second, fmt.Sprintf("chunk put %s revision --range 0:%d --force --wait --json", dataset.name, tableKeyCount))
 }
