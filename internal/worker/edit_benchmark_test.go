@@ -96,3 +96,25 @@ func BenchmarkEdit(b *testing.B) {
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "query-p99-ms")
 	b.ReportMetric(float64(allocatedBytes)/1e6, "allocated-MB")
 }
+
+// BenchmarkLargeEdit changes 30 MB of 500, at a budget of 50 GB/h, so the patch takes about as long as the build.
+func BenchmarkLargeEdit(b *testing.B) {
+	f := newFixture(b)
+	w, base := f.createWorker("alpha"), f.addObject(1, 500_000_000)
+	edited := slices.Clone(base)
+	for offset := 0; offset < len(edited); offset += 1_000_000 {
+		slices.Reverse(edited[offset : offset+60_000])
+	}
+	f.addData(2, edited, f.addPatch(base, edited))
+	w.config.Capacity, w.config.DownloadBudget = 10e9, 1e9
+	w.startProcess().placeReplica(1)
+	_, err := w.control.SetLimits(b.Context(), LimitChanges{DownloadBudget: new(50e9 / 3600)})
+	require.NoError(b, err)
+	var editTime time.Duration
+	for b.Loop() {
+		editTime += w.measureAssignment(2)
+		w.setState(2, stateDropping)
+		w.waitUntilAbsent(2)
+	}
+	b.ReportMetric(editTime.Seconds()/float64(b.N), "edit-s")
+}

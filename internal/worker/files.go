@@ -35,7 +35,12 @@ var methodNames = map[workercore.Method]string{
 
 // Verify implements workercore.Output.
 func (w *worker) Verify(request workercore.VerifyRequest) {
-	t := w.removeTransfer(request.Version)
+	t := w.getTransfer(request.Version)
+	if request.Method == workercore.VerifyPatch {
+		t.supply = newPatchSupply(w.ctx, request.Order.Chunk.Patch.Size, request.MissingBytes)
+	} else {
+		w.removeTransfer(request.Version)
+	}
 	w.startFileTask(func() {
 		err := w.createCopy(t, request)
 		fault, message := w.classifyVerification(request, err)
@@ -45,7 +50,9 @@ func (w *worker) Verify(request workercore.VerifyRequest) {
 			}
 		}
 		w.runEvent(func(now time.Duration) {
-			if err != nil && !w.store.HasCopy(request.Version) {
+			if err == nil {
+				w.removeTransfer(request.Version)
+			} else if !w.store.HasCopy(request.Version) {
 				// The failure may have followed the deletion of an unreadable copy.
 				w.core.CopyCorrupted(request.Version, now)
 			}
@@ -63,7 +70,7 @@ func (w *worker) classifyVerification(request workercore.VerifyRequest, err erro
 		w.metrics.createdCopies.WithLabelValues(method).Inc()
 		return workercore.FaultNone, ""
 	}
-	if w.ctx.Err() == nil && !errors.Is(err, errNoLocalFile) {
+	if w.ctx.Err() == nil && !errors.Is(err, errNoLocalFile) && !errors.Is(err, errBuildCancelled) {
 		w.metrics.failedCopies.WithLabelValues(method).Inc()
 		w.logger.Warn("verification failed", "version", request.Version, "method", method, "error", err)
 	}
@@ -78,7 +85,9 @@ func (w *worker) createCopy(t *transfer, request workercore.VerifyRequest) error
 	case workercore.VerifyAdopted:
 		return w.adoptFile(request.Version, request.Order)
 	case workercore.VerifyLink:
-		return w.runBuild(w.store.ShareCopy, request, nil)
+		ctx, cancel := context.WithTimeout(w.ctx, w.getBuildTimeout(request))
+		defer cancel()
+		return w.store.ShareCopy(ctx, w.describeBuild(request, nil))
 	case workercore.VerifyPatch:
 		return w.applyPatch(t, request)
 	}
@@ -93,27 +102,36 @@ func (w *worker) createCopy(t *transfer, request workercore.VerifyRequest) error
 	return partial.Commit()
 }
 
+// applyPatch leaves the file of a failed build to Delete, because ranges may still be writing it.
 func (w *worker) applyPatch(t *transfer, request workercore.VerifyRequest) error {
+	supply := t.supply
+	defer supply.cancel(nil)
 	patch, err := t.openPatch()
 	if err != nil {
 		return err
 	}
-	defer patch.Close()
-	return w.runBuild(w.store.BuildCopy, request, patch)
+	go supply.cancelAfterLastByte(w.getBuildTimeout(request))
+	if err := w.store.BuildCopy(supply.ctx, w.describeBuild(request, suppliedPatch{patch, supply})); err != nil {
+		return errors.Join(err, context.Cause(supply.ctx))
+	}
+	// The file has no name, and the copy is complete.
+	_ = t.closeFiles(nil)
+	return nil
 }
 
-func (w *worker) runBuild(build func(context.Context, chunkstore.Build) error, request workercore.VerifyRequest, patch io.ReaderAt) error {
-	// A patch of tiny, scattered copies could otherwise delay the next builds for hours.
+// getBuildTimeout keeps a patch of tiny, scattered copies from delaying the next builds for hours.
+func (w *worker) getBuildTimeout(request workercore.VerifyRequest) time.Duration {
 	downloadSeconds := float64(request.Order.Chunk.Size) / w.state.getState().Limits.DownloadBudget
-	timeout := time.Duration(min(downloadSeconds, maxBuildTimeout.Seconds())) * time.Second
-	ctx, cancel := context.WithTimeout(w.ctx, max(timeout, minBuildTimeout))
-	defer cancel()
-	return build(ctx, chunkstore.Build{
+	return max(time.Duration(min(downloadSeconds, maxBuildTimeout.Seconds()))*time.Second, minBuildTimeout)
+}
+
+func (w *worker) describeBuild(request workercore.VerifyRequest, patch io.ReaderAt) chunkstore.Build {
+	return chunkstore.Build{
 		Version: request.Version, Order: request.Order, Patch: patch, Bases: request.Bases,
 		OnProgress: func(byteCount int64) {
 			w.runEvent(func(time.Duration) { w.core.VerifyProgressed(request.Version, byteCount) })
 		},
-	})
+	}
 }
 
 // retryFileOperation repeats operation until it succeeds, or reports false if the worker stops.
@@ -139,10 +157,10 @@ func (w *worker) Delete(version uint64, cause workercore.DeleteCause) {
 		switch {
 		case cause != workercore.DeletePartial:
 			return w.store.Delete(w.ctx, version)
-		case t.partial != nil || t.patch != nil:
+		case t.partial != nil:
 			return t.closeFiles((*chunkstore.Partial).Discard)
 		}
-		return w.store.DeletePartial(version)
+		return errors.Join(t.closeFiles(nil), w.store.DeletePartial(version))
 	}
 	w.startFileTask(func() {
 		if w.retryFileOperation("delete a file", deleteFiles) {

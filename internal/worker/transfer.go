@@ -11,7 +11,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// transfer is what the ranges of one version share, from its first Fetch to its Verify or Delete.
+// transfer is what the ranges of one version share, from its first Fetch to its Delete or successful Verify.
 type transfer struct {
 	store   *chunkstore.Store
 	version uint64
@@ -19,6 +19,8 @@ type transfer struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	sources sourceCache
+	// supply is nil until the Verify of a patch.
+	supply *patchSupply
 
 	// mutex guards the files, which are opened at their first use.
 	mutex   sync.Mutex

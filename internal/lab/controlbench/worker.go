@@ -72,7 +72,19 @@ func (w *worker) Fetch(request workercore.FetchRequest) {
 func (w *worker) CancelFetch(uint64) {}
 
 func (w *worker) Verify(request workercore.VerifyRequest) {
-	w.completions = append(w.completions, func(now time.Duration) { w.logic.VerifyFinished(request.Version, workercore.FaultNone, "", now) })
+	w.SupplyPatch(request.Version, request.MissingBytes)
+}
+
+func (w *worker) SupplyPatch(version uint64, missingBytes int64) {
+	if missingBytes == 0 {
+		w.finishVerify(version, workercore.FaultNone)
+	}
+}
+
+func (w *worker) CancelBuild(version uint64) { w.finishVerify(version, workercore.FaultDisk) }
+
+func (w *worker) finishVerify(version uint64, fault workercore.Fault) {
+	w.completions = append(w.completions, func(now time.Duration) { w.logic.VerifyFinished(version, fault, "", now) })
 }
 
 func (w *worker) Delete(version uint64, _ workercore.DeleteCause) {

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file has the handshakes and TCP's slow start of a worker's downloads.
@@ -15,7 +17,7 @@ const (
 	// S3 closes an idle connection after originIdleTimeout, and a worker after peerIdleTimeout.
 	originIdleTimeout, peerIdleTimeout = 20 * time.Second, 30 * time.Second
 	// A simulated range stands for the concurrent ranges of a real worker, which spreads the
-	// budget of a cycle over up to connectionsPerBudget connections, with at least minConnectionShare bytes each.
+	// budget of a cycle, or a shorter transfer, over up to connectionsPerBudget connections, with at least minConnectionShare bytes each.
 	connectionsPerBudget = 16
 	minConnectionShare   = 256 << 10
 )
@@ -54,7 +56,11 @@ func (p *workerProcess) getPool(peer *workerProcess) *connectionPool {
 func (t *transfer) openConnections() time.Duration {
 	p, now := t.process, t.process.s.now
 	t.pool = p.getPool(t.peer)
-	share := max(minConnectionShare, int64(p.host.Class.DownloadBudget*p.s.settings.Cycle.Seconds())/connectionsPerBudget)
+	transferSize := t.request.Order.Chunk.Size
+	if t.request.Source == pb.TransferSource_TRANSFER_SOURCE_PATCH {
+		transferSize = t.request.Order.Chunk.Patch.Size
+	}
+	share := max(minConnectionShare, min(transferSize, int64(p.host.Class.DownloadBudget*p.s.settings.Cycle.Seconds()))/connectionsPerBudget)
 	t.connectionCount = max(1, (t.request.Length+share/2)/share)
 	// A range that lacks only a few connections is hardly slower.
 	if t.connectionCount >= 2*t.pool.connectionCount {

@@ -16,8 +16,7 @@ func (p *workerProcess) Verify(request workercore.VerifyRequest) {
 	delete(p.holderCaches, request.Version)
 	// A link reads its whole base, as a build does.
 	if request.Method == workercore.VerifyPatch || request.Method == workercore.VerifyLink {
-		p.builds = append(p.builds, request)
-		p.continueBuild(request, 0)
+		p.startBuild(request)
 		return
 	}
 	if request.Order.Chunk.Size >= workercore.MinMeasuredSize {
@@ -27,32 +26,6 @@ func (p *workerProcess) Verify(request workercore.VerifyRequest) {
 	// A download is hashed and written as it arrives, so only its last cycle's bytes remain to be flushed.
 	dirtyBytes := min(float64(request.Order.Chunk.Size), p.host.Class.DownloadBudget*p.s.settings.Cycle.Seconds())
 	p.runAfter(fsyncTime+convertSeconds(dirtyBytes/p.host.Class.DiskRate), func() { p.finishVerify(request) })
-}
-
-// continueBuild writes one cycle's bytes of a build, from offset on. The running builds share the disk.
-func (p *workerProcess) continueBuild(request workercore.VerifyRequest, offset int64) {
-	host := p.host
-	if host.isDiskHanging() {
-		p.waitForDisk(func() { p.continueBuild(request, offset) })
-		return
-	}
-	rate := host.Class.DiskRate
-	if request.Method == workercore.VerifyLink {
-		rate = host.getDiskReadRate()
-	}
-	rate *= host.getSpeed() / float64(len(p.builds))
-	end := min(request.Order.Chunk.Size, offset+max(1, int64(rate*p.s.settings.Cycle.Seconds())))
-	isLastStep := end == request.Order.Chunk.Size
-	p.runAfter(convertSeconds(float64(end-offset)/rate), func() {
-		hasFailed := !host.isDiskHanging() && host.getWriteError() != nil
-		if !isLastStep && !hasFailed {
-			p.worker.VerifyProgressed(request.Version, end)
-			p.continueBuild(request, end)
-			return
-		}
-		p.builds = slices.DeleteFunc(p.builds, func(running workercore.VerifyRequest) bool { return running.Version == request.Version })
-		p.finishVerify(request)
-	})
 }
 
 func (h *workerHost) getDiskReadRate() float64 { return cmp.Or(h.Class.DiskReadRate, h.Class.DiskRate) }
@@ -107,7 +80,7 @@ func (h *workerHost) canApplyPatch(request workercore.VerifyRequest) bool {
 		base := h.disk.files.get(version)
 		return base.isIntact() && formatDigest(base.object) == digest
 	})
-	return hasBases && h.disk.scratch[request.Version].patchBytes == patch.Size
+	return hasBases && request.MissingBytes == 0 && h.disk.scratch[request.Version].patchBytes == patch.Size
 }
 
 func (p *workerProcess) Delete(version uint64, cause workercore.DeleteCause) {

@@ -48,9 +48,8 @@ type workerProcess struct {
 	// resumeAt ends the cycle after the first connection, which a worker leaves to the late bytes of its former process.
 	resumeAt time.Duration
 	// readCounts holds the number of long reads in flight, by version.
-	readCounts map[uint64]int
-	// builds holds the requests to apply a patch or to link a copy. Only the first is running.
-	builds        []workercore.VerifyRequest
+	readCounts    map[uint64]int
+	builds        []*build
 	isProbingDisk bool
 	// receivedAttempts have no answer yet.
 	receivedAttempts []*attempt

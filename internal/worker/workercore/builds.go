@@ -15,6 +15,8 @@ const (
 	buildSizeRatio = 4
 	// MinMeasuredSize is the smallest copy whose duration shows the rate of the disk, and not its latency.
 	MinMeasuredSize = 16 << 20
+	// A build is not measured if it may have waited for its patch for over 1/maxWaitDivisor of its duration.
+	maxWaitDivisor = 8
 )
 
 type buildQueue struct {
@@ -25,8 +27,9 @@ type buildQueue struct {
 }
 
 type build struct {
-	request   VerifyRequest
-	startedAt time.Duration
+	request VerifyRequest
+	// suppliedAt is when the last byte of the patch was available.
+	startedAt, suppliedAt time.Duration
 	// isShared means that another build has used the disk meanwhile.
 	isShared bool
 }
@@ -40,13 +43,13 @@ func (c *Core) startBuilds(now time.Duration) {
 	q := &c.builds
 	q.waiting = slices.DeleteFunc(q.waiting, func(request VerifyRequest) bool {
 		isComparable := func(running *build) bool {
-			remainingSize := running.request.Order.Chunk.Size - c.downloads[running.request.Version].written
-			return remainingSize/buildSizeRatio <= request.Order.Chunk.Size
+			d := c.downloads[running.request.Version]
+			return !d.awaitsPatch && (running.request.Order.Chunk.Size-d.written)/buildSizeRatio <= request.Order.Chunk.Size
 		}
 		if slices.ContainsFunc(q.running, isComparable) {
 			return false
 		}
-		q.running = append(q.running, &build{request: request, startedAt: now})
+		q.running = append(q.running, &build{request: request, startedAt: now, suppliedAt: now})
 		for _, running := range q.running {
 			running.isShared = len(q.running) > 1
 		}
@@ -58,13 +61,14 @@ func (c *Core) startBuilds(now time.Duration) {
 // finishBuild follows every verification.
 func (c *Core) finishBuild(version uint64, fault Fault, now time.Duration) {
 	q := &c.builds
-	index := slices.IndexFunc(q.running, func(running *build) bool { return running.request.Version == version })
+	index := q.findRunning(version)
 	if index < 0 {
 		return
 	}
 	finished := q.running[index]
 	size, duration := finished.request.Order.Chunk.Size, now-finished.startedAt
-	if fault == FaultNone && finished.request.Method == VerifyPatch && !finished.isShared && size >= MinMeasuredSize && duration > 0 {
+	isDiskBound := !finished.isShared && finished.suppliedAt-finished.startedAt <= duration/maxWaitDivisor
+	if fault == FaultNone && finished.request.Method == VerifyPatch && isDiskBound && size >= MinMeasuredSize && duration > 0 {
 		rate := int64(float64(size) / duration.Seconds())
 		q.measuredRate = (cmp.Or(q.measuredRate, rate) + rate) / 2
 	}

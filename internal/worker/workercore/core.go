@@ -110,10 +110,11 @@ type Core struct {
 	queue []*download
 	// fetches holds the ranges in flight.
 	fetches []*fetch
-	// verifying holds the downloads with a verification in flight, or waiting in builds.
+	// verifying holds the downloads with a verification in flight, or waiting in builds, whose transfer is complete.
 	verifying []*download
 	builds    buildQueue
 	budget    budget
+	slot      pacingSlot
 	// originDelays has the key download.getOrigin.
 	originDelays map[string]sourceDelays
 	// slowUntil holds the slow sources, with the end of each mark.

@@ -36,6 +36,8 @@ type download struct {
 	written int64
 
 	queued, verifying bool
+	// awaitsPatch means that the build is running, and the transfer of its patch is too.
+	awaitsPatch bool
 	// isOrderedDuringPause means that it transfers nothing while pause_downloads is set.
 	isOrderedDuringPause bool
 	// restarting means that the received bytes are discarded once no action is in flight.
@@ -125,10 +127,13 @@ func (d *download) resetProgress() {
 func (d *download) getProgress() *pb.DownloadProgress {
 	progress := &pb.DownloadProgress{
 		Version: d.version, Source: d.getTransferSource(), TransferSize: d.getTransferSize(),
-		Received: d.received, Written: d.written, Error: d.lastError,
+		Received: d.received, Error: d.lastError,
 	}
+	// The planner derives the speed of a build from Written, so it leaves out one that the network limits.
 	if d.method == VerifyDownload {
 		progress.Written = d.received
+	} else if !d.awaitsPatch {
+		progress.Written = d.written
 	}
 	return progress
 }
@@ -173,10 +178,12 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 }
 
 func (c *Core) beginVerify(d *download, now time.Duration) {
-	d.verifying = true
-	c.verifying = append(c.verifying, d)
+	d.verifying, d.awaitsPatch = true, !d.isTransferComplete()
+	if !d.awaitsPatch {
+		c.verifying = append(c.verifying, d)
+	}
 	c.reconcile(d.version, c.replicas[d.version])
-	request := VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases}
+	request := VerifyRequest{Version: d.version, Order: d.order, Method: d.method, Bases: d.bases, MissingBytes: d.countMissingBytes()}
 	if d.method == VerifyPatch || d.method == VerifyLink {
 		c.builds.waiting = append(c.builds.waiting, request)
 		c.startBuilds(now)
@@ -198,7 +205,7 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 	if d == nil || !d.verifying {
 		return
 	}
-	d.verifying = false
+	d.verifying, d.awaitsPatch = false, false
 	c.verifying = removeElement(c.verifying, d)
 	c.finishBuild(version, fault, now)
 	held := c.replicas[version]
@@ -211,7 +218,7 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 		c.setShadowedCharge(&held, 0)
 		held.shadowed.file = fileNone
 	case d.restarting:
-		// The order lost its patch during the build, so d.method is not the one that failed.
+		// The build was cancelled, or the order lost its patch, so d.method has not failed.
 	case d.method != VerifyDownload:
 		d.abandonMethod()
 	case fault == FaultDisk:
@@ -229,7 +236,8 @@ func (c *Core) VerifyFinished(version uint64, fault Fault, message string, now t
 		d.hasFailedVerification = true
 		d.selectOrigin()
 	}
-	if fault != FaultNone {
+	// Otherwise reconcile cancels the ranges first.
+	if fault != FaultNone && len(d.fetches) == 0 {
 		c.beginDelete(version, &held, DeletePartial)
 	}
 	c.reconcile(version, held)

@@ -160,7 +160,9 @@ func (c *Core) RangeFinished(version uint64, offset int64, result FetchResult, n
 		c.judgeSource(f, result, now)
 	}
 	c.reconcile(version, c.replicas[version])
-	if d.queued && d.isTransferComplete() {
+	if d.awaitsPatch {
+		c.supplyPatch(d, now)
+	} else if d.queued && (d.isTransferComplete() || c.canBuildEarly(d)) {
 		c.beginVerify(d, now)
 	}
 	c.finishEvent(now)

@@ -72,7 +72,7 @@ func (h *harness) SendReport(report *pb.WorkerReport) {
 }
 
 func (h *harness) Fetch(request FetchRequest) {
-	require.False(h.t, h.operations[request.Version], "two operations on version %d", request.Version)
+	require.False(h.t, h.operations[request.Version] && h.earlyBuilds[request.Version] == nil, "two operations on version %d", request.Version)
 	file := h.reserveFile(request.Version, request.Order.Chunk.Size)
 	if request.Source == sourcePatch {
 		file.patchSize = request.Order.Chunk.Patch.Size
@@ -164,7 +164,12 @@ func (h *harness) CancelFetch(version uint64) {
 }
 
 func (h *harness) Verify(request VerifyRequest) {
-	h.beginOperation(request.Version)
+	if request.MissingBytes == 0 {
+		h.beginOperation(request.Version)
+	} else {
+		require.False(h.t, h.operations[request.Version], "two operations on version %d", request.Version)
+		h.operations[request.Version] = true
+	}
 	if request.Method == VerifyLink && h.files[request.Bases[0]] != nil {
 		require.Nil(h.t, h.files[request.Version])
 		h.files[request.Bases[0]].sha256 = request.Order.Chunk.Sha256
@@ -176,17 +181,62 @@ func (h *harness) Verify(request VerifyRequest) {
 	case VerifyDownload:
 		require.Equal(h.t, file.size, file.length)
 	case VerifyPatch:
-		require.Equal(h.t, request.Order.Chunk.Patch.Size, file.patchLength)
+		h.checkPatchPrefix(request, request.MissingBytes)
 	}
-	h.scheduleEvent(h.verifyTime, func() {
-		fault := h.getVerifyFault(request)
-		if file.complete = fault == FaultNone; file.complete {
-			h.completedAt[request.Version], file.patchSize = h.now, 0
-			file.sha256 = request.Order.Chunk.Sha256
-		}
-		delete(h.operations, request.Version)
-		h.core.VerifyFinished(request.Version, fault, "injected fault", h.now)
-	})
+	if request.MissingBytes == 0 {
+		h.scheduleEvent(h.verifyTime, func() { h.finishVerify(request, h.getVerifyFault(request)) })
+		return
+	}
+	build := &earlyBuild{request: request, endsAt: h.now + h.verifyTime}
+	h.earlyBuilds[request.Version] = build
+	if fault := h.getVerifyFault(request); fault != FaultNone {
+		build.hasFailed = true
+		h.scheduleEvent(h.verifyTime, func() { h.finishVerify(request, fault) })
+	}
+}
+
+// earlyBuild is a Verify with MissingBytes.
+type earlyBuild struct {
+	request   VerifyRequest
+	endsAt    time.Duration
+	hasFailed bool
+}
+
+func (h *harness) checkPatchPrefix(request VerifyRequest, missingBytes int64) {
+	prefixSize := request.Order.Chunk.Patch.Size - missingBytes
+	require.GreaterOrEqual(h.t, h.files[request.Version].patchLength, prefixSize)
+	require.LessOrEqual(h.t, h.files[request.Version].patchLength, request.Order.Chunk.Patch.Size)
+	for _, fetch := range h.fetches {
+		require.False(h.t, fetch.Version == request.Version && fetch.Offset < prefixSize, "a range before offset %d is in flight", prefixSize)
+	}
+}
+
+func (h *harness) SupplyPatch(version uint64, missingBytes int64) {
+	build := h.earlyBuilds[version]
+	h.checkPatchPrefix(build.request, missingBytes)
+	if missingBytes == 0 {
+		h.endEarlyBuild(build, max(0, build.endsAt-h.now), FaultNone)
+	}
+}
+
+func (h *harness) CancelBuild(version uint64) { h.endEarlyBuild(h.earlyBuilds[version], 0, FaultDisk) }
+
+func (h *harness) endEarlyBuild(build *earlyBuild, delay time.Duration, fault Fault) {
+	delete(h.earlyBuilds, build.request.Version)
+	if !build.hasFailed {
+		h.scheduleEvent(delay, func() { h.finishVerify(build.request, fault) })
+	}
+}
+
+func (h *harness) finishVerify(request VerifyRequest, fault Fault) {
+	file := h.files[request.Version]
+	if file.complete = fault == FaultNone; file.complete {
+		h.completedAt[request.Version], file.patchSize = h.now, 0
+		file.sha256 = request.Order.Chunk.Sha256
+	}
+	delete(h.operations, request.Version)
+	delete(h.earlyBuilds, request.Version)
+	h.core.VerifyFinished(request.Version, fault, "injected fault", h.now)
 }
 
 func (h *harness) Delete(version uint64, cause DeleteCause) {

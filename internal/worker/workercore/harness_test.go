@@ -69,6 +69,7 @@ type harness struct {
 	files map[uint64]*testFile
 	// operations holds the versions with an unanswered Verify or Delete.
 	operations    map[uint64]bool
+	earlyBuilds   map[uint64]*earlyBuild
 	fetches       []*testFetch
 	transfers     []transfer
 	requests      []FetchRequest
@@ -126,7 +127,7 @@ func (h *harness) startProcess() {
 	for index := range h.transfers {
 		h.transfers[index].at = min(h.transfers[index].at, h.now)
 	}
-	h.events, h.operations, h.fetches = nil, map[uint64]bool{}, nil
+	h.events, h.operations, h.earlyBuilds, h.fetches = nil, map[uint64]bool{}, map[uint64]*earlyBuild{}, nil
 	h.config.Seed++
 	h.config.Spec, h.config.Copies, h.config.Partials = h.spec, nil, nil
 	for version, file := range h.files {

@@ -8,7 +8,8 @@ import (
 )
 
 // Output receives the actions of a Core. Its methods must not block or call the
-// Core. For one version, Fetches, one Verify or one Delete are unanswered, never a mix.
+// Core. For one version, Fetches, one Verify or one Delete are unanswered. The only mix
+// is a Verify with MissingBytes and the Fetches of its patch.
 type Output interface {
 	// SendHello and SendReport write to the open stream.
 	SendHello(hello *pb.Hello)
@@ -21,7 +22,7 @@ type Output interface {
 	// number is the first that the worker has applied in its highest epoch.
 	SaveCluster(clusterID string, number uint64)
 	// Fetch stores a range in the version's partial file or, for a patch, in a scratch file
-	// that Verify and Delete remove. It is answered by RangeFinished. While bytes arrive, the
+	// that a successful Verify, or Delete, removes. It is answered by RangeFinished. While bytes arrive, the
 	// driver calls RangeProgressed at least once per heartbeat interval.
 	Fetch(request FetchRequest)
 	// CancelFetch aborts every Fetch of the version. Each is still answered.
@@ -29,6 +30,10 @@ type Output interface {
 	// Verify makes a durable complete copy that matches the order. It is answered by
 	// VerifyFinished.
 	Verify(request VerifyRequest)
+	// SupplyPatch lowers the MissingBytes of a running Verify.
+	SupplyPatch(version uint64, missingBytes int64)
+	// CancelBuild makes a Verify fail that still has MissingBytes.
+	CancelBuild(version uint64)
 	// Delete stops new reads of the version and removes its file, if there is one.
 	// DeleteFinished answers it once the reads in flight have ended and the removal
 	// is durable; the driver retries until then.
@@ -111,6 +116,8 @@ type VerifyRequest struct {
 	Method  Method
 	// Bases holds the copy to link, or the copies that the patch refers to.
 	Bases []uint64
+	// MissingBytes at the end of the patch must not be read yet.
+	MissingBytes int64
 }
 
 // Method is where a Verify gets the bytes of a copy.

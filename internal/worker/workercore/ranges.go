@@ -48,10 +48,15 @@ func (c *Core) isProven(d *download) bool {
 
 func (c *Core) getMaxOutstandingBytes() int64 { return min(c.getCycleBudget(), maxOutstandingBytes) }
 
+// getConnectionShare spreads a short transfer over every connection too, which shortens its slow start.
+func (c *Core) getConnectionShare(d *download) int64 {
+	return min(c.getMaxOutstandingBytes(), d.getTransferSize()+connectionsPerDownload-1) / connectionsPerDownload
+}
+
 // getMinCharge returns how much budget must be free for a range of d.
 func (c *Core) getMinCharge(d *download) int64 {
 	budget := c.getMaxOutstandingBytes()
-	charge := budget / connectionsPerDownload
+	charge := c.getConnectionShare(d)
 	if c.getDelays(d).lowestResponse > c.settings.Cycle/distantDelayDivisor {
 		charge /= distantRangeDivisor
 	}
@@ -73,7 +78,7 @@ func (c *Core) getMaxCharge(d *download, minCharge int64) int64 {
 	case delay > 0:
 		charge *= max(1, int64(c.settings.Cycle/windowsPerCycle/delay))
 	}
-	return max((charge+minCharge-1)/minCharge*minCharge, c.getMaxOutstandingBytes()/connectionsPerDownload)
+	return max((charge+minCharge-1)/minCharge*minCharge, c.getConnectionShare(d))
 }
 
 // getOpenWindow returns how many more bytes may be in flight, whatever the budget.
@@ -119,10 +124,15 @@ func (c *Core) startRanges(d *download, reserved int64, now time.Duration) {
 		if available = min(available, c.getJoinWindow(d)); available < needed {
 			return
 		}
+		if available = min(available, c.getPacedAllowance(d, now)); available < needed {
+			c.scheduleAt = min(c.scheduleAt, c.slot.endsAt)
+			return
+		}
 		if length+overhead > available {
 			length = min(length, c.fitRange(d, next.start, available))
 			overhead = c.getProofSize(d, next.start, length)
 		}
+		c.recordPacedRange(d, length+overhead, now)
 		c.beginFetch(d, length, overhead, now)
 	}
 }

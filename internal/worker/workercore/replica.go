@@ -56,6 +56,7 @@ func (c *Core) reconcile(version uint64, held replica) {
 	case d.hasActionInFlight():
 		if !isPartialNeeded {
 			c.cancelFetches(d)
+			c.cancelEarlyBuild(d)
 		}
 	case c.session.incarnation == 0:
 		// Without an assignment, a missing entry means nothing.
@@ -89,7 +90,7 @@ func (c *Core) reconcileDownload(d *download, held replica) {
 		c.updateMethod(d)
 	}
 	isWritable := held.file == fileNone || held.file == filePartial
-	isStopped := d.failure != nil || d.verifying || d.restarting
+	isStopped := d.failure != nil || d.verifying && !d.awaitsPatch || d.restarting
 	c.setQueued(d, assigned && isWritable && !isStopped)
 	c.reporter.setFailed(d.version, d.failure != nil)
 	hasFile := held.file == filePartial || held.file == fileDeleting
