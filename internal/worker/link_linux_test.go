@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -12,7 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
+
+	"github.com/fathom-archive/chunksched/internal/lab/tun"
 )
 
 // A connection to remoteAddress crosses the emulated link, and reaches a listener on localAddress.
@@ -20,9 +20,6 @@ const localAddress, remoteAddress = "192.0.2.1", "192.0.2.2"
 
 // The link records the packets from ports up to maxServerPort.
 const maxServerPort = 1023
-
-// offloadHeaderSize is the size of the virtio_net_hdr before each packet.
-const offloadHeaderSize = 10
 
 // emulatedLink delays, shapes and drops IP packets on a TUN device, so that the kernel's TCP,
 // with its slow start and its windows, runs as over a long distance.
@@ -52,15 +49,9 @@ func startLink(b *testing.B, roundTrip time.Duration, bytesPerSecond float64) *e
 	if len(interfaces) > 1 {
 		b.Skip("needs a network namespace of its own: go test -exec 'unshare -rn'")
 	}
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	device, err := tun.Open("link0")
 	require.NoError(b, err)
-	request, err := unix.NewIfreq("link0")
-	require.NoError(b, err)
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
-	require.NoError(b, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
-	// With segmentation offload, the emulation needs a fraction of the system calls.
-	require.NoError(b, unix.IoctlSetInt(descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4))
-	link := &emulatedLink{device: os.NewFile(uintptr(descriptor), "link0"), bytesPerSecond: bytesPerSecond}
+	link := &emulatedLink{device: device, bytesPerSecond: bytesPerSecond}
 	link.setRoundTrip(roundTrip)
 	b.Cleanup(func() { link.device.Close() })
 	script := "ip link set lo up && ip address add " + localAddress + "/24 dev link0 && ip link set link0 txqueuelen 10000 up"
@@ -81,14 +72,14 @@ func (l *emulatedLink) receivePackets() {
 		defer close(directions[index])
 		go l.deliverPackets(directions[index], index == 1)
 	}
-	buffer := make([]byte, offloadHeaderSize+math.MaxUint16)
+	buffer := make([]byte, tun.MaxFrameSize)
 	for {
 		size, err := l.device.Read(buffer)
 		if err != nil {
 			return
 		}
 		frame := slices.Clone(buffer[:size])
-		data := frame[offloadHeaderSize:]
+		data := frame[tun.OffloadHeaderSize:]
 		if isIPv4 := data[0] == 0x45; !isIPv4 {
 			continue
 		}
@@ -109,7 +100,7 @@ func (l *emulatedLink) receivePackets() {
 }
 
 func (l *emulatedLink) deliverPackets(packets <-chan packet, isRecorded bool) {
-	const headerSize = offloadHeaderSize + 52 // IPv4, and TCP with timestamps.
+	const headerSize = tun.OffloadHeaderSize + 52 // IPv4, and TCP with timestamps.
 	var deliverAt time.Time
 	for next := range packets {
 		// Packets stay in order when the round trip falls.

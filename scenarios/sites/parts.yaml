@@ -1,10 +1,11 @@
-# 30 rewrites in 13 parts each, with budgets low enough for one machine that emulates the delays.
-# For a cluster whose workers have these limits (docs/performance-sites.md), and for sim.
+# 12 corrections that change every byte, on a fleet that is large enough for parts.
+# For a cluster on separate hosts or in namespaces (docs/performance-sites.md), and for sim.
 name: sites-parts
 seed: 34
 warmup: 5s
 duration: 3m
-settle: 30s
+settle: 80s
+network_latency: 1ms
 origin_first_byte: 50ms
 sites:
   - {name: america, share: 1, round_trip: {europe: 90ms, asia: 180ms}}
@@ -12,9 +13,9 @@ sites:
   - {name: asia, share: 1}
 gateways: 3
 workers:
-  - {name: standard, count: 120, capacity: 200MB, download_budget: 1MB/s, link_rate: 125MB/s}
+  - {name: standard, count: 150, capacity: 20GB, download_budget: 50GB/h}
 datasets:
-  - {name: parts, chunks: 40, chunk_size: 12MB, replicas: 3}
+  - {name: parts, chunks: 4, chunk_size: 500MB, replicas: 3}
 queries: {rate: 100/s, zipf: 1.0}
 events:
-  - {at: 0s, action: correct_chunks, count: 1, every: 6s, times: 30}
+  - {at: 0s, action: correct_chunks, count: 1, every: 15s, times: 12}
