@@ -43,4 +43,4 @@ An edit of 4 MB waited 90.2 s behind one of 4 GB, in a simulation of hard disks.
 | run all at once | memory without a limit, and every build of a burst ends last |
 | start at once if under a quarter of what each running build has left | chosen: 0.3 s, and the large edit takes 100.6 instead of 100.1 s |
 
-The rule is in `workercore`, so the simulator has no copy of it. A build still starts only when its whole patch has arrived.
+The rule is in `workercore`, so the simulator has no copy of it.

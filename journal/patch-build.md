@@ -32,7 +32,7 @@ after the first step, it took 4.75 s (5.06 s), and the query p99 rose to 44 ms.
 ## Choices
 
 - A direct write leaves the copy out of the cache, which a hot chunk on a hard disk cannot afford. A copy whose bases had 32 reads during the build is read back afterwards.
-- The patch is fetched whole before the build, so it shares the ranges, budget and retries of a download. Overlapping the two would save the shorter of them.
+- The patch is fetched into a file, so it shares the ranges, budget and retries of a download. The build [overlaps that](early-builds.md).
 - One build runs at a time, for at most the time of a whole download or 30 s: a valid patch of one-byte copies could otherwise run for hours.
 - The order carries its URLs, which saves a round trip to a scheduler. Connections to the origin are not kept warm; a cold one costs two round trips.
 
