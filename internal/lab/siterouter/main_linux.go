@@ -1,4 +1,4 @@
-// Command router delays the packets between the sites of a scenario, for ../local. It creates the
+// Command siterouter delays the packets between sites, for scenarios/sites/local. It creates the
 // devices site0, site1 and so on, prints a line, and sends a packet for 10.88.N.x to siteN.
 package main
 
@@ -28,7 +28,7 @@ type frame struct {
 
 func main() {
 	if len(os.Args) != 2 {
-		log.Fatal("usage: router SCENARIO")
+		log.Fatal("usage: siterouter SCENARIO")
 	}
 	spec, err := scenario.Load(os.Args[1])
 	if err != nil {
