@@ -1,15 +1,24 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+// maxComparedChunkCount bounds the reads of the origin for a merge of many chunks.
+const maxComparedChunkCount = 32
 
 // PackTables returns the Object.Content and Object.Size of a chunk of several tables, which directory has as
 // NAME.parquet or NAME.jsonl. Equal tables give equal bytes. The caller closes the temporary file, which deletes it.
@@ -24,4 +33,44 @@ func PackTables(directory fs.FS) (content *os.File, size int64, err error) {
 		return nil, 0, errors.Join(fmt.Errorf("pack the tables: %w", err), content.Close())
 	}
 	return content, size, nil
+}
+
+// refuseSmallerTables is refuseSmallerObject for each table, because a truncated small one hardly changes
+// the total. A replaced object that cannot be read is no reference: a correction must be able to replace it.
+func (c *Client) refuseSmallerTables(ctx context.Context, replaced replacedChunks, chunk *pb.ChunkSpec, content File, onWarning func(string)) error {
+	if chunk.Format != format.Zip {
+		return nil
+	}
+	tables, err := format.ListTables(io.NewSectionReader(content, 0, content.Size()))
+	listed, listingErr := replaced.listChunks()
+	if err := cmp.Or(err, listingErr); err != nil {
+		return err
+	}
+	listed = listed[:min(len(listed), maxComparedChunkCount)]
+	formerTables, readErrs := make([][]format.Table, len(listed)), make([]error, len(listed))
+	var group sync.WaitGroup
+	for index, info := range listed {
+		if info.Chunk.Format == format.Zip {
+			group.Go(func() {
+				formerTables[index], readErrs[index] = format.ListTables(io.NewSectionReader(c.openOriginFile(ctx, info), 0, info.Chunk.Size))
+			})
+		}
+	}
+	group.Wait()
+	if err := cmp.Or(readErrs...); err != nil && onWarning != nil {
+		onWarning(fmt.Sprintf("the sizes of the tables are not compared with those that they replace: %v", err))
+	}
+	for _, table := range tables {
+		var former []*pb.ChunkSpec
+		for index, info := range listed {
+			if found := slices.IndexFunc(formerTables[index], func(other format.Table) bool { return other.GetFileName() == table.GetFileName() }); found >= 0 {
+				former = append(former, &pb.ChunkSpec{Start: info.Chunk.Start, End: info.Chunk.End, Size: formerTables[index][found].Size})
+			}
+		}
+		added := []*pb.ChunkSpec{{Start: chunk.Start, End: chunk.End, Size: table.Size}}
+		if shrinkages := replacement.New(added, nil).CompareWith(former); len(shrinkages) > 0 {
+			return fmt.Errorf("table %q: %w", table.Name, shrinkages[0].BuildError())
+		}
+	}
+	return nil
 }

@@ -37,6 +37,12 @@ func TestPutPublishesADirectoryAsTables(t *testing.T) {
 	assert.Contains(t, w.runFailingCommand("chunk put events new --range 0:2000 --force"), `column "value" of table "blocks" has the type DOUBLE, expected INT64`)
 	w.writeFile("partial/logs.jsonl", logs)
 	assert.Contains(t, w.runFailingCommand("chunk put events partial --range 0:2000 --force"), `table "blocks" is missing`)
+	w.writeFile("partial/blocks.parquet", encodeValue(t, 0, int64(1)))
+	w.writeFile("partial/small.jsonl", buildRows(0, 10, 0))
+	w.runCommand("chunk put events partial --range 0:2000 --force --allow-schema-change --wait")
+	w.writeFile("partial/small.jsonl", "")
+	assert.Contains(t, w.runFailingCommand("chunk put events partial --range 0:2000 --force"), `table "small": only 0`)
+	w.runCommand("chunk put events old.parquet --range 0:2000 --force --allow-schema-change --wait")
 	assert.Contains(t, w.runFailingCommand("chunk put events partial/logs.jsonl --range 0:2000 --force"), "has the format zip")
 
 	corrected := encodeValue(t, 0, int64(2))
