@@ -41,11 +41,16 @@ func AdaptParallelism(ctx context.Context) {
 	if maxProcessors == 1 {
 		return
 	}
+	adaptedProcessorCount.Store(int64(maxProcessors))
 	var policy parallelismPolicy
 	meter := NewLoadMeter()
 	defer meter.Close()
 	for range ctxtime.Tick(ctx, sampleInterval) {
-		isParallel := policy.observeLoad(meter.MeasureLoad().Demand())
+		demandedCores := meter.MeasureLoad().Demand()
+		if isParallelismRequested.Swap(false) {
+			demandedCores = busyCores
+		}
+		isParallel := policy.observeLoad(demandedCores)
 		// Setting the current value again costs nothing.
 		if isParallel {
 			runtime.GOMAXPROCS(maxProcessors)
