@@ -17,8 +17,6 @@ type workerAudit struct {
 	// records holds the versions that the published assignments charge to the worker.
 	records       versionMap[bool]
 	recordedBytes int64
-	// needsObjectRead holds that field of the latest order of each assigned record.
-	needsObjectRead map[uint64]bool
 	// retainedUntil holds, for each unlisted version, the latest end of a query on a
 	// snapshot that lists it.
 	retainedUntil map[uint64]time.Duration
@@ -50,10 +48,7 @@ type wireRecord struct {
 }
 
 func newWorkerAudit() workerAudit {
-	return workerAudit{
-		needsObjectRead: map[uint64]bool{},
-		retainedUntil:   map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{},
-	}
+	return workerAudit{retainedUntil: map[uint64]time.Duration{}, lostCopies: map[uint64]lostCopy{}}
 }
 
 func (c *checker) recordLostCopy(host *workerHost, version uint64, isDiskReplaced bool) {
@@ -106,11 +101,6 @@ func (c *checker) checkRecords(host *workerHost, assignment *pb.Assignment) {
 	hasNewDownload := false
 	for _, entry := range assignment.Entries {
 		isRecorded := audit.records.get(entry.Version)
-		if entry.State == placement.Assigned {
-			audit.needsObjectRead[entry.Version] = entry.Download.GetNeedsObjectRead()
-		} else {
-			delete(audit.needsObjectRead, entry.Version)
-		}
 		switch {
 		case entry.State != placement.Gone && !isRecorded:
 			c.registerPart(entry.Version)

@@ -82,7 +82,8 @@ func TestServingAnOlderSnapshotViolatesP2(t *testing.T) {
 
 func TestP7DiscountsOnlyCompleteCopiesOfOneContent(t *testing.T) {
 	c := &checker{changeTracker: changeTracker{firstIDs: []uint64{1}, versions: [][]submittedVersion{{{size: 10, content: 2}, {size: 10, content: 2}, {size: 10, content: 1}}}}}
-	assert.EqualValues(t, 20, c.sumRequiredBytes(&workerHost{audit: workerAudit{records: versionMap[bool]{changed: map[uint64]bool{1: true, 2: true, 3: true}}}}))
+	records := newPreloadedMap([]uint32{1, 2, 3}, func(uint64) bool { return true })
+	assert.EqualValues(t, 20, c.sumRequiredBytes(&workerHost{audit: workerAudit{records: records}}))
 	var d disk
 	complete := file{size: 10, state: fileComplete}
 	assert.EqualValues(t, 10, d.addReferences(complete, 1))

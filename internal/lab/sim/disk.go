@@ -166,8 +166,9 @@ func (h *workerHost) replaceDisk(files map[uint64]file) {
 			h.s.checker.recordLostCopy(h, version, true)
 		}
 	}
-	h.disk.files, h.disk.usedBytes, h.disk.partBytes, h.disk.undoLog, h.disk.referenceCounts = versionMap[file]{changed: files, length: len(files)}, 0, 0, nil, nil
+	h.disk.files, h.disk.usedBytes, h.disk.partBytes, h.disk.undoLog, h.disk.referenceCounts = versionMap[file]{}, 0, 0, nil, nil
 	for version, content := range files {
+		h.disk.files.set(version, content)
 		h.audit.observeWrite(version, file{}, content)
 		h.disk.usedBytes += h.disk.addReferences(content, 1)
 		if content.state == fileComplete && content.isCorrupt {

@@ -94,7 +94,10 @@ func (s *simulation) getLeastPartSize(chunk scenario.Chunk) int64 {
 
 // newChangeBatch takes at least one change. All belong to one dataset.
 func (s *simulation) newChangeBatch(changes []*scenario.Change, submittedAt time.Duration) *changeBatch {
-	batch, rates := &changeBatch{submittedAt: submittedAt}, measureOperatorRates(s.workers)
+	if s.operatorRates == nil {
+		s.operatorRates = new(measureOperatorRates(s.workers))
+	}
+	batch, rates := &changeBatch{submittedAt: submittedAt}, s.operatorRates
 	floor := s.scenario.Datasets[changes[0].Add[0].Dataset].Replicas
 	if len(rates.total) < floor {
 		return batch

@@ -102,7 +102,7 @@ func (t *transfer) requestFromPeer(host *workerHost) {
 // connectToNextHolder opens as many connections for the next part of a join as t uses, from t's response on.
 func (t *transfer) connectToNextHolder(cache *holderCache) {
 	p, s := t.process, t.process.s
-	if cache.next.host == nil {
+	if isLastPart := t.request.Copy.Offset+t.request.Copy.Size == t.request.Order.Chunk.Size; cache.next.host == nil && !isLastPart {
 		if next, found := t.request.GetNextPartRequest(); found {
 			cache.next, _ = p.selectHolder(&next)
 		}

@@ -54,6 +54,8 @@ type simulation struct {
 	log           *replicatedLog
 	workers       []*workerHost
 	workersByName map[string]*workerHost
+	// operatorRates is nil after a worker has joined or left.
+	operatorRates *operatorRates
 	gateways      []*gatewayHost
 	// decodedUpdates is indexed by the first byte of an encoded update.
 	decodedUpdates map[weak.Pointer[byte]]weak.Pointer[pb.GatewayUpdate]

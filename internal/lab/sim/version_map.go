@@ -11,7 +11,7 @@ type versionMap[V comparable] struct {
 	// preloaded is in ascending order, and getPreloaded returns the initial value of each.
 	preloaded    []uint32
 	getPreloaded func(version uint64) V
-	changed      map[uint64]V
+	changed      versionTable[V]
 	length       int
 }
 
@@ -28,7 +28,7 @@ func (m *versionMap[V]) isPreloaded(version uint64) bool {
 }
 
 func (m *versionMap[V]) get(version uint64) V {
-	value, isChanged := m.changed[version]
+	value, isChanged := m.changed.get(version)
 	if !isChanged && m.isPreloaded(version) {
 		return m.getPreloaded(version)
 	}
@@ -43,13 +43,10 @@ func (m *versionMap[V]) set(version uint64, value V) {
 	if value != zero {
 		m.length++
 	} else if !m.isPreloaded(version) {
-		delete(m.changed, version)
+		m.changed.delete(version)
 		return
 	}
-	if m.changed == nil {
-		m.changed = map[uint64]V{}
-	}
-	m.changed[version] = value
+	m.changed.set(version, value)
 }
 
 // all yields the entries in no particular order.
@@ -57,12 +54,12 @@ func (m *versionMap[V]) all() iter.Seq2[uint64, V] {
 	return func(yield func(uint64, V) bool) {
 		var zero V
 		for _, version := range m.preloaded {
-			if _, isChanged := m.changed[uint64(version)]; !isChanged && !yield(uint64(version), m.getPreloaded(uint64(version))) {
+			if _, isChanged := m.changed.get(uint64(version)); !isChanged && !yield(uint64(version), m.getPreloaded(uint64(version))) {
 				return
 			}
 		}
-		for version, value := range m.changed {
-			if value != zero && !yield(version, value) {
+		for _, slot := range m.changed.slots {
+			if slot.value != zero && !yield(slot.version, slot.value) {
 				return
 			}
 		}

@@ -58,6 +58,7 @@ type workerProcess struct {
 func (s *simulation) addWorker(worker scenario.Worker) *workerHost {
 	host := &workerHost{s: s, Worker: worker, disk: disk{scratch: map[uint64]scratchFile{}}, audit: newWorkerAudit()}
 	s.workers, s.workersByName[worker.Name] = append(s.workers, host), host
+	s.operatorRates = nil
 	s.recorder.AddWorker(worker, s.now)
 	return host
 }
@@ -154,7 +155,7 @@ func (h *workerHost) leave() {
 	if h.process != nil {
 		h.crash()
 	}
-	h.hasLeft = true
+	h.hasLeft, h.s.operatorRates = true, nil
 	h.s.recorder.LoseWorker(h.Index, h.s.now)
 }
 

@@ -35,24 +35,28 @@ func getBatchDelay(current settings.Settings) time.Duration {
 // getFlushInterval is the longest time between two batches.
 func getFlushInterval(current settings.Settings) time.Duration { return current.HeartbeatInterval / 2 }
 
-func (c *Core) queueWorkerReport(report *pb.WorkerReport, isUrgent bool, now time.Duration) {
+// queueWorkerReport takes the size that the report had before the scheduler set its fields.
+func (c *Core) queueWorkerReport(report *pb.WorkerReport, size int, isUrgent bool, now time.Duration) {
+	// This covers the tags and lengths of the name and the operator, and the applied number.
+	const maxAddedBytes = 24
+	size += len(report.GetName()) + len(report.GetOperator()) + maxAddedBytes
 	c.forwarder.workers = append(c.forwarder.workers, report)
-	c.accountReport(report, isUrgent || len(report.GetComplete())+len(report.GetFailures()) > 0, now)
+	c.accountReport(size, isUrgent || len(report.GetComplete())+len(report.GetFailures()) > 0, now)
 }
 
 func (c *Core) queueGatewayReport(report *pb.GatewayReport, isUrgent bool, now time.Duration) {
 	c.forwarder.gateways = append(c.forwarder.gateways, report)
-	c.accountReport(report, isUrgent, now)
+	c.accountReport(proto.Size(report), isUrgent, now)
 }
 
 // accountReport schedules the batch of a queued report. isUrgent means that a change may be waiting for it.
-func (c *Core) accountReport(report proto.Message, isUrgent bool, now time.Duration) {
+func (c *Core) accountReport(size int, isUrgent bool, now time.Duration) {
 	f, delay := &c.forwarder, getBatchDelay(c.state.Settings())
 	f.flushAt = min(f.flushAt, now+delay)
 	if isUrgent {
 		f.flushAt = min(f.flushAt, max(now, f.flushedAt+delay/urgentBatchesPerDelay))
 	}
-	f.byteCount += proto.Size(report)
+	f.byteCount += size
 	if f.byteCount >= maxBatchBytes {
 		c.flushReports(now)
 	}

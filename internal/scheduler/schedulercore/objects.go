@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -317,7 +319,7 @@ func (c *Core) ObjectChecked(report *pb.ObjectReport, now time.Duration) {
 		return
 	}
 	c.forwarder.objects = append(c.forwarder.objects, report)
-	c.accountReport(report, true, now)
+	c.accountReport(proto.Size(report), true, now)
 }
 
 func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration) {

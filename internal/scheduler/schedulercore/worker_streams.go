@@ -67,7 +67,8 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		return
 	}
 	truncateReportMessages(report)
-	if err := validateWorkerReport(report); err != nil {
+	size := proto.Size(report)
+	if err := validateWorkerReport(report, size); err != nil {
 		c.closeStream(id, err)
 		return
 	}
@@ -88,7 +89,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 	confirmsPosition := formerSequence < min(stream.pushedSequence, report.GetWitness().GetPosition().GetSequence())
 	stream.witness = report.GetWitness()
 	stream.addReport(c.forwarder.sequence, stream.witness.GetSentAt())
-	c.queueWorkerReport(report, confirmsPosition, now)
+	c.queueWorkerReport(report, size, confirmsPosition, now)
 }
 
 func truncateReportMessages(report *pb.WorkerReport) {
@@ -101,7 +102,7 @@ func truncateReportMessages(report *pb.WorkerReport) {
 	}
 }
 
-func validateWorkerReport(report *pb.WorkerReport) error {
+func validateWorkerReport(report *pb.WorkerReport, size int) error {
 	longest := max(len(report.GetComplete()), len(report.GetAbsent()), len(report.GetUnknown()), len(report.GetFailures()), len(report.GetProgress()),
 		len(report.GetPeerFaults()), len(report.GetSuspectObjects()))
 	switch {
@@ -109,8 +110,8 @@ func validateWorkerReport(report *pb.WorkerReport) error {
 		return catalog.Errorf(catalog.Invalid, "a list of the report has %d entries, expected at most %d", longest, nodeprotocol.MaxReportEntries)
 	case proto.Size(report.GetSpec()) > maxSpecSize:
 		return catalog.Errorf(catalog.Invalid, "the spec has %d bytes, expected at most %d", proto.Size(report.GetSpec()), maxSpecSize)
-	case proto.Size(report) > maxReportSize:
-		return catalog.Errorf(catalog.Invalid, "the report has %d bytes, expected at most %d", proto.Size(report), maxReportSize)
+	case size > maxReportSize:
+		return catalog.Errorf(catalog.Invalid, "the report has %d bytes, expected at most %d", size, maxReportSize)
 	case report.GetSession() == 0:
 		return catalog.Errorf(catalog.Invalid, "the report has no session")
 	case report.GetIncarnation() == 0:
