@@ -36,6 +36,15 @@ func getRateClass(rate float64) int { return int(math.Floor(rateClassesPerDoubli
 type costHeap struct {
 	reason pb.Reason
 	items  []indexItem
+	// unsorted holds the nodes whose key is not yet their cost. Most steps search only a few of the orders.
+	unsorted []*node
+}
+
+// costEntry is a node's part of one costHeap.
+type costEntry struct {
+	cost       float64
+	index      int32
+	isUnsorted bool
 }
 
 func (h *costHeap) Len() int           { return len(h.items) }
@@ -43,12 +52,12 @@ func (h *costHeap) Less(i, j int) bool { return isItemLess(h.items[i], h.items[j
 
 func (h *costHeap) Swap(i, j int) {
 	h.items[i], h.items[j] = h.items[j], h.items[i]
-	h.items[i].node.heapIndexes[h.reason], h.items[j].node.heapIndexes[h.reason] = int32(i), int32(j)
+	h.items[i].node.costs[h.reason].index, h.items[j].node.costs[h.reason].index = int32(i), int32(j)
 }
 
 func (h *costHeap) Push(added any) {
 	current := added.(*node)
-	current.heapIndexes[h.reason] = int32(len(h.items))
+	current.costs[h.reason] = costEntry{cost: math.Inf(1), index: int32(len(h.items))}
 	h.items = append(h.items, indexItem{key: math.Inf(1), rank: getRank(current.worker.ID()), node: current})
 }
 
@@ -57,9 +66,28 @@ func (h *costHeap) Pop() any {
 	return nil
 }
 
+func (h *costHeap) setCost(current *node, cost float64) {
+	entry := &current.costs[h.reason]
+	if cost != entry.cost && !entry.isUnsorted {
+		h.unsorted, entry.isUnsorted = append(h.unsorted, current), true
+	}
+	entry.cost = cost
+}
+
+func (h *costHeap) sortNodes() {
+	for _, current := range h.unsorted {
+		entry := &current.costs[h.reason]
+		h.items[entry.index].key, entry.isUnsorted = entry.cost, false
+		heap.Fix(h, int(entry.index))
+	}
+	clear(h.unsorted)
+	h.unsorted = h.unsorted[:0]
+}
+
 // findFirst returns the cheapest node that matches, or nil. It examines only the
 // cheaper nodes and their children.
 func (h *costHeap) findFirst(matches func(*node) bool) *node {
+	h.sortNodes()
 	best := indexItem{key: math.Inf(1)}
 	h.searchSubtree(0, matches, &best)
 	return best.node
@@ -90,12 +118,7 @@ func (f *fleet) updateCosts(current *node) {
 		f.enterPool(current, key)
 	}
 	for _, reason := range costOrders {
-		byCost, index := &current.pool.byCost[reason], int(current.heapIndexes[reason])
-		cost := f.model.getIndexCost(reason, current)
-		if cost != byCost.items[index].key {
-			byCost.items[index].key = cost
-			heap.Fix(byCost, index)
-		}
+		current.pool.byCost[reason].setCost(current, f.model.getIndexCost(reason, current))
 	}
 }
 
@@ -114,7 +137,8 @@ func (f *fleet) enterPool(current *node, key poolKey) {
 func (f *fleet) leavePool(current *node) {
 	left := current.pool
 	for _, reason := range costOrders {
-		heap.Remove(&left.byCost[reason], int(current.heapIndexes[reason]))
+		left.byCost[reason].sortNodes()
+		heap.Remove(&left.byCost[reason], int(current.costs[reason].index))
 	}
 	current.pool = nil
 	if left.byCost[repair].Len() == 0 {

@@ -86,10 +86,10 @@ type node struct {
 	// sourceCursor rotates through fleet.members, fullest first, in search of moves to this worker.
 	sourceCursor int
 
-	isStale     bool
-	entry       indexEntry
-	pool        *pool
-	heapIndexes [reasonCount]int32
+	isStale bool
+	entry   indexEntry
+	pool    *pool
+	costs   [reasonCount]costEntry
 }
 
 // load describes a worker's queue as a new download of one reason meets it.
