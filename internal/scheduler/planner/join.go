@@ -42,6 +42,12 @@ func (p *Planner) reserveWholeCopies(task *task) {
 	p.reserveReplicas(task, missingCount)
 }
 
+// allowsJoinAfterDrops counts confirmed copies as lasting, because those of another join that cannot fit are never dropped.
+func (r *request) allowsJoinAfterDrops(candidate *node) bool {
+	worker := candidate.worker
+	return r.allowsAfterDrops(candidate) && getUnlistedSpace(worker)-worker.Usage().Charges[placement.Confirmed] >= worker.GetCharge(r.version)
+}
+
 // joinParts switches to the whole copies at their floor. It waits for the running
 // downloads of a hot chunk's extra replicas, without which the floor would take the whole load.
 func (p *Planner) joinParts(task *task, c *replicaSummary) {

@@ -170,7 +170,7 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		reason += ", within reach of the gateways that fail to read it"
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
-	task.lacksJoinCapacity = isJoining(task.version) && !p.containsNode(p.fleet.usable, r.allowsAfterDrops)
+	task.lacksJoinCapacity = isJoining(task.version) && !p.containsNode(p.fleet.usable, r.allowsJoinAfterDrops)
 	// A change does not wait for the replacement of a draining holder.
 	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining {
 		if parent := p.findParentTask(task.version); parent != nil {
