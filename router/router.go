@@ -76,6 +76,7 @@ type Router struct {
 	pool       *workerclient.Pool
 	metrics    *metrics
 	reads      readCounter
+	served     servedCounter
 	// invalidProofLog limits the log messages that a worker can cause.
 	invalidProofLog rate.Sometimes
 	// published is the only state that a query reads from the control stream.
@@ -164,6 +165,7 @@ func (r *Router) Run(ctx context.Context) error {
 	r.mutex.Unlock()
 
 	tasks.Go(func() { credentials.RunRenewal(ctx, r.logger) })
+	tasks.Go(func() { r.reportServedBytes(ctx, client.ReportServedBytes) })
 	tasks.Go(func() { r.sweepConnections(ctx) })
 	stream.Run(ctx)
 	tasks.Wait()

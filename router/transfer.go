@@ -124,6 +124,9 @@ func (t *transfer) getRowsResumeOffset() int64 {
 func (t *transfer) release() {
 	if t.attempt != nil {
 		t.attempt.releaseConnection()
+		if s := t.stream; s.offset > t.startOffset && s.target.kind != kindEngine {
+			s.query.router.served.addBytes(t.attempt.worker, s.offset-t.startOffset)
+		}
 	}
 	if t.byteVerifier != nil {
 		byteVerifiers.Put(t.byteVerifier)

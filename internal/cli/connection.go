@@ -38,19 +38,23 @@ func bindClientCommand(command *cobra.Command, run func(call invocation) error) 
 	addConfigFlag(command)
 	asJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		config, err := loadClientConfig(command)
-		if err != nil {
-			return err
-		}
-		config.ClusterID, _ = command.Flags().GetString(clusterIDFlag) // Only the commands that take a change ID or a base have it.
-		connected, err := client.New(config)
-		if err != nil {
-			return err
-		}
-		defer connected.Close()
-		return run(invocation{Command: command, client: connected, arguments: arguments, asJSON: *asJSON})
+		return runWithClient(invocation{Command: command, arguments: arguments, asJSON: *asJSON}, run)
 	}
 	return command
+}
+
+// runWithClient sets the client of call.
+func runWithClient(call invocation, run func(call invocation) error) error {
+	config, err := loadClientConfig(call.Command)
+	if err != nil {
+		return err
+	}
+	config.ClusterID, _ = call.Flags().GetString(clusterIDFlag) // Only the commands that take a change ID or a base have it.
+	if call.client, err = client.New(config); err != nil {
+		return err
+	}
+	defer call.client.Close()
+	return run(call)
 }
 
 func addConfigFlag(command *cobra.Command) {

@@ -20,8 +20,7 @@ func newNodeCommand() *cobra.Command {
 			"is draining; it can be switched off once 'node list' shows it as drained"),
 		newNodeActionCommand("undrain", "End the drain of a worker", (*client.Client).UndrainNode,
 			"accepts replicas again"),
-		newNodeActionCommand("revoke", "Invalidate every certificate and token of a name, permanently", (*client.Client).RevokeNode,
-			"is revoked"),
+		newNodeRevokeCommand(),
 		newNodeMarkDeadCommand())
 }
 

@@ -31,6 +31,7 @@ func newWorkerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for chunks and credentials")
 	addJoinFlags(flags, &config.JoinToken, &config.Schedulers)
+	flags.StringVar(&config.Name, "name", "", "with an invitation, join as OPERATOR.`NAME` (default: derived from the machine and --data-dir)")
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, ":7401")
 	addProfilingFlag(flags, &config.Profiling)
 	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: --listen, if it names a host)")

@@ -90,7 +90,7 @@ func newRootCommand() *cobra.Command {
 	addSection(root, "Deploy", newInitCommand(), newTokenCommand(), newSchedulerCommand(), newWorkerCommand(), newGatewayCommand(), newOriginCommand())
 	addSection(root, "Operate",
 		newStatusCommand(), newNodeCommand(), newLeaderCommand(), newConfigCommand(),
-		newDashboardCommand(), newPlanCommand(),
+		newDashboardCommand(), newUsageCommand(), newPlanCommand(),
 		newPauseCommand(), newResumeCommand(), newMigrationCommand(), newBackupCommand(), newRestoreCommand(), newRecoverCommand(),
 	)
 	addCompletionCommand(root)

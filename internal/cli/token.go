@@ -23,6 +23,7 @@ type tokenOptions struct {
 	directory       string
 	outputDirectory string
 	lifetime        time.Duration
+	useCount        uint32
 	asJSON          *bool
 }
 
@@ -38,8 +39,12 @@ without --data-dir needs it at every start.
 For a publisher or admin, write a directory with a certificate and a client.yaml,
 and print the path of that file.
 
-The command signs with the CA in --dir, and contacts no node.`,
-		Example: `  chunksched token create --dir cluster --role worker --name alice-1 --operator alice
+Both are signed with the CA in --dir, and contact no node.
+
+With --uses, print an invitation, with which an operator starts that many workers.
+It needs an administrator's credentials and a running cluster, and not the CA.`,
+		Example: `  chunksched token create --role worker --operator alice --uses 10
+  chunksched token create --dir cluster --role worker --name alice-1 --operator alice
   chunksched token create --dir cluster --role publisher --name etl --dataset blocks --output etl`,
 		Args: requireArguments(),
 	}
@@ -50,12 +55,18 @@ The command signs with the CA in --dir, and contacts no node.`,
 	addParsedFlag(flags, &options.identity.Role, parseTokenRole, "role", "", "`ROLE`: worker, gateway, origin, publisher or admin")
 	flags.StringVar(&options.identity.Name, "name", "", "unique node `NAME` (default: the role and a random suffix)")
 	flags.StringVar(&options.identity.Operator, "operator", "", "`NAME` of a worker's failure domain (default: the worker's name)")
+	flags.Uint32Var(&options.useCount, "uses", 0, "create an invitation for `N` workers of --operator, which choose their names")
 	flags.StringSliceVar(&options.identity.Datasets, "dataset", nil, "dataset `NAME` that a publisher may change, or * for all; repeatable")
 	flags.DurationVar(&options.lifetime, "ttl", 0, "validity `DURATION` (default: no expiry for a token; 2 years, renewed during use, for a client)")
 	flags.StringVar(&options.outputDirectory, "output", "", "new `DIR` for a client's credentials (default: clients/NAME in --dir)")
 	markRequired(command, "role")
-	command.RunE = func(command *cobra.Command, _ []string) error { return createToken(command, options) }
-	return newParentCommand("token", "Create join tokens and client credentials", command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if flags.Changed("uses") {
+			return createInvitation(command, options)
+		}
+		return createToken(command, options)
+	}
+	return newParentCommand("token", "Manage invitations, join tokens and client credentials", command, newTokenListCommand(), newTokenRevokeCommand())
 }
 
 func parseTokenRole(text string) (pki.Role, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/protocol/describe"
 	"github.com/fathom-archive/chunksched/internal/worker"
 )
 
@@ -123,6 +124,10 @@ func writeWorkerStatus(output table, status *worker.Status) {
 	output.addRow("replicas", fmt.Sprintf("%d; %d downloading, %d failed", status.EntryCount, status.DownloadCount, status.FailureCount))
 	output.addRow("download budget", units.FormatSize(int64(status.DownloadBudget*3600))+"/h")
 	output.addRow("upload limit", uploadLimit)
+	if usage := status.Usage; usage != nil {
+		output.addRow("usage", fmt.Sprintf("%s stored, %s of uptime and %s served %s", describe.FormatByteHours(usage.StoredByteHours),
+			describe.FormatUptime(usage.UptimeSeconds), describe.FormatBytes(usage.ServedBytes), describe.FormatUsageStart(usage.StartUnixMilliseconds)))
+	}
 	if len(status.Replicas) > 0 {
 		output.addLine("")
 		output.addRow("VERSION", "DATASET", "RANGE", "STATE", "SIZE", "EXPLANATION")

@@ -51,7 +51,7 @@ func (s *server) proposeCommand(ctx context.Context, command *pb.Command) ([]cat
 // describeUrgentAction names an effect that must be applied even while the archive is unavailable, and is empty for any other.
 func describeUrgentAction(effect *pb.CatalogEffect) string {
 	switch {
-	case effect.GetRevokeNode() != nil:
+	case effect.GetRevokeNode() != nil, effect.GetRevokeInvitation() != "":
 		return "the revocation"
 	case effect.GetCancelChange() != nil:
 		return "the cancellation"

@@ -19,6 +19,8 @@ const callerHeader = "Chunksched-Caller"
 const (
 	maxAPICalls  = 1024
 	maxNodeCalls = 64
+	// A follower forwards the batches of all its gateways.
+	maxUsageCalls = 1024
 )
 
 type apiRule struct {
@@ -49,6 +51,8 @@ var apiRules = map[string]apiRule{
 	api.SchedulerServiceListSchedulersProcedure:    {isLocal: true},
 	api.SchedulerServiceAuthorizeRecoveryProcedure: {isLocal: true},
 	api.SchedulerServiceListNodesProcedure:         {isReadOnly: true},
+	api.SchedulerServiceListInvitationsProcedure:   {isReadOnly: true},
+	api.SchedulerServiceGetUsageProcedure:          {isReadOnly: true},
 	api.SchedulerServiceGetSettingsProcedure:       {isReadOnly: true},
 	api.SchedulerServiceBackupProcedure:            {isReadOnly: true},
 }

@@ -33,7 +33,7 @@ type callRequest interface {
 func needsCallID(request callRequest) bool {
 	switch request.(type) {
 	case *pb.SubmitChangeRequest, *pb.SubmitChangesRequest, *pb.CancelChangeRequest,
-		*pb.CreateDatasetRequest, *pb.RevokeNodeRequest, *pb.TransferLeaderRequest:
+		*pb.CreateDatasetRequest, *pb.RevokeNodeRequest, *pb.RevokeOperatorRequest, *pb.RevokeInvitationRequest, *pb.TransferLeaderRequest:
 		return false
 	}
 	return true

@@ -70,6 +70,11 @@ func (s *server) newHandler(monitoring httpserver.Monitoring) http.Handler {
 	services.Handle("/"+api.PeerServiceName+"/", peerHandler)
 	services.Handle("/"+api.CommandServiceName+"/", peerHandler)
 	services.Handle("/"+api.NodeServiceName+"/", require(httpserver.LimitStalls(stallTimeout, nodeHandler), pki.RoleWorker))
+	usageServer := connect.NewServer(convertErrors, limitCalls(maxUsageCalls, getNode), limitMemory(budget, getNode))
+	api.RegisterUsageServiceHandler(usageServer, usageService{s})
+	usageHandler := httpserver.LimitStalls(stallTimeout, attachMessageReader(newConnectHandler(usageServer)))
+	services.Handle(api.UsageServiceGetOwnUsageProcedure, require(usageHandler, pki.RoleWorker))
+	services.Handle(api.UsageServiceReportServedBytesProcedure, require(usageHandler, pki.RoleGateway, pki.RoleScheduler))
 	services.Handle(api.NodeServiceStreamWorkerProcedure, require(exposeController(nodeHandler), pki.RoleWorker))
 	services.Handle(api.NodeServiceStreamGatewayProcedure, require(exposeController(nodeHandler), pki.RoleGateway))
 

@@ -2,17 +2,56 @@ package scheduler
 
 import (
 	"context"
+	"time"
 
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // admitWorker implements pki.WorkerAdmission.
-func (s *server) admitWorker(_ context.Context, identity pki.Identity, response *pb.JoinResponse) error {
+func (s *server) admitWorker(ctx context.Context, identity pki.Identity, invitationID string, response *pb.JoinResponse) error {
+	if invitationID != "" {
+		if err := s.claimInvitation(ctx, identity, invitationID); err != nil {
+			return err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if worker := s.machine.State().WorkerByName(identity.Name); !worker.IsZero() {
-		response.PreviousMountPointHash = new(worker.Spec().GetMountPointHash())
+	response.PreviousMountPointHash = s.machine.State().FindMountPointHash(identity.Operator, identity.Name)
+	return nil
+}
+
+// claimInvitation returns nil once the worker's use of the invitation is archived.
+func (s *server) claimInvitation(ctx context.Context, identity pki.Identity, invitationID string) error {
+	claim := &pb.ClaimInvitation{Id: invitationID, Worker: identity.Name}
+	// The holder of an invitation that is permanently refused causes no commits.
+	_, refusal := readLocal(s, func(time.Duration) (struct{}, error) {
+		if worker := s.machine.State().WorkerByName(identity.Name); !worker.IsZero() && worker.Operator() != identity.Operator {
+			return struct{}{}, catalog.Errorf(catalog.Conflict, "%s has another operator: pass another --name", identity)
+		}
+		return struct{}{}, s.getCatalog().CheckClaim(claim)
+	})
+	if !hasErrorCode(refusal, catalog.Conflict) {
+		committed, err := s.commitOnAnyLeader(ctx, placement.NewEffectCommand(catalog.NewClaimEffect(claim)), true)
+		if err != nil {
+			return convertClaimFailure(err)
+		}
+		refusal = catalog.DecodeRefusal(committed.GetSubmissions()[0].GetRefusal())
+	}
+	if refusal != nil && !hasErrorCode(refusal, catalog.AlreadyExists) {
+		return connect.NewError(connect.CodePermissionDenied, refusal.Error())
+	}
+	if _, err := s.commitOnAnyLeader(ctx, &pb.Command{}, true); err != nil {
+		return convertClaimFailure(err)
 	}
 	return nil
+}
+
+// convertClaimFailure makes the worker retry, which takes no further use.
+func convertClaimFailure(err error) error {
+	return connect.Errorf(connect.CodeUnavailable, "cannot record the use of the invitation: %v", err)
 }

@@ -153,6 +153,7 @@ func (s *server) replaceClusterByBackup(ctx context.Context, backup *catalog.Cat
 			return err
 		}
 		effects := []*pb.CatalogEffect{catalog.NewArchiveEffect(found.URL()), catalog.NewRosterEffect(nil, backup.Roster().GetNames())}
+		effects = append(effects, backup.ListInvitationEffects(replaced)...)
 		for _, name := range replaced.RevokedNodes() {
 			effects = append(effects, catalog.NewRevokeEffect(name))
 		}

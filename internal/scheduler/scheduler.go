@@ -75,6 +75,7 @@ type Config struct {
 type server struct {
 	driver
 	conversion conversion
+	served     servedCollector
 
 	name           string
 	memberNames    []string

@@ -34,8 +34,10 @@ func (w *worker) newControlHandler() http.Handler {
 }
 
 func (w *worker) serveStatus(writer http.ResponseWriter, request *http.Request) {
-	status := w.getStatus(request.URL.Query().Get(replicasParameter) == "true")
-	if status.InContact {
+	isDetailed := request.URL.Query().Get(replicasParameter) == "true"
+	status := w.getStatus(isDetailed)
+	if status.InContact && isDetailed {
+		status.Usage = w.fetchUsage(request.Context())
 		w.addKeyRanges(request.Context(), status.Replicas)
 	}
 	writer.Header().Set("Content-Type", "application/json")

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -46,18 +48,18 @@ func hashPath(path string) uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-// unmountedDiskError means that the data directory is under a former mount point.
-type unmountedDiskError struct{ mountPoint string }
-
-func (e unmountedDiskError) Error() string {
-	return fmt.Sprintf("this worker's chunks were on a disk at %[1]s, where none is mounted: mount that disk or a new one, or pass a --data-dir outside %[1]s", e.mountPoint)
+// missingDiskError means that the data directory is on a disk that is not mounted.
+type missingDiskError struct {
+	error
+	isMounted func() bool
 }
 
 // acceptEmptyDirectory takes the mount point of the worker's last registration.
 func (l location) acceptEmptyDirectory(previousHash uint64, config Config) error {
 	for _, directory := range l.directories {
 		if hashPath(directory) == previousHash {
-			return unmountedDiskError{directory}
+			err := fmt.Errorf("this worker's chunks were on a disk at %[1]s, where none is mounted: mount that disk or a new one, or pass a --data-dir outside %[1]s", directory)
+			return missingDiskError{err, func() bool { return isMountPoint(directory) }}
 		}
 	}
 	config.Logger.Warn("this worker has run before, but its data directory is new, so it downloads its chunks again; stop it if its disk is only missing",
@@ -66,8 +68,8 @@ func (l location) acceptEmptyDirectory(previousHash uint64, config Config) error
 }
 
 // waitForMount reports false if ctx ends first.
-func waitForMount(ctx context.Context, mountPoint string) bool {
-	for !isMountPoint(mountPoint) {
+func (e missingDiskError) waitForMount(ctx context.Context) bool {
+	for !e.isMounted() {
 		if !ctxtime.Sleep(ctx, startRetryInterval) {
 			return false
 		}
@@ -77,7 +79,16 @@ func waitForMount(ctx context.Context, mountPoint string) bool {
 
 // createAndLocateDirectory precedes the opening of the store, so that a mount between the two only causes a retry.
 func createAndLocateDirectory(directory string) (location, error) {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	err := os.MkdirAll(directory, 0o755)
+	if failure, hasPath := errors.AsType[*fs.PathError](err); hasPath && errors.Is(err, fs.ErrExist) {
+		if target, linkErr := os.Readlink(failure.Path); linkErr == nil {
+			err = missingDiskError{fmt.Errorf("%s links to %s, which does not exist: mount its disk, or create it", failure.Path, target), func() bool {
+				_, err := os.Stat(failure.Path)
+				return err == nil
+			}}
+		}
+	}
+	if err != nil {
 		return location{}, err
 	}
 	return locateDirectory(directory)

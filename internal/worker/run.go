@@ -34,6 +34,8 @@ type Config struct {
 	DataDirectory string
 	// JoinToken may be empty once DataDirectory has credentials.
 	JoinToken string
+	// Name follows "OPERATOR." in the name of a worker that joins with an invitation. Empty derives one from the machine.
+	Name string
 	// Schedulers, if not empty, replaces the addresses of the token.
 	Schedulers []string
 	// ListenAddress is the host:port of the query server.
@@ -117,10 +119,10 @@ func Run(ctx context.Context, config Config) error {
 	for {
 		err := openAndRun(ctx, config)
 		var canRetry bool
-		switch unmounted, isUnmounted := errors.AsType[unmountedDiskError](err); {
-		case isUnmounted:
-			config.Logger.Error("waiting for the data disk", "error", unmounted)
-			canRetry = waitForMount(ctx, unmounted.mountPoint)
+		switch missing, isMissing := errors.AsType[missingDiskError](err); {
+		case isMissing:
+			config.Logger.Error("waiting for the data disk", "error", missing)
+			canRetry = missing.waitForMount(ctx)
 		case chunkstore.IsNoSpace(err):
 			config.Logger.Error("cannot store the worker's identity; waiting for disk space", "error", err)
 			canRetry = ctxtime.Sleep(ctx, startRetryInterval)
@@ -162,6 +164,7 @@ func openAndRun(ctx context.Context, config Config) error {
 	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
 		Role: pki.RoleWorker, Token: config.JoinToken, Schedulers: config.Schedulers, Logger: config.Logger,
 		Directory: filepath.Join(config.DataDirectory, credentialsDirectory),
+		Name:      config.Name, DefaultName: deriveNameSuffix(config.DataDirectory),
 		AcceptJoin: func(response *pb.JoinResponse) error {
 			if response.PreviousMountPointHash == nil || store.ClusterID() != "" {
 				return nil

@@ -46,7 +46,8 @@ type Status struct {
 	EntryCount    int `json:"entry_count"`
 	DownloadCount int `json:"download_count"`
 	FailureCount  int `json:"failure_count"`
-	// Replicas is set only on request.
+	// Usage and Replicas are set only on request.
+	Usage    *Usage    `json:"usage,omitempty"`
 	Replicas []Replica `json:"replicas,omitempty"`
 }
 

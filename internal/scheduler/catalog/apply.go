@@ -173,6 +173,14 @@ func (c *Catalog) dispatchEffect(message *pb.CatalogEffect) error {
 		c.heldRetention, c.heldSince = 0, 0
 	case *pb.CatalogEffect_RevokeNode:
 		return c.applyRevokeNode(effect.RevokeNode.GetName())
+	case *pb.CatalogEffect_AddInvitation:
+		return c.applyAddInvitation(effect.AddInvitation)
+	case *pb.CatalogEffect_ClaimInvitation:
+		return c.applyClaimInvitation(effect.ClaimInvitation)
+	case *pb.CatalogEffect_RevokeInvitation:
+		return c.applyRevokeInvitation(effect.RevokeInvitation)
+	case *pb.CatalogEffect_RecordUsage:
+		c.applyRecordUsage(effect.RecordUsage)
 	case *pb.CatalogEffect_SetDraining:
 		c.applySetDraining(effect.SetDraining)
 	case *pb.CatalogEffect_AddUpload:

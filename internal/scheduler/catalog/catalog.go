@@ -15,6 +15,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/usage"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -52,6 +53,9 @@ type Catalog struct {
 	// frozenHashes is sorted, and never modified once it is loaded.
 	frozenHashes []truncatedHash
 
+	invitations btree.Map[string, *pb.Invitation]
+	ledger      usage.Ledger
+
 	history changeHistory
 	calls   callReceipts
 	// uploads is by object name.
@@ -69,11 +73,12 @@ type Catalog struct {
 
 // limits bound everything that outlives a chunk. They decide what Apply discards, so every scheduler must have the same.
 type limits struct {
-	deletedRanges                  int
-	endedChanges, unchangedChanges int
-	historyBytes                   int
-	idempotencyReceipts            int
-	collectedUploads, drainedNames int
+	deletedRanges                   int
+	endedChanges, unchangedChanges  int
+	historyBytes                    int
+	idempotencyReceipts             int
+	collectedUploads, drainedNames  int
+	invitationWeight, usageAccounts int
 	// Each owner of calls has its own limits, so that no publisher can displace another caller's receipts.
 	// Above ownerTextBytes, the oldest refusals lose their texts, but still stand.
 	ownerReceipts, ownerTextBytes int
@@ -86,6 +91,8 @@ var defaultLimits = limits{
 	historyBytes:        512 << 20,
 	idempotencyReceipts: 1 << 20,
 	collectedUploads:    1 << 18,
+	invitationWeight:    1_000_000,
+	usageAccounts:       100_000,
 	drainedNames:        100_000,
 	ownerReceipts:       1 << 18, // More than one call can have.
 	ownerTextBytes:      32 << 20,
@@ -93,7 +100,7 @@ var defaultLimits = limits{
 
 // New returns the catalog of a cluster that is not yet initialized.
 func New() *Catalog {
-	return &Catalog{settings: settings.Default(), queueLengths: queueLengths{}, history: newChangeHistory(), calls: newCallReceipts(), limits: defaultLimits, observer: NopObserver{}}
+	return &Catalog{settings: settings.Default(), queueLengths: queueLengths{}, history: newChangeHistory(), calls: newCallReceipts(), ledger: usage.NewLedger(), limits: defaultLimits, observer: NopObserver{}}
 }
 
 // ClusterID is empty until the cluster is initialized.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
+	"github.com/fathom-archive/chunksched/internal/scheduler/usage"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -37,6 +38,8 @@ type Checkpoint struct {
 	uploads             *btree.Map[string, upload]
 	collectedUploads    *btree.Map[uint64, truncatedHash]
 	frozenHashes        []truncatedHash
+	invitations         *btree.Map[string, *pb.Invitation]
+	ledger              usage.Ledger
 }
 
 // preservedTable is a view of entries that are modified in place.
@@ -104,6 +107,8 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 		uploads:             c.uploads.Copy(),
 		collectedUploads:    c.collectedUploads.byAge.Copy(),
 		frozenHashes:        c.frozenHashes,
+		invitations:         c.invitations.Copy(),
+		ledger:              c.ledger.Copy(),
 	}
 	for _, dataset := range c.datasets.Scan {
 		checkpoint.datasets = append(checkpoint.datasets, dataset.toRecord())
@@ -138,6 +143,12 @@ func (c *Checkpoint) Records(lock sync.Locker) iter.Seq[*pb.CatalogCheckpointRec
 			}
 		}
 		c.emitHistory(emit)
+		for _, invitation := range c.invitations.Scan {
+			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Invitation{Invitation: invitation}})
+		}
+		for account := range c.ledger.Accounts() {
+			emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_UsageAccount{UsageAccount: account}})
+		}
 		c.uploads.Scan(func(_ string, entry upload) bool {
 			return emit(&checkpointRecord{Record: &pb.CatalogCheckpointRecord_Upload{Upload: entry.toRecord()}})
 		})

@@ -67,6 +67,10 @@ func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
 		}
 	case *pb.CatalogCheckpointRecord_CallReceipt:
 		c.calls.addReceipt(record.CallReceipt.GetCall(), record.CallReceipt.GetOutcome(), c.limits)
+	case *pb.CatalogCheckpointRecord_Invitation:
+		c.invitations.Set(record.Invitation.GetId(), record.Invitation)
+	case *pb.CatalogCheckpointRecord_UsageAccount:
+		c.ledger.LoadAccount(record.UsageAccount)
 	case *pb.CatalogCheckpointRecord_Upload:
 		c.loadUpload(record.Upload)
 	case *pb.CatalogCheckpointRecord_CollectedUploads:

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	neturl "net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -157,7 +158,13 @@ func TestChunkPageListsReplicasOrNamesTheError(t *testing.T) {
 	assert.Len(t, invalid.findAll("form"), 1)
 }
 
-var markupPaths = []string{"", "workers", "chunk?key=1"}
+func TestUsagePageListsTheWorkersOfAnOperator(t *testing.T) {
+	page := fetchPage(t, startDashboard(t, generateFleet(30))+"usage?operator=op001", http.StatusOK)
+	assert.Len(t, page.findAll("tr"), 1+14)
+	assert.Regexp(t, `op001-03 \d+ TB-hours 720.0h 3 TB`, page.getText())
+}
+
+var markupPaths = []string{"", "workers", "changes", "usage", "usage?operator=" + neturl.QueryEscape(markup), "chunk?key=1"}
 
 func assertMarkupIsText(t *testing.T, page element) {
 	t.Helper()

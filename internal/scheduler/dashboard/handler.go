@@ -4,6 +4,7 @@ package dashboard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"embed"
 	"errors"
@@ -31,6 +32,7 @@ const (
 type Source interface {
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
 	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
+	GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
 	ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error)
 	ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error)
@@ -52,21 +54,29 @@ type page struct {
 	Error   string
 }
 
+// pageRoutes has the template and the loader of each path.
+var pageRoutes = map[string]struct {
+	name string
+	load func(Source, *http.Request) (any, error)
+}{
+	"":        {"overview", loadOverview},
+	"workers": {"workers", loadWorkers},
+	"usage":   {"usage", loadUsage},
+	"changes": {"changes", loadChanges},
+	"chunk":   {"chunk", loadChunk},
+}
+
 // NewHandler serves the paths below PathPrefix. The caller authenticates requests.
 func NewHandler(source Source) http.Handler {
 	mux := http.NewServeMux()
-	addPage := func(pattern, name string, load func(Source, *http.Request) (any, error)) {
-		mux.HandleFunc("GET "+PathPrefix+pattern, func(writer http.ResponseWriter, request *http.Request) {
+	for path, route := range pageRoutes {
+		mux.HandleFunc("GET "+PathPrefix+cmp.Or(path, "{$}"), func(writer http.ResponseWriter, request *http.Request) {
 			ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 			defer cancel()
-			content, err := load(source, request.WithContext(ctx))
-			writePage(writer, name, content, err)
+			content, err := route.load(source, request.WithContext(ctx))
+			writePage(writer, route.name, content, err)
 		})
 	}
-	addPage("{$}", "overview", loadOverview)
-	addPage("workers", "workers", loadWorkers)
-	addPage("changes", "changes", loadChanges)
-	addPage("chunk", "chunk", loadChunk)
 	mux.HandleFunc("GET "+PathPrefix+"style.css", serveStyleSheet)
 	return addSecurityHeaders(mux)
 }

@@ -22,10 +22,6 @@ const (
 	maxPageBytes = 64 << 20
 )
 
-// pageNames maps the paths that the proxy relays to their templates. It relays
-// nothing else, because its certificate would authorize the whole API.
-var pageNames = map[string]string{"": "overview", "workers": "workers", "chunk": "chunk"}
-
 // Proxy relays the dashboard from any scheduler to a browser, with the caller's
 // certificate. A random path prefix authenticates the browser: unlike a cookie,
 // it is not sent to the other ports of the host.
@@ -67,7 +63,9 @@ func (p *Proxy) relayPage(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	path := request.PathValue("path")
-	name, isPage := pageNames[path]
+	// The proxy relays only pages, because its certificate would authorize the whole API.
+	route, isPage := pageRoutes[path]
+	name := route.name
 	if path == "style.css" {
 		// The error page needs it while no scheduler answers.
 		serveStyleSheet(writer, request)

@@ -38,6 +38,18 @@ func (m *mockSource) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListN
 	return m.nodes, m.err
 }
 
+func (m *mockSource) GetUsage(_ context.Context, request *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
+	response := &pb.GetUsageResponse{}
+	for _, worker := range m.nodes.GetWorkers() {
+		entry := &pb.UsageEntry{Operator: worker.Operator, StoredByteHours: 720 * float64(worker.UsedBytes), UptimeSeconds: 720 * 3600, ServedBytes: 3e12}
+		if !request.GetByOperator() {
+			entry.Worker = worker.Name
+		}
+		response.Entries = append(response.Entries, entry)
+	}
+	return response, m.err
+}
+
 func (m *mockSource) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {
 	return &pb.ListChunksResponse{Chunks: m.belowFloor}, m.err
 }

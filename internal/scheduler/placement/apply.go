@@ -79,6 +79,8 @@ func (s *State) dispatchCommand(command *pb.Command) error {
 	case *pb.Command_StageEffect:
 		s.applyFragment(command.StageEffect)
 		return nil
+	case *pb.Command_ServedBytes:
+		return s.applyServedBytes(command.ServedBytes)
 	case *pb.Command_MarkDead:
 		return s.applyMarkDead(command.MarkDead)
 	case nil:
@@ -92,6 +94,7 @@ func (s *State) applyBarrier(barrier *pb.Barrier) {
 	s.watermark = max(s.watermark, min(barrier.GetWatermark(), s.number))
 	s.addElapsedTime(time.Duration(barrier.GetElapsedNanoseconds()), barrier.GetElapsedSince())
 	s.expireStagings()
+	s.closeUsageHour()
 	if barrier.GetGateways() != nil {
 		s.setGateways(barrier.GetGateways().GetNames())
 	}

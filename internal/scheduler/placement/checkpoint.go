@@ -44,6 +44,7 @@ func (s *State) BeginCheckpoint() *Checkpoint {
 		header: &pb.CheckpointHeader{
 			Number: s.number, Term: s.term, Watermark: s.watermark, LastWorker: s.lastWorker, HistoryStart: s.historyStart, Restoring: s.restoring,
 			Gateways: s.gateways, SilentGateways: s.silentGateways, ElapsedNanoseconds: int64(s.elapsed), CommitTimes: s.commitTimes,
+			UsageHourUnixSeconds: s.usageHour, ServedBatches: s.servedBatches,
 		},
 		versions: s.versions.TakeView(), workersBySlot: slices.Clone(s.context.workers),
 		preserved: map[Version]versionCopy{}, unarchived: s.unarchived, staged: s.staged.Values(),
@@ -179,7 +180,7 @@ func (w Worker) toRecord() *pb.WorkerRecord {
 		Id: w.id, Incarnation: w.incarnation, Status: w.ToStatus(), LastRemoval: w.lastRemoval,
 		SuspectSince: w.suspectSince, SuspectNanoseconds: int64(w.suspectDuration),
 		QuarantineCount: w.quarantineCount, QuarantineChangedAtNanoseconds: int64(w.quarantineChangedAt),
-		DrainStartedAtNanoseconds: int64(w.drainStartedAt),
-		Registration:              &pb.Registration{Name: w.name, Operator: w.Operator(), Session: w.session, Spec: w.spec},
+		DrainStartedAtNanoseconds: int64(w.drainStartedAt), Usage: w.openUsage.toRecord(),
+		Registration: &pb.Registration{Name: w.name, Operator: w.Operator(), Session: w.session, Spec: w.spec},
 	}
 }

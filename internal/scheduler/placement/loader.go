@@ -103,6 +103,7 @@ func (l *Loader) Finish() (*State, error) {
 func (s *State) loadHeader(header *pb.CheckpointHeader) (err error) {
 	s.number, s.term, s.watermark = header.GetNumber(), header.GetTerm(), header.GetWatermark()
 	s.lastWorker, s.historyStart, s.restoring = header.GetLastWorker(), header.GetHistoryStart(), header.GetRestoring()
+	s.usageHour, s.servedBatches = header.GetUsageHourUnixSeconds(), header.GetServedBatches()
 	s.gateways, s.silentGateways = header.GetGateways(), header.GetSilentGateways()
 	s.elapsed, s.commitTimes = time.Duration(header.GetElapsedNanoseconds()), header.GetCommitTimes()
 	for _, id := range header.GetStartedChanges() {
@@ -169,7 +170,7 @@ func (s *State) loadWorker(record *pb.WorkerRecord) error {
 		draining: status.GetDraining(), drainIsVoluntary: status.GetDrainIsVoluntary(), probeError: status.GetProbeError(),
 		quarantineReason: status.GetQuarantineReason(), suspectSince: record.GetSuspectSince(), suspectDuration: time.Duration(record.GetSuspectNanoseconds()),
 		quarantineCount: record.GetQuarantineCount(), quarantineChangedAt: time.Duration(record.GetQuarantineChangedAtNanoseconds()),
-		drainStartedAt: time.Duration(record.GetDrainStartedAtNanoseconds()),
+		drainStartedAt: time.Duration(record.GetDrainStartedAtNanoseconds()), openUsage: s.decodeOpenUsage(record.GetUsage()),
 	}}
 	if worker.liveness == Suspect {
 		s.suspects[worker] = true

@@ -29,7 +29,9 @@ func (s *State) BeginRecovery(epoch, lastKnownNumber uint64) error {
 	s.buildIndexes()
 	s.unarchived, s.elapsed, s.lastWorker = former.unarchived, former.elapsed, former.lastWorker
 	s.number, s.historyStart, s.restoring = former.transaction.number, former.transaction.number, true
+	s.usageHour, s.servedBatches = former.usageHour, former.servedBatches
 	for worker := range former.Workers() {
+		worker.openUsage = former.getOpenUsage(worker)
 		record := worker.toRecord()
 		record.Registration.Session, record.Incarnation, record.Status.Reconciled = 0, s.number, false
 		if err := s.loadWorker(record); err != nil {

@@ -61,6 +61,10 @@ type State struct {
 	// engineWorkerCount decides the default of a dataset's parts; see countEngineWorker.
 	engineWorkerCount int
 
+	// These are described in pb.CheckpointHeader. servedBatches is replaced rather than modified.
+	usageHour     int64
+	servedBatches []*pb.ServedBatch
+
 	// These are sorted, and replaced rather than modified.
 	gateways, silentGateways []string
 

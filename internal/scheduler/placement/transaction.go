@@ -64,7 +64,7 @@ func (s *State) preserveVersion(version Version) {
 func (s *State) touchWorker(worker Worker) *workerDelta {
 	s.transaction.numbered = true
 	if worker.delta == nil {
-		worker.delta = &workerDelta{}
+		worker.delta, worker.openUsage = &workerDelta{}, s.getOpenUsage(worker)
 		s.transaction.workers = append(s.transaction.workers, worker)
 	}
 	return worker.delta

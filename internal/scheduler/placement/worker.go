@@ -61,6 +61,8 @@ type workerRow struct {
 	// report cannot tell which copies the records lack.
 	lastRemoval uint64
 
+	openUsage openUsage
+
 	checksum uint64
 	// No commit after entriesNumber has changed its assignment's entries. It can differ between schedulers.
 	entriesNumber uint64
@@ -132,6 +134,9 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 		return false
 	}
 	worker := s.workersByName[name]
+	if s.catalog.IsOperatorRevoked(registration.GetOperator()) {
+		return false
+	}
 	if worker.IsZero() {
 		s.lastWorker++
 		worker = Worker{&workerRow{id: s.lastWorker, name: name, liveness: Alive, draining: s.catalog.IsDrained(name)}}
@@ -141,6 +146,7 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	}
 	s.touchStatus(worker)
 	if operator := unique.Make(registration.GetOperator()); worker.operator != operator {
+		s.closeUsage(worker)
 		worker.operator = operator
 		s.indexIrregular(worker.Versions())
 	}
@@ -199,6 +205,7 @@ func (s *State) removeWorker(worker Worker) bool {
 		return false
 	}
 	s.touchStatus(worker)
+	s.closeUsage(worker)
 	s.workers.Delete(uint64(worker.id))
 	s.context.removeWorker(worker)
 	s.countEngineWorker(worker, -1)

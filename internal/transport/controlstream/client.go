@@ -104,6 +104,7 @@ type connection struct {
 	address string
 	socket  *monitoredConn
 	service chunkschedv1connect.NodeServiceClient
+	usage   chunkschedv1connect.UsageServiceClient
 }
 
 func (c *Client) dial(ctx context.Context, address string) (*connection, error) {
@@ -122,6 +123,9 @@ func (c *Client) dial(ctx context.Context, address string) (*connection, error) 
 	if err != nil {
 		return nil, err
 	}
-	service := chunkschedv1connect.NewNodeServiceClient(httpserver.NewConnectClient(&http.Client{Transport: clientConn}, address, c.options...))
-	return &connection{ClientConn: clientConn, address: address, socket: socket, service: service}, nil
+	client := httpserver.NewConnectClient(&http.Client{Transport: clientConn}, address, c.options...)
+	return &connection{
+		ClientConn: clientConn, address: address, socket: socket,
+		service: chunkschedv1connect.NewNodeServiceClient(client), usage: chunkschedv1connect.NewUsageServiceClient(client),
+	}, nil
 }

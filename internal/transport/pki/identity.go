@@ -68,7 +68,12 @@ type Identity struct {
 }
 
 // String returns the role and the quoted name.
-func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
+func (i Identity) String() string {
+	if i.Name == "" && i.Operator != "" {
+		return fmt.Sprintf("a %s of operator %q", i.Role, i.Operator)
+	}
+	return fmt.Sprintf("%s %q", i.Role, i.Name)
+}
 
 // CanPublish reports whether the identity may change the dataset.
 func (i Identity) CanPublish(dataset string) bool {

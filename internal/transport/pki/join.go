@@ -37,6 +37,8 @@ type JoinConfig struct {
 	Role Role
 	// Token may be empty if Directory holds credentials.
 	Token string
+	// Name, or else DefaultName, follows "OPERATOR." in the name of a worker that joins with an invitation.
+	Name, DefaultName string
 	// Directory stores the credentials. Empty keeps them in memory only.
 	Directory string
 	// Schedulers, if not empty, replaces the token's or the directory's addresses.
@@ -60,6 +62,12 @@ func Obtain(ctx context.Context, config JoinConfig) (*Credentials, error) {
 	}
 	if config.Role != "" && token.Identity.Role != config.Role {
 		return nil, fmt.Errorf("the join token is for %s, expected the role %s", token.Identity, config.Role)
+	}
+	if err := config.chooseName(token); err != nil {
+		return nil, err
+	}
+	if err := config.checkName(token.Identity); err != nil {
+		return nil, err
 	}
 	addresses := token.Schedulers
 	if len(config.Schedulers) > 0 {
@@ -96,6 +104,9 @@ func loadWithoutToken(config JoinConfig) (*Credentials, error) {
 	case credentials.authority == nil && credentials.IsExpired():
 		return nil, fmt.Errorf("a join token is required: the certificate in %s expired at %s", config.Directory, credentials.ExpiresAt().Format(time.RFC3339))
 	}
+	if err := config.checkName(credentials.identity); err != nil {
+		return nil, err
+	}
 	return credentials, credentials.SetSchedulers(config.Schedulers)
 }
 
@@ -130,7 +141,7 @@ func joinAndSave(ctx context.Context, config JoinConfig, token *Token, addresses
 	if err != nil {
 		return nil, err
 	}
-	response, err := callJoin(ctx, cmp.Or(config.Logger, slog.Default()), token, addresses, &pb.JoinRequest{Token: config.Token, CertificateRequest: certificateRequest})
+	response, err := callJoin(ctx, cmp.Or(config.Logger, slog.Default()), token, addresses, &pb.JoinRequest{Token: config.Token, Name: token.Identity.Name, CertificateRequest: certificateRequest})
 	if err != nil {
 		return nil, fmt.Errorf("join as %s: %w", token.Identity, err)
 	}

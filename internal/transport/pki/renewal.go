@@ -104,7 +104,7 @@ func (c *Credentials) requestKeyPair(ctx context.Context) (*tls.Certificate, err
 	if !isValidNow(current) && c.joinToken != "" {
 		// The node was offline past its expiry, or a clock was wrong. Renew would fail at the handshake.
 		response, err = callSchedulers(ctx, newPinnedTLS(c.CAFingerprint()), c.schedulers, renewalTimeout,
-			requestJoin, &pb.JoinRequest{Token: c.joinToken, CertificateRequest: certificateRequest})
+			requestJoin, &pb.JoinRequest{Token: c.joinToken, Name: c.identity.Name, CertificateRequest: certificateRequest})
 	} else {
 		response, err = callSchedulers(ctx, c.ClientTLS(RoleScheduler, ""), c.schedulers, renewalTimeout,
 			c.requestRenewal, &pb.RenewRequest{CertificateRequest: certificateRequest})

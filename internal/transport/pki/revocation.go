@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 )
 
 // SetRevoked replaces the revocation predicate, and aborts the requests of
@@ -68,6 +70,9 @@ func (c *Credentials) IsRevoked(name string) bool {
 func (c *Credentials) CheckRevocation(identity Identity) error {
 	if c.IsRevoked(identity.Name) {
 		return fmt.Errorf("%s %w", identity, ErrRevoked)
+	}
+	if identity.Operator != "" && c.IsRevoked(nodeprotocol.FormatRevokedOperator(identity.Operator)) {
+		return fmt.Errorf("operator %q of %s %w", identity.Operator, identity, ErrRevoked)
 	}
 	if identity.Role != RoleScheduler && slices.Contains(c.GetSchedulerNames(), identity.Name) {
 		return fmt.Errorf("%s %w", identity, ErrSchedulerName)

@@ -44,10 +44,11 @@ func (c *Credentials) NewJoinHandler(role Role) http.Handler {
 }
 
 // WorkerAdmission adds the replicated state's part to the response for a worker, or refuses its join.
-type WorkerAdmission func(ctx context.Context, identity Identity, response *pb.JoinResponse) error
+// invitationID may be empty.
+type WorkerAdmission func(ctx context.Context, identity Identity, invitationID string, response *pb.JoinResponse) error
 
 // MountIdentityService registers IdentityService on a scheduler's mux, which must
-// be served with PublicServerTLS and must not itself be behind Require. admitWorker may be nil.
+// be served with PublicServerTLS and must not itself be behind Require. A nil admitWorker refuses invitations.
 func (c *Credentials) MountIdentityService(mux *http.ServeMux, admitWorker WorkerAdmission) {
 	handler := identityService{credentials: c, admitWorker: admitWorker}.newHandler()
 	mux.Handle(chunkschedv1connect.IdentityServiceJoinProcedure, handler)
@@ -71,6 +72,12 @@ func (s identityService) Join(ctx context.Context, request *pb.JoinRequest) (*pb
 	if s.onlyRole != "" && token.Identity.Role != s.onlyRole {
 		return nil, connect.Errorf(connect.CodeUnavailable, "scheduler %q is not ready: it is recovering, or waits for the initialization of the cluster", s.credentials.Identity().Name)
 	}
+	if token.InvitationID != "" && s.admitWorker == nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, "this server accepts no invitations")
+	}
+	if err := token.setInvitedName(request.Name); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
 	if err := s.credentials.CheckRevocation(token.Identity); err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err.Error())
 	}
@@ -80,7 +87,7 @@ func (s identityService) Join(ctx context.Context, request *pb.JoinRequest) (*pb
 	}
 	response := &pb.JoinResponse{Certificate: certificate, CaCertificate: s.credentials.ca.Raw}
 	if token.Identity.Role == RoleWorker && s.admitWorker != nil {
-		if err := s.admitWorker(ctx, token.Identity, response); err != nil {
+		if err := s.admitWorker(ctx, token.Identity, token.InvitationID, response); err != nil {
 			return nil, err
 		}
 	}

@@ -28,7 +28,10 @@ const (
 
 // Token is the content of a join token.
 type Token struct {
+	// Identity has no name in an invitation.
 	Identity Identity
+	// InvitationID is empty unless the token is an invitation.
+	InvitationID string
 	// Schedulers are host:port addresses.
 	Schedulers []string
 	// ExpiresAt is zero if the token is valid until its name is revoked.
@@ -49,20 +52,24 @@ func (a *Authority) CreateToken(identity Identity, lifetime time.Duration, sched
 	if err := validateTokenFields(identity, schedulers); err != nil {
 		return "", err
 	}
-	fingerprint := sha256.Sum256(a.certificate.Raw)
 	message := &pb.JoinToken{
-		CaFingerprint: fingerprint[:],
-		Schedulers:    schedulers,
-		Role:          string(identity.Role),
-		Name:          identity.Name,
-		Operator:      identity.Operator,
-		Datasets:      identity.Datasets,
+		Schedulers: schedulers,
+		Role:       string(identity.Role),
+		Name:       identity.Name,
+		Operator:   identity.Operator,
+		Datasets:   identity.Datasets,
 	}
 	if lifetime < 0 {
 		return "", fmt.Errorf("token lifetime %s is negative", lifetime)
 	} else if lifetime > 0 {
 		message.ExpiresAtUnixSeconds = time.Now().Add(lifetime).Unix() + 1
 	}
+	return a.signToken(message)
+}
+
+func (a *Authority) signToken(message *pb.JoinToken) (string, error) {
+	fingerprint := sha256.Sum256(a.certificate.Raw)
+	message.CaFingerprint = fingerprint[:]
 	payload, err := proto.Marshal(message)
 	if err != nil {
 		return "", err
@@ -96,6 +103,7 @@ func ParseToken(text string) (*Token, error) {
 	}
 	token := &Token{
 		Identity:      Identity{Role: Role(message.Role), Name: message.Name, Operator: message.Operator, Datasets: message.Datasets},
+		InvitationID:  message.InvitationId,
 		Schedulers:    message.Schedulers,
 		CAFingerprint: [sha256.Size]byte(message.CaFingerprint),
 		digest:        sha256.Sum256([]byte(tokenPrefix + payloadText)),
@@ -104,7 +112,7 @@ func ParseToken(text string) (*Token, error) {
 	if message.ExpiresAtUnixSeconds != 0 {
 		token.ExpiresAt = time.Unix(message.ExpiresAtUnixSeconds, 0).UTC()
 	}
-	if err := validateTokenFields(token.Identity, token.Schedulers); err != nil {
+	if err := token.validateFields(); err != nil {
 		return nil, fmt.Errorf("invalid join token: %w", err)
 	}
 	return token, nil

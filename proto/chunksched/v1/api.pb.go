@@ -4768,7 +4768,7 @@ var File_chunksched_v1_api_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\"\x86\x01\n" +
+	"\x17chunksched/v1/api.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\x86\x01\n" +
 	"\x14CreateDatasetRequest\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
@@ -5137,7 +5137,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0fRecoveryRequest\"1\n" +
 	"\x10RecoveryResponse\x12\x1d\n" +
 	"\n" +
-	"was_needed\x18\x01 \x01(\bR\twasNeeded2\xca\x14\n" +
+	"was_needed\x18\x01 \x01(\bR\twasNeeded2\xa2\x18\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
@@ -5164,6 +5164,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\rMarkNodesDead\x12#.chunksched.v1.MarkNodesDeadRequest\x1a$.chunksched.v1.MarkNodesDeadResponse\x12Q\n" +
 	"\n" +
 	"RevokeNode\x12 .chunksched.v1.RevokeNodeRequest\x1a!.chunksched.v1.RevokeNodeResponse\x12]\n" +
+	"\x0eRevokeOperator\x12$.chunksched.v1.RevokeOperatorRequest\x1a%.chunksched.v1.RevokeOperatorResponse\x12c\n" +
+	"\x10CreateInvitation\x12&.chunksched.v1.CreateInvitationRequest\x1a'.chunksched.v1.CreateInvitationResponse\x12`\n" +
+	"\x0fListInvitations\x12%.chunksched.v1.ListInvitationsRequest\x1a&.chunksched.v1.ListInvitationsResponse\x12c\n" +
+	"\x10RevokeInvitation\x12&.chunksched.v1.RevokeInvitationRequest\x1a'.chunksched.v1.RevokeInvitationResponse\x12K\n" +
+	"\bGetUsage\x12\x1e.chunksched.v1.GetUsageRequest\x1a\x1f.chunksched.v1.GetUsageResponse\x12]\n" +
 	"\x0eTransferLeader\x12$.chunksched.v1.TransferLeaderRequest\x1a%.chunksched.v1.TransferLeaderResponse\x12T\n" +
 	"\vGetSettings\x12!.chunksched.v1.GetSettingsRequest\x1a\".chunksched.v1.GetSettingsResponse\x12]\n" +
 	"\x0eUpdateSettings\x12$.chunksched.v1.UpdateSettingsRequest\x1a%.chunksched.v1.UpdateSettingsResponse\x12G\n" +
@@ -5186,92 +5191,102 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 
 var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_chunksched_v1_api_proto_goTypes = []any{
-	(*CreateDatasetRequest)(nil),   // 0: chunksched.v1.CreateDatasetRequest
-	(*CreateDatasetResponse)(nil),  // 1: chunksched.v1.CreateDatasetResponse
-	(*UpdateDatasetRequest)(nil),   // 2: chunksched.v1.UpdateDatasetRequest
-	(*UpdateDatasetResponse)(nil),  // 3: chunksched.v1.UpdateDatasetResponse
-	(*ListDatasetsRequest)(nil),    // 4: chunksched.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil),   // 5: chunksched.v1.ListDatasetsResponse
-	(*DatasetInfo)(nil),            // 6: chunksched.v1.DatasetInfo
-	(*DeleteDatasetRequest)(nil),   // 7: chunksched.v1.DeleteDatasetRequest
-	(*DeleteDatasetResponse)(nil),  // 8: chunksched.v1.DeleteDatasetResponse
-	(*CheckSchemaRequest)(nil),     // 9: chunksched.v1.CheckSchemaRequest
-	(*CheckSchemaResponse)(nil),    // 10: chunksched.v1.CheckSchemaResponse
-	(*GetChunkURLRequest)(nil),     // 11: chunksched.v1.GetChunkURLRequest
-	(*GetChunkURLResponse)(nil),    // 12: chunksched.v1.GetChunkURLResponse
-	(*CollectOriginRequest)(nil),   // 13: chunksched.v1.CollectOriginRequest
-	(*CollectOriginResponse)(nil),  // 14: chunksched.v1.CollectOriginResponse
-	(*OriginObject)(nil),           // 15: chunksched.v1.OriginObject
-	(*CreateUploadRequest)(nil),    // 16: chunksched.v1.CreateUploadRequest
-	(*CreateUploadResponse)(nil),   // 17: chunksched.v1.CreateUploadResponse
-	(*UploadPart)(nil),             // 18: chunksched.v1.UploadPart
-	(*CompleteUploadRequest)(nil),  // 19: chunksched.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil), // 20: chunksched.v1.CompleteUploadResponse
-	(*GetSnapshotRequest)(nil),     // 21: chunksched.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),    // 22: chunksched.v1.GetSnapshotResponse
-	(*SubmitChangeRequest)(nil),    // 23: chunksched.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),   // 24: chunksched.v1.SubmitChangeResponse
-	(*SubmitChangesRequest)(nil),   // 25: chunksched.v1.SubmitChangesRequest
-	(*SubmitChangesResponse)(nil),  // 26: chunksched.v1.SubmitChangesResponse
-	(*SubmitResult)(nil),           // 27: chunksched.v1.SubmitResult
-	(*GetChangeRequest)(nil),       // 28: chunksched.v1.GetChangeRequest
-	(*GetChangeResponse)(nil),      // 29: chunksched.v1.GetChangeResponse
-	(*ListChangesRequest)(nil),     // 30: chunksched.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 31: chunksched.v1.ListChangesResponse
-	(*CancelChangeRequest)(nil),    // 32: chunksched.v1.CancelChangeRequest
-	(*CancelChangeResponse)(nil),   // 33: chunksched.v1.CancelChangeResponse
-	(*ListChunksRequest)(nil),      // 34: chunksched.v1.ListChunksRequest
-	(*ListChunksResponse)(nil),     // 35: chunksched.v1.ListChunksResponse
-	(*ChunkInfo)(nil),              // 36: chunksched.v1.ChunkInfo
-	(*ReplicaInfo)(nil),            // 37: chunksched.v1.ReplicaInfo
-	(*ExplainChunkRequest)(nil),    // 38: chunksched.v1.ExplainChunkRequest
-	(*ExplainChunkResponse)(nil),   // 39: chunksched.v1.ExplainChunkResponse
-	(*GetStatusRequest)(nil),       // 40: chunksched.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 41: chunksched.v1.GetStatusResponse
-	(*PartsStatus)(nil),            // 42: chunksched.v1.PartsStatus
-	(*ArchiveStatus)(nil),          // 43: chunksched.v1.ArchiveStatus
-	(*WorkerProblem)(nil),          // 44: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),               // 45: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),        // 46: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),          // 47: chunksched.v1.SchedulerInfo
-	(*ListSchedulersRequest)(nil),  // 48: chunksched.v1.ListSchedulersRequest
-	(*ListSchedulersResponse)(nil), // 49: chunksched.v1.ListSchedulersResponse
-	(*ListNodesRequest)(nil),       // 50: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 51: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),             // 52: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),            // 53: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),       // 54: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 55: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),   // 56: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),  // 57: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),      // 58: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),     // 59: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),  // 60: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 61: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),     // 62: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 63: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),  // 64: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil), // 65: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),          // 66: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),         // 67: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),         // 68: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),        // 69: chunksched.v1.RestoreResponse
-	(*RecoveryRequest)(nil),        // 70: chunksched.v1.RecoveryRequest
-	(*RecoveryResponse)(nil),       // 71: chunksched.v1.RecoveryResponse
-	nil,                            // 72: chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	nil,                            // 73: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                // 74: chunksched.v1.Dataset
-	(*Change)(nil),                 // 75: chunksched.v1.Change
-	(*KeyRange)(nil),               // 76: chunksched.v1.KeyRange
-	(*ChangeRequest)(nil),          // 77: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),               // 78: chunksched.v1.Conflict
-	(*ChunkSpec)(nil),              // 79: chunksched.v1.ChunkSpec
-	(Liveness)(0),                  // 80: chunksched.v1.Liveness
-	(ReplicaState)(0),              // 81: chunksched.v1.ReplicaState
-	(Reason)(0),                    // 82: chunksched.v1.Reason
-	(*WorkerSpec)(nil),             // 83: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),           // 84: chunksched.v1.WorkerStatus
-	(*Settings)(nil),               // 85: chunksched.v1.Settings
+	(*CreateDatasetRequest)(nil),     // 0: chunksched.v1.CreateDatasetRequest
+	(*CreateDatasetResponse)(nil),    // 1: chunksched.v1.CreateDatasetResponse
+	(*UpdateDatasetRequest)(nil),     // 2: chunksched.v1.UpdateDatasetRequest
+	(*UpdateDatasetResponse)(nil),    // 3: chunksched.v1.UpdateDatasetResponse
+	(*ListDatasetsRequest)(nil),      // 4: chunksched.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil),     // 5: chunksched.v1.ListDatasetsResponse
+	(*DatasetInfo)(nil),              // 6: chunksched.v1.DatasetInfo
+	(*DeleteDatasetRequest)(nil),     // 7: chunksched.v1.DeleteDatasetRequest
+	(*DeleteDatasetResponse)(nil),    // 8: chunksched.v1.DeleteDatasetResponse
+	(*CheckSchemaRequest)(nil),       // 9: chunksched.v1.CheckSchemaRequest
+	(*CheckSchemaResponse)(nil),      // 10: chunksched.v1.CheckSchemaResponse
+	(*GetChunkURLRequest)(nil),       // 11: chunksched.v1.GetChunkURLRequest
+	(*GetChunkURLResponse)(nil),      // 12: chunksched.v1.GetChunkURLResponse
+	(*CollectOriginRequest)(nil),     // 13: chunksched.v1.CollectOriginRequest
+	(*CollectOriginResponse)(nil),    // 14: chunksched.v1.CollectOriginResponse
+	(*OriginObject)(nil),             // 15: chunksched.v1.OriginObject
+	(*CreateUploadRequest)(nil),      // 16: chunksched.v1.CreateUploadRequest
+	(*CreateUploadResponse)(nil),     // 17: chunksched.v1.CreateUploadResponse
+	(*UploadPart)(nil),               // 18: chunksched.v1.UploadPart
+	(*CompleteUploadRequest)(nil),    // 19: chunksched.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil),   // 20: chunksched.v1.CompleteUploadResponse
+	(*GetSnapshotRequest)(nil),       // 21: chunksched.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 22: chunksched.v1.GetSnapshotResponse
+	(*SubmitChangeRequest)(nil),      // 23: chunksched.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),     // 24: chunksched.v1.SubmitChangeResponse
+	(*SubmitChangesRequest)(nil),     // 25: chunksched.v1.SubmitChangesRequest
+	(*SubmitChangesResponse)(nil),    // 26: chunksched.v1.SubmitChangesResponse
+	(*SubmitResult)(nil),             // 27: chunksched.v1.SubmitResult
+	(*GetChangeRequest)(nil),         // 28: chunksched.v1.GetChangeRequest
+	(*GetChangeResponse)(nil),        // 29: chunksched.v1.GetChangeResponse
+	(*ListChangesRequest)(nil),       // 30: chunksched.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),      // 31: chunksched.v1.ListChangesResponse
+	(*CancelChangeRequest)(nil),      // 32: chunksched.v1.CancelChangeRequest
+	(*CancelChangeResponse)(nil),     // 33: chunksched.v1.CancelChangeResponse
+	(*ListChunksRequest)(nil),        // 34: chunksched.v1.ListChunksRequest
+	(*ListChunksResponse)(nil),       // 35: chunksched.v1.ListChunksResponse
+	(*ChunkInfo)(nil),                // 36: chunksched.v1.ChunkInfo
+	(*ReplicaInfo)(nil),              // 37: chunksched.v1.ReplicaInfo
+	(*ExplainChunkRequest)(nil),      // 38: chunksched.v1.ExplainChunkRequest
+	(*ExplainChunkResponse)(nil),     // 39: chunksched.v1.ExplainChunkResponse
+	(*GetStatusRequest)(nil),         // 40: chunksched.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 41: chunksched.v1.GetStatusResponse
+	(*PartsStatus)(nil),              // 42: chunksched.v1.PartsStatus
+	(*ArchiveStatus)(nil),            // 43: chunksched.v1.ArchiveStatus
+	(*WorkerProblem)(nil),            // 44: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),                 // 45: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),          // 46: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),            // 47: chunksched.v1.SchedulerInfo
+	(*ListSchedulersRequest)(nil),    // 48: chunksched.v1.ListSchedulersRequest
+	(*ListSchedulersResponse)(nil),   // 49: chunksched.v1.ListSchedulersResponse
+	(*ListNodesRequest)(nil),         // 50: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 51: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),               // 52: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),              // 53: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),         // 54: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 55: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),     // 56: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),    // 57: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),        // 58: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),       // 59: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),    // 60: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 61: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),       // 62: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 63: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),    // 64: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),   // 65: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),            // 66: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),           // 67: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),           // 68: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),          // 69: chunksched.v1.RestoreResponse
+	(*RecoveryRequest)(nil),          // 70: chunksched.v1.RecoveryRequest
+	(*RecoveryResponse)(nil),         // 71: chunksched.v1.RecoveryResponse
+	nil,                              // 72: chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	nil,                              // 73: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                  // 74: chunksched.v1.Dataset
+	(*Change)(nil),                   // 75: chunksched.v1.Change
+	(*KeyRange)(nil),                 // 76: chunksched.v1.KeyRange
+	(*ChangeRequest)(nil),            // 77: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),                 // 78: chunksched.v1.Conflict
+	(*ChunkSpec)(nil),                // 79: chunksched.v1.ChunkSpec
+	(Liveness)(0),                    // 80: chunksched.v1.Liveness
+	(ReplicaState)(0),                // 81: chunksched.v1.ReplicaState
+	(Reason)(0),                      // 82: chunksched.v1.Reason
+	(*WorkerSpec)(nil),               // 83: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),             // 84: chunksched.v1.WorkerStatus
+	(*Settings)(nil),                 // 85: chunksched.v1.Settings
+	(*RevokeOperatorRequest)(nil),    // 86: chunksched.v1.RevokeOperatorRequest
+	(*CreateInvitationRequest)(nil),  // 87: chunksched.v1.CreateInvitationRequest
+	(*ListInvitationsRequest)(nil),   // 88: chunksched.v1.ListInvitationsRequest
+	(*RevokeInvitationRequest)(nil),  // 89: chunksched.v1.RevokeInvitationRequest
+	(*GetUsageRequest)(nil),          // 90: chunksched.v1.GetUsageRequest
+	(*RevokeOperatorResponse)(nil),   // 91: chunksched.v1.RevokeOperatorResponse
+	(*CreateInvitationResponse)(nil), // 92: chunksched.v1.CreateInvitationResponse
+	(*ListInvitationsResponse)(nil),  // 93: chunksched.v1.ListInvitationsResponse
+	(*RevokeInvitationResponse)(nil), // 94: chunksched.v1.RevokeInvitationResponse
+	(*GetUsageResponse)(nil),         // 95: chunksched.v1.GetUsageResponse
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
 	74, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
@@ -5344,45 +5359,55 @@ var file_chunksched_v1_api_proto_depIdxs = []int32{
 	54, // 67: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
 	56, // 68: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
 	58, // 69: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	60, // 70: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	62, // 71: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	64, // 72: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	66, // 73: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	68, // 74: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	70, // 75: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	70, // 76: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,  // 77: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 78: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 79: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 80: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	17, // 81: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	20, // 82: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	12, // 83: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10, // 84: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	14, // 85: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	22, // 86: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	24, // 87: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	26, // 88: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	29, // 89: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	31, // 90: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	33, // 91: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	35, // 92: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	39, // 93: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	41, // 94: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	49, // 95: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	51, // 96: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	55, // 97: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	57, // 98: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	59, // 99: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	61, // 100: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	63, // 101: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	65, // 102: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	67, // 103: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	69, // 104: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	71, // 105: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	71, // 106: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	77, // [77:107] is the sub-list for method output_type
-	47, // [47:77] is the sub-list for method input_type
+	86, // 70: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
+	87, // 71: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
+	88, // 72: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
+	89, // 73: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
+	90, // 74: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
+	60, // 75: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	62, // 76: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	64, // 77: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	66, // 78: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	68, // 79: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	70, // 80: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	70, // 81: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,  // 82: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 83: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 84: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 85: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	17, // 86: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	20, // 87: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	12, // 88: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10, // 89: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	14, // 90: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	22, // 91: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	24, // 92: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	26, // 93: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	29, // 94: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	31, // 95: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	33, // 96: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	35, // 97: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	39, // 98: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	41, // 99: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	49, // 100: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	51, // 101: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	55, // 102: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	57, // 103: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	59, // 104: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	91, // 105: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
+	92, // 106: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
+	93, // 107: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
+	94, // 108: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
+	95, // 109: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
+	61, // 110: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	63, // 111: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	65, // 112: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	67, // 113: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	69, // 114: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	71, // 115: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	71, // 116: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	82, // [82:117] is the sub-list for method output_type
+	47, // [47:82] is the sub-list for method input_type
 	47, // [47:47] is the sub-list for extension type_name
 	47, // [47:47] is the sub-list for extension extendee
 	0,  // [0:47] is the sub-list for field type_name
@@ -5394,6 +5419,7 @@ func file_chunksched_v1_api_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_volunteers_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[13].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[52].OneofWrappers = []any{}

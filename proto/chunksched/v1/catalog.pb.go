@@ -190,6 +190,10 @@ type CatalogEffect struct {
 	//	*CatalogEffect_UpdateRoster
 	//	*CatalogEffect_BeginEpoch
 	//	*CatalogEffect_EndRecovery
+	//	*CatalogEffect_AddInvitation
+	//	*CatalogEffect_ClaimInvitation
+	//	*CatalogEffect_RevokeInvitation
+	//	*CatalogEffect_RecordUsage
 	Effect isCatalogEffect_Effect `protobuf_oneof:"effect"`
 	// Set if an API call caused the effect.
 	Call          *Call `protobuf:"bytes,30,opt,name=call,proto3" json:"call,omitempty"`
@@ -513,6 +517,42 @@ func (x *CatalogEffect) GetEndRecovery() bool {
 	return false
 }
 
+func (x *CatalogEffect) GetAddInvitation() *Invitation {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_AddInvitation); ok {
+			return x.AddInvitation
+		}
+	}
+	return nil
+}
+
+func (x *CatalogEffect) GetClaimInvitation() *ClaimInvitation {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_ClaimInvitation); ok {
+			return x.ClaimInvitation
+		}
+	}
+	return nil
+}
+
+func (x *CatalogEffect) GetRevokeInvitation() string {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_RevokeInvitation); ok {
+			return x.RevokeInvitation
+		}
+	}
+	return ""
+}
+
+func (x *CatalogEffect) GetRecordUsage() *RecordUsage {
+	if x != nil {
+		if x, ok := x.Effect.(*CatalogEffect_RecordUsage); ok {
+			return x.RecordUsage
+		}
+	}
+	return nil
+}
+
 func (x *CatalogEffect) GetCall() *Call {
 	if x != nil {
 		return x.Call
@@ -665,6 +705,23 @@ type CatalogEffect_EndRecovery struct {
 	EndRecovery bool `protobuf:"varint,180,opt,name=end_recovery,json=endRecovery,proto3,oneof"`
 }
 
+type CatalogEffect_AddInvitation struct {
+	AddInvitation *Invitation `protobuf:"bytes,200,opt,name=add_invitation,json=addInvitation,proto3,oneof"`
+}
+
+type CatalogEffect_ClaimInvitation struct {
+	ClaimInvitation *ClaimInvitation `protobuf:"bytes,201,opt,name=claim_invitation,json=claimInvitation,proto3,oneof"`
+}
+
+type CatalogEffect_RevokeInvitation struct {
+	// An invitation's ID.
+	RevokeInvitation string `protobuf:"bytes,202,opt,name=revoke_invitation,json=revokeInvitation,proto3,oneof"`
+}
+
+type CatalogEffect_RecordUsage struct {
+	RecordUsage *RecordUsage `protobuf:"bytes,203,opt,name=record_usage,json=recordUsage,proto3,oneof"`
+}
+
 func (*CatalogEffect_Initialize) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_CreateDataset) isCatalogEffect_Effect() {}
@@ -726,6 +783,14 @@ func (*CatalogEffect_UpdateRoster) isCatalogEffect_Effect() {}
 func (*CatalogEffect_BeginEpoch) isCatalogEffect_Effect() {}
 
 func (*CatalogEffect_EndRecovery) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_AddInvitation) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_ClaimInvitation) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_RevokeInvitation) isCatalogEffect_Effect() {}
+
+func (*CatalogEffect_RecordUsage) isCatalogEffect_Effect() {}
 
 // Call identifies an API call across its attempts.
 type Call struct {
@@ -1197,8 +1262,9 @@ func (x *SetDraining) GetDraining() bool {
 }
 
 type RevokeNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node's name, or the result of nodeprotocol.FormatRevokedOperator.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1680,6 +1746,8 @@ type CatalogCheckpointRecord struct {
 	//	*CatalogCheckpointRecord_Upload
 	//	*CatalogCheckpointRecord_CollectedUploads
 	//	*CatalogCheckpointRecord_FrozenHashes
+	//	*CatalogCheckpointRecord_Invitation
+	//	*CatalogCheckpointRecord_UsageAccount
 	Record        isCatalogCheckpointRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1830,6 +1898,24 @@ func (x *CatalogCheckpointRecord) GetFrozenHashes() []byte {
 	return nil
 }
 
+func (x *CatalogCheckpointRecord) GetInvitation() *Invitation {
+	if x != nil {
+		if x, ok := x.Record.(*CatalogCheckpointRecord_Invitation); ok {
+			return x.Invitation
+		}
+	}
+	return nil
+}
+
+func (x *CatalogCheckpointRecord) GetUsageAccount() *UsageAccount {
+	if x != nil {
+		if x, ok := x.Record.(*CatalogCheckpointRecord_UsageAccount); ok {
+			return x.UsageAccount
+		}
+	}
+	return nil
+}
+
 type isCatalogCheckpointRecord_Record interface {
 	isCatalogCheckpointRecord_Record()
 }
@@ -1888,6 +1974,14 @@ type CatalogCheckpointRecord_FrozenHashes struct {
 	FrozenHashes []byte `protobuf:"bytes,11,opt,name=frozen_hashes,json=frozenHashes,proto3,oneof"`
 }
 
+type CatalogCheckpointRecord_Invitation struct {
+	Invitation *Invitation `protobuf:"bytes,200,opt,name=invitation,proto3,oneof"`
+}
+
+type CatalogCheckpointRecord_UsageAccount struct {
+	UsageAccount *UsageAccount `protobuf:"bytes,201,opt,name=usage_account,json=usageAccount,proto3,oneof"`
+}
+
 func (*CatalogCheckpointRecord_Header) isCatalogCheckpointRecord_Record() {}
 
 func (*CatalogCheckpointRecord_Dataset) isCatalogCheckpointRecord_Record() {}
@@ -1911,6 +2005,10 @@ func (*CatalogCheckpointRecord_Upload) isCatalogCheckpointRecord_Record() {}
 func (*CatalogCheckpointRecord_CollectedUploads) isCatalogCheckpointRecord_Record() {}
 
 func (*CatalogCheckpointRecord_FrozenHashes) isCatalogCheckpointRecord_Record() {}
+
+func (*CatalogCheckpointRecord_Invitation) isCatalogCheckpointRecord_Record() {}
+
+func (*CatalogCheckpointRecord_UsageAccount) isCatalogCheckpointRecord_Record() {}
 
 type CatalogHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3308,13 +3406,13 @@ var File_chunksched_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1bchunksched/v1/catalog.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\"\xd7\x01\n" +
+	"\x1bchunksched/v1/catalog.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\xd7\x01\n" +
 	"\rCatalogRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\x06effect\x18\x03 \x01(\v2\x1c.chunksched.v1.CatalogEffectR\x06effect\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12+\n" +
-	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xa1\x0e\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\"\xa6\x10\n" +
 	"\rCatalogEffect\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -3355,7 +3453,11 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\rupdate_roster\x18\x96\x01 \x01(\v2\x1b.chunksched.v1.UpdateRosterH\x00R\fupdateRoster\x12<\n" +
 	"\vbegin_epoch\x18\x16 \x01(\v2\x19.chunksched.v1.BeginEpochH\x00R\n" +
 	"beginEpoch\x12$\n" +
-	"\fend_recovery\x18\xb4\x01 \x01(\bH\x00R\vendRecovery\x12'\n" +
+	"\fend_recovery\x18\xb4\x01 \x01(\bH\x00R\vendRecovery\x12C\n" +
+	"\x0eadd_invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\raddInvitation\x12L\n" +
+	"\x10claim_invitation\x18\xc9\x01 \x01(\v2\x1e.chunksched.v1.ClaimInvitationH\x00R\x0fclaimInvitation\x12.\n" +
+	"\x11revoke_invitation\x18\xca\x01 \x01(\tH\x00R\x10revokeInvitation\x12@\n" +
+	"\frecord_usage\x18\xcb\x01 \x01(\v2\x1a.chunksched.v1.RecordUsageH\x00R\vrecordUsage\x12'\n" +
 	"\x04call\x18\x1e \x01(\v2\x13.chunksched.v1.CallR\x04callB\b\n" +
 	"\x06effect\"\xb0\x01\n" +
 	"\x04Call\x12\x1f\n" +
@@ -3425,7 +3527,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\"8\n" +
 	"\n" +
 	"BeginEpoch\x12*\n" +
-	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"\xcb\x05\n" +
+	"\x11last_known_number\x18\x01 \x01(\x04R\x0flastKnownNumber\"\xce\x06\n" +
 	"\x17CatalogCheckpointRecord\x126\n" +
 	"\x06header\x18\x01 \x01(\v2\x1c.chunksched.v1.CatalogHeaderH\x00R\x06header\x129\n" +
 	"\adataset\x18\x02 \x01(\v2\x1d.chunksched.v1.CatalogDatasetH\x00R\adataset\x129\n" +
@@ -3439,7 +3541,11 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\x06upload\x18\t \x01(\v2\x1c.chunksched.v1.CatalogUploadH\x00R\x06upload\x12-\n" +
 	"\x11collected_uploads\x18\n" +
 	" \x01(\fH\x00R\x10collectedUploads\x12%\n" +
-	"\rfrozen_hashes\x18\v \x01(\fH\x00R\ffrozenHashesB\b\n" +
+	"\rfrozen_hashes\x18\v \x01(\fH\x00R\ffrozenHashes\x12<\n" +
+	"\n" +
+	"invitation\x18\xc8\x01 \x01(\v2\x19.chunksched.v1.InvitationH\x00R\n" +
+	"invitation\x12C\n" +
+	"\rusage_account\x18\xc9\x01 \x01(\v2\x1b.chunksched.v1.UsageAccountH\x00R\fusageAccountB\b\n" +
 	"\x06record\"\x83\x06\n" +
 	"\rCatalogHeader\x12\x1d\n" +
 	"\n" +
@@ -3648,14 +3754,18 @@ var file_chunksched_v1_catalog_proto_goTypes = []any{
 	(*Dataset)(nil),                 // 34: chunksched.v1.Dataset
 	(*AcceptSchema)(nil),            // 35: chunksched.v1.AcceptSchema
 	(*Settings)(nil),                // 36: chunksched.v1.Settings
-	(*Conflict)(nil),                // 37: chunksched.v1.Conflict
-	(ChunkFormat)(0),                // 38: chunksched.v1.ChunkFormat
-	(ObjectState)(0),                // 39: chunksched.v1.ObjectState
-	(*Patch)(nil),                   // 40: chunksched.v1.Patch
-	(ChangePriority)(0),             // 41: chunksched.v1.ChangePriority
-	(*KeyRange)(nil),                // 42: chunksched.v1.KeyRange
-	(*Change)(nil),                  // 43: chunksched.v1.Change
-	(*WorkerContact)(nil),           // 44: chunksched.v1.WorkerContact
+	(*Invitation)(nil),              // 37: chunksched.v1.Invitation
+	(*ClaimInvitation)(nil),         // 38: chunksched.v1.ClaimInvitation
+	(*RecordUsage)(nil),             // 39: chunksched.v1.RecordUsage
+	(*Conflict)(nil),                // 40: chunksched.v1.Conflict
+	(ChunkFormat)(0),                // 41: chunksched.v1.ChunkFormat
+	(ObjectState)(0),                // 42: chunksched.v1.ObjectState
+	(*UsageAccount)(nil),            // 43: chunksched.v1.UsageAccount
+	(*Patch)(nil),                   // 44: chunksched.v1.Patch
+	(ChangePriority)(0),             // 45: chunksched.v1.ChangePriority
+	(*KeyRange)(nil),                // 46: chunksched.v1.KeyRange
+	(*Change)(nil),                  // 47: chunksched.v1.Change
+	(*WorkerContact)(nil),           // 48: chunksched.v1.WorkerContact
 }
 var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	2,  // 0: chunksched.v1.CatalogRecord.effect:type_name -> chunksched.v1.CatalogEffect
@@ -3679,49 +3789,54 @@ var file_chunksched_v1_catalog_proto_depIdxs = []int32{
 	17, // 18: chunksched.v1.CatalogEffect.set_archive:type_name -> chunksched.v1.ArchiveLocation
 	33, // 19: chunksched.v1.CatalogEffect.update_roster:type_name -> chunksched.v1.UpdateRoster
 	18, // 20: chunksched.v1.CatalogEffect.begin_epoch:type_name -> chunksched.v1.BeginEpoch
-	3,  // 21: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
-	37, // 22: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
-	36, // 23: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
-	26, // 24: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
-	23, // 25: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
-	38, // 26: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
-	29, // 27: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	38, // 28: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
-	39, // 29: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
-	20, // 30: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
-	22, // 31: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
-	23, // 32: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
-	25, // 33: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
-	26, // 34: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
-	29, // 35: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
-	30, // 36: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
-	31, // 37: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
-	36, // 38: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
-	32, // 39: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
-	17, // 40: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
-	21, // 41: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
-	34, // 42: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
-	38, // 43: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
-	0,  // 44: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
-	40, // 45: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
-	39, // 46: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
-	24, // 47: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
-	23, // 48: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
-	41, // 49: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
-	42, // 50: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
-	42, // 51: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
-	43, // 52: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
-	42, // 53: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
-	23, // 54: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
-	3,  // 55: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
-	4,  // 56: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
-	44, // 57: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
-	44, // 58: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	37, // 21: chunksched.v1.CatalogEffect.add_invitation:type_name -> chunksched.v1.Invitation
+	38, // 22: chunksched.v1.CatalogEffect.claim_invitation:type_name -> chunksched.v1.ClaimInvitation
+	39, // 23: chunksched.v1.CatalogEffect.record_usage:type_name -> chunksched.v1.RecordUsage
+	3,  // 24: chunksched.v1.CatalogEffect.call:type_name -> chunksched.v1.Call
+	40, // 25: chunksched.v1.CallOutcome.conflict:type_name -> chunksched.v1.Conflict
+	36, // 26: chunksched.v1.Initialize.settings:type_name -> chunksched.v1.Settings
+	26, // 27: chunksched.v1.SubmitChange.change:type_name -> chunksched.v1.CatalogChange
+	23, // 28: chunksched.v1.SubmitChange.adds:type_name -> chunksched.v1.CatalogVersion
+	41, // 29: chunksched.v1.SubmitChange.resolved_format:type_name -> chunksched.v1.ChunkFormat
+	29, // 30: chunksched.v1.SubmitChange.receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	41, // 31: chunksched.v1.SetRoot.format:type_name -> chunksched.v1.ChunkFormat
+	42, // 32: chunksched.v1.SetObjectState.state:type_name -> chunksched.v1.ObjectState
+	20, // 33: chunksched.v1.CatalogCheckpointRecord.header:type_name -> chunksched.v1.CatalogHeader
+	22, // 34: chunksched.v1.CatalogCheckpointRecord.dataset:type_name -> chunksched.v1.CatalogDataset
+	23, // 35: chunksched.v1.CatalogCheckpointRecord.version:type_name -> chunksched.v1.CatalogVersion
+	25, // 36: chunksched.v1.CatalogCheckpointRecord.deleted_range:type_name -> chunksched.v1.DeletedRange
+	26, // 37: chunksched.v1.CatalogCheckpointRecord.pending_change:type_name -> chunksched.v1.CatalogChange
+	29, // 38: chunksched.v1.CatalogCheckpointRecord.idempotency_receipt:type_name -> chunksched.v1.IdempotencyReceipt
+	30, // 39: chunksched.v1.CatalogCheckpointRecord.call_receipt:type_name -> chunksched.v1.CallReceipt
+	31, // 40: chunksched.v1.CatalogCheckpointRecord.upload:type_name -> chunksched.v1.CatalogUpload
+	37, // 41: chunksched.v1.CatalogCheckpointRecord.invitation:type_name -> chunksched.v1.Invitation
+	43, // 42: chunksched.v1.CatalogCheckpointRecord.usage_account:type_name -> chunksched.v1.UsageAccount
+	36, // 43: chunksched.v1.CatalogHeader.settings:type_name -> chunksched.v1.Settings
+	32, // 44: chunksched.v1.CatalogHeader.roster:type_name -> chunksched.v1.Roster
+	17, // 45: chunksched.v1.CatalogHeader.archive:type_name -> chunksched.v1.ArchiveLocation
+	21, // 46: chunksched.v1.CatalogHeader.lost_histories:type_name -> chunksched.v1.LostHistory
+	34, // 47: chunksched.v1.CatalogDataset.definition:type_name -> chunksched.v1.Dataset
+	41, // 48: chunksched.v1.CatalogVersion.format:type_name -> chunksched.v1.ChunkFormat
+	0,  // 49: chunksched.v1.CatalogVersion.root_source:type_name -> chunksched.v1.RootSource
+	44, // 50: chunksched.v1.CatalogVersion.patch:type_name -> chunksched.v1.Patch
+	42, // 51: chunksched.v1.CatalogVersion.object_state:type_name -> chunksched.v1.ObjectState
+	24, // 52: chunksched.v1.CatalogVersion.details:type_name -> chunksched.v1.VersionDetails
+	23, // 53: chunksched.v1.VersionDetails.part_specs:type_name -> chunksched.v1.CatalogVersion
+	45, // 54: chunksched.v1.CatalogChange.priority:type_name -> chunksched.v1.ChangePriority
+	46, // 55: chunksched.v1.CatalogChange.requested_ranges:type_name -> chunksched.v1.KeyRange
+	46, // 56: chunksched.v1.CatalogChange.unstamped_ranges:type_name -> chunksched.v1.KeyRange
+	47, // 57: chunksched.v1.EndedChange.status:type_name -> chunksched.v1.Change
+	46, // 58: chunksched.v1.RevertContents.added:type_name -> chunksched.v1.KeyRange
+	23, // 59: chunksched.v1.RevertContents.removed:type_name -> chunksched.v1.CatalogVersion
+	3,  // 60: chunksched.v1.CallReceipt.call:type_name -> chunksched.v1.Call
+	4,  // 61: chunksched.v1.CallReceipt.outcome:type_name -> chunksched.v1.CallOutcome
+	48, // 62: chunksched.v1.Roster.contacts:type_name -> chunksched.v1.WorkerContact
+	48, // 63: chunksched.v1.UpdateRoster.changed_contacts:type_name -> chunksched.v1.WorkerContact
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_catalog_proto_init() }
@@ -3730,6 +3845,7 @@ func file_chunksched_v1_catalog_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_volunteers_proto_init()
 	file_chunksched_v1_catalog_proto_msgTypes[1].OneofWrappers = []any{
 		(*CatalogEffect_Initialize)(nil),
 		(*CatalogEffect_CreateDataset)(nil),
@@ -3762,6 +3878,10 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogEffect_UpdateRoster)(nil),
 		(*CatalogEffect_BeginEpoch)(nil),
 		(*CatalogEffect_EndRecovery)(nil),
+		(*CatalogEffect_AddInvitation)(nil),
+		(*CatalogEffect_ClaimInvitation)(nil),
+		(*CatalogEffect_RevokeInvitation)(nil),
+		(*CatalogEffect_RecordUsage)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[6].OneofWrappers = []any{}
 	file_chunksched_v1_catalog_proto_msgTypes[18].OneofWrappers = []any{
@@ -3777,6 +3897,8 @@ func file_chunksched_v1_catalog_proto_init() {
 		(*CatalogCheckpointRecord_Upload)(nil),
 		(*CatalogCheckpointRecord_CollectedUploads)(nil),
 		(*CatalogCheckpointRecord_FrozenHashes)(nil),
+		(*CatalogCheckpointRecord_Invitation)(nil),
+		(*CatalogCheckpointRecord_UsageAccount)(nil),
 	}
 	file_chunksched_v1_catalog_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}

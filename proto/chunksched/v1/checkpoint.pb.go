@@ -220,8 +220,12 @@ type CheckpointHeader struct {
 	StartedChanges     []uint64      `protobuf:"varint,21,rep,packed,name=started_changes,json=startedChanges,proto3" json:"started_changes,omitempty"`
 	// Those of the snapshot, if they differ from the catalog's.
 	RoutedSettings *Settings `protobuf:"bytes,22,opt,name=routed_settings,json=routedSettings,proto3" json:"routed_settings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last batch of each recent gateway process, oldest first.
+	ServedBatches []*ServedBatch `protobuf:"bytes,200,rep,name=served_batches,json=servedBatches,proto3" json:"served_batches,omitempty"`
+	// The start of the hour in which every worker's OpenUsage belongs, once that hour's closing has ended.
+	UsageHourUnixSeconds int64 `protobuf:"varint,201,opt,name=usage_hour_unix_seconds,json=usageHourUnixSeconds,proto3" json:"usage_hour_unix_seconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CheckpointHeader) Reset() {
@@ -338,6 +342,20 @@ func (x *CheckpointHeader) GetRoutedSettings() *Settings {
 	return nil
 }
 
+func (x *CheckpointHeader) GetServedBatches() []*ServedBatch {
+	if x != nil {
+		return x.ServedBatches
+	}
+	return nil
+}
+
+func (x *CheckpointHeader) GetUsageHourUnixSeconds() int64 {
+	if x != nil {
+		return x.UsageHourUnixSeconds
+	}
+	return 0
+}
+
 // CommitTime states that a number had been applied at an elapsed time.
 type CommitTime struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -403,6 +421,7 @@ type WorkerRecord struct {
 	QuarantineCount                uint32                 `protobuf:"varint,8,opt,name=quarantine_count,json=quarantineCount,proto3" json:"quarantine_count,omitempty"`
 	QuarantineChangedAtNanoseconds int64                  `protobuf:"varint,9,opt,name=quarantine_changed_at_nanoseconds,json=quarantineChangedAtNanoseconds,proto3" json:"quarantine_changed_at_nanoseconds,omitempty"`
 	DrainStartedAtNanoseconds      int64                  `protobuf:"varint,20,opt,name=drain_started_at_nanoseconds,json=drainStartedAtNanoseconds,proto3" json:"drain_started_at_nanoseconds,omitempty"`
+	Usage                          *OpenUsage             `protobuf:"bytes,200,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields                  protoimpl.UnknownFields
 	sizeCache                      protoimpl.SizeCache
 }
@@ -505,6 +524,13 @@ func (x *WorkerRecord) GetDrainStartedAtNanoseconds() int64 {
 		return x.DrainStartedAtNanoseconds
 	}
 	return 0
+}
+
+func (x *WorkerRecord) GetUsage() *OpenUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 // PlacementRecord may be omitted for a version whose other fields are all empty.
@@ -737,7 +763,7 @@ var File_chunksched_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\"\xd8\x03\n" +
+	"\x1echunksched/v1/checkpoint.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x17chunksched/v1/log.proto\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\xd8\x03\n" +
 	"\x10CheckpointRecord\x12B\n" +
 	"\acatalog\x18\x0e \x01(\v2&.chunksched.v1.CatalogCheckpointRecordH\x00R\acatalog\x129\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.chunksched.v1.CheckpointHeaderH\x00R\x06header\x125\n" +
@@ -750,7 +776,7 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x06staged\x18\x12 \x01(\v2\x1b.chunksched.v1.StagedEffectH\x00R\x06staged\x12\x12\n" +
 	"\x03end\x18\t \x01(\bH\x00R\x03endB\b\n" +
 	"\x06recordJ\x04\b\x03\x10\tJ\x04\b\n" +
-	"\x10\x0eJ\x04\b\x0f\x10\x10\"\x95\x04\n" +
+	"\x10\x0eJ\x04\b\x0f\x10\x10\"\x91\x05\n" +
 	"\x10CheckpointHeader\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1c\n" +
@@ -764,11 +790,13 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x13elapsed_nanoseconds\x18\x12 \x01(\x03R\x12elapsedNanoseconds\x12<\n" +
 	"\fcommit_times\x18\x13 \x03(\v2\x19.chunksched.v1.CommitTimeR\vcommitTimes\x12'\n" +
 	"\x0fstarted_changes\x18\x15 \x03(\x04R\x0estartedChanges\x12@\n" +
-	"\x0frouted_settings\x18\x16 \x01(\v2\x17.chunksched.v1.SettingsR\x0eroutedSettingsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
+	"\x0frouted_settings\x18\x16 \x01(\v2\x17.chunksched.v1.SettingsR\x0eroutedSettings\x12B\n" +
+	"\x0eserved_batches\x18\xc8\x01 \x03(\v2\x1a.chunksched.v1.ServedBatchR\rservedBatches\x126\n" +
+	"\x17usage_hour_unix_seconds\x18\xc9\x01 \x01(\x03R\x14usageHourUnixSecondsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\fJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1d\x10[\"U\n" +
 	"\n" +
 	"CommitTime\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\xe6\x03\n" +
+	"\x13elapsed_nanoseconds\x18\x02 \x01(\x03R\x12elapsedNanoseconds\"\x97\x04\n" +
 	"\fWorkerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12?\n" +
 	"\fregistration\x18\x02 \x01(\v2\x1b.chunksched.v1.RegistrationR\fregistration\x12 \n" +
@@ -779,7 +807,8 @@ const file_chunksched_v1_checkpoint_proto_rawDesc = "" +
 	"\x13suspect_nanoseconds\x18\a \x01(\x03R\x12suspectNanoseconds\x12)\n" +
 	"\x10quarantine_count\x18\b \x01(\rR\x0fquarantineCount\x12I\n" +
 	"!quarantine_changed_at_nanoseconds\x18\t \x01(\x03R\x1equarantineChangedAtNanoseconds\x12?\n" +
-	"\x1cdrain_started_at_nanoseconds\x18\x14 \x01(\x03R\x19drainStartedAtNanoseconds\"\xfd\x01\n" +
+	"\x1cdrain_started_at_nanoseconds\x18\x14 \x01(\x03R\x19drainStartedAtNanoseconds\x12/\n" +
+	"\x05usage\x18\xc8\x01 \x01(\v2\x18.chunksched.v1.OpenUsageR\x05usage\"\xfd\x01\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\aexpired\x18\x02 \x01(\v2\x1d.chunksched.v1.CatalogVersionR\aexpired\x12%\n" +
@@ -823,11 +852,13 @@ var file_chunksched_v1_checkpoint_proto_goTypes = []any{
 	(*CatalogCheckpointRecord)(nil), // 7: chunksched.v1.CatalogCheckpointRecord
 	(*CatalogRecord)(nil),           // 8: chunksched.v1.CatalogRecord
 	(*Settings)(nil),                // 9: chunksched.v1.Settings
-	(*Registration)(nil),            // 10: chunksched.v1.Registration
-	(*WorkerStatus)(nil),            // 11: chunksched.v1.WorkerStatus
-	(*CatalogVersion)(nil),          // 12: chunksched.v1.CatalogVersion
-	(ReplicaState)(0),               // 13: chunksched.v1.ReplicaState
-	(Reason)(0),                     // 14: chunksched.v1.Reason
+	(*ServedBatch)(nil),             // 10: chunksched.v1.ServedBatch
+	(*Registration)(nil),            // 11: chunksched.v1.Registration
+	(*WorkerStatus)(nil),            // 12: chunksched.v1.WorkerStatus
+	(*OpenUsage)(nil),               // 13: chunksched.v1.OpenUsage
+	(*CatalogVersion)(nil),          // 14: chunksched.v1.CatalogVersion
+	(ReplicaState)(0),               // 15: chunksched.v1.ReplicaState
+	(Reason)(0),                     // 16: chunksched.v1.Reason
 }
 var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	7,  // 0: chunksched.v1.CheckpointRecord.catalog:type_name -> chunksched.v1.CatalogCheckpointRecord
@@ -838,17 +869,19 @@ var file_chunksched_v1_checkpoint_proto_depIdxs = []int32{
 	6,  // 5: chunksched.v1.CheckpointRecord.staged:type_name -> chunksched.v1.StagedEffect
 	2,  // 6: chunksched.v1.CheckpointHeader.commit_times:type_name -> chunksched.v1.CommitTime
 	9,  // 7: chunksched.v1.CheckpointHeader.routed_settings:type_name -> chunksched.v1.Settings
-	10, // 8: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
-	11, // 9: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
-	12, // 10: chunksched.v1.PlacementRecord.expired:type_name -> chunksched.v1.CatalogVersion
-	5,  // 11: chunksched.v1.PlacementRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
-	13, // 12: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
-	14, // 13: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 8: chunksched.v1.CheckpointHeader.served_batches:type_name -> chunksched.v1.ServedBatch
+	11, // 9: chunksched.v1.WorkerRecord.registration:type_name -> chunksched.v1.Registration
+	12, // 10: chunksched.v1.WorkerRecord.status:type_name -> chunksched.v1.WorkerStatus
+	13, // 11: chunksched.v1.WorkerRecord.usage:type_name -> chunksched.v1.OpenUsage
+	14, // 12: chunksched.v1.PlacementRecord.expired:type_name -> chunksched.v1.CatalogVersion
+	5,  // 13: chunksched.v1.PlacementRecord.replicas:type_name -> chunksched.v1.ReplicaRecord
+	15, // 14: chunksched.v1.ReplicaRecord.state:type_name -> chunksched.v1.ReplicaState
+	16, // 15: chunksched.v1.ReplicaRecord.reason:type_name -> chunksched.v1.Reason
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_checkpoint_proto_init() }
@@ -859,6 +892,7 @@ func file_chunksched_v1_checkpoint_proto_init() {
 	file_chunksched_v1_catalog_proto_init()
 	file_chunksched_v1_log_proto_init()
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_volunteers_proto_init()
 	file_chunksched_v1_checkpoint_proto_msgTypes[0].OneofWrappers = []any{
 		(*CheckpointRecord_Catalog)(nil),
 		(*CheckpointRecord_Header)(nil),

@@ -26,8 +26,10 @@ type JoinRequest struct {
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// PKCS #10, DER. Only its public key is used.
 	CertificateRequest []byte `protobuf:"bytes,2,opt,name=certificate_request,json=certificateRequest,proto3" json:"certificate_request,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With an invitation: the name that the worker has chosen.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -72,6 +74,13 @@ func (x *JoinRequest) GetCertificateRequest() []byte {
 		return x.CertificateRequest
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type JoinResponse struct {
@@ -372,8 +381,10 @@ type JoinToken struct {
 	Operator             string   `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
 	Datasets             []string `protobuf:"bytes,6,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	ExpiresAtUnixSeconds int64    `protobuf:"varint,7,opt,name=expires_at_unix_seconds,json=expiresAtUnixSeconds,proto3" json:"expires_at_unix_seconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set instead of name.
+	InvitationId  string `protobuf:"bytes,8,opt,name=invitation_id,json=invitationId,proto3" json:"invitation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinToken) Reset() {
@@ -455,14 +466,22 @@ func (x *JoinToken) GetExpiresAtUnixSeconds() int64 {
 	return 0
 }
 
+func (x *JoinToken) GetInvitationId() string {
+	if x != nil {
+		return x.InvitationId
+	}
+	return ""
+}
+
 var File_chunksched_v1_identity_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\n" +
-	"\x1cchunksched/v1/identity.proto\x12\rchunksched.v1\"T\n" +
+	"\x1cchunksched/v1/identity.proto\x12\rchunksched.v1\"h\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12/\n" +
-	"\x13certificate_request\x18\x02 \x01(\fR\x12certificateRequest\"\xb5\x01\n" +
+	"\x13certificate_request\x18\x02 \x01(\fR\x12certificateRequest\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xb5\x01\n" +
 	"\fJoinResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12%\n" +
 	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\x12>\n" +
@@ -483,7 +502,7 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\vlist_digest\x18\x02 \x01(\fR\n" +
 	"listDigest\x12\x1b\n" +
 	"\tlist_page\x18\x03 \x03(\tR\blistPage\x12'\n" +
-	"\x0fscheduler_names\x18\x04 \x03(\tR\x0eschedulerNames\"\xe9\x01\n" +
+	"\x0fscheduler_names\x18\x04 \x03(\tR\x0eschedulerNames\"\x8e\x02\n" +
 	"\tJoinToken\x12%\n" +
 	"\x0eca_fingerprint\x18\x01 \x01(\fR\rcaFingerprint\x12\x1e\n" +
 	"\n" +
@@ -493,7 +512,8 @@ const file_chunksched_v1_identity_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x05 \x01(\tR\boperator\x12\x1a\n" +
 	"\bdatasets\x18\x06 \x03(\tR\bdatasets\x125\n" +
-	"\x17expires_at_unix_seconds\x18\a \x01(\x03R\x14expiresAtUnixSeconds2\xec\x01\n" +
+	"\x17expires_at_unix_seconds\x18\a \x01(\x03R\x14expiresAtUnixSeconds\x12#\n" +
+	"\rinvitation_id\x18\b \x01(\tR\finvitationId2\xec\x01\n" +
 	"\x0fIdentityService\x12?\n" +
 	"\x04Join\x12\x1a.chunksched.v1.JoinRequest\x1a\x1b.chunksched.v1.JoinResponse\x12B\n" +
 	"\x05Renew\x12\x1b.chunksched.v1.RenewRequest\x1a\x1c.chunksched.v1.RenewResponse\x12T\n" +

@@ -225,6 +225,7 @@ type Command struct {
 	//	*Command_MarkDead
 	//	*Command_Effects
 	//	*Command_StageEffect
+	//	*Command_ServedBytes
 	Command isCommand_Command `protobuf_oneof:"command"`
 	// Set in the entry from which a command version applies. An older scheduler stops here.
 	CommandVersion uint32 `protobuf:"varint,14,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
@@ -327,6 +328,15 @@ func (x *Command) GetStageEffect() *EffectFragment {
 	return nil
 }
 
+func (x *Command) GetServedBytes() *ServedBytes {
+	if x != nil {
+		if x, ok := x.Command.(*Command_ServedBytes); ok {
+			return x.ServedBytes
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCommandVersion() uint32 {
 	if x != nil {
 		return x.CommandVersion
@@ -376,6 +386,10 @@ type Command_StageEffect struct {
 	StageEffect *EffectFragment `protobuf:"bytes,23,opt,name=stage_effect,json=stageEffect,proto3,oneof"`
 }
 
+type Command_ServedBytes struct {
+	ServedBytes *ServedBytes `protobuf:"bytes,200,opt,name=served_bytes,json=servedBytes,proto3,oneof"`
+}
+
 func (*Command_Initialize) isCommand_Command() {}
 
 func (*Command_Cycle) isCommand_Command() {}
@@ -387,6 +401,8 @@ func (*Command_MarkDead) isCommand_Command() {}
 func (*Command_Effects) isCommand_Command() {}
 
 func (*Command_StageEffect) isCommand_Command() {}
+
+func (*Command_ServedBytes) isCommand_Command() {}
 
 // Barrier proves that a leader is in office.
 type Barrier struct {
@@ -1151,7 +1167,7 @@ var File_chunksched_v1_log_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\"\x8d\x04\n" +
+	"\x17chunksched/v1/log.proto\x12\rchunksched.v1\x1a\x1bchunksched/v1/catalog.proto\x1a\x18chunksched/v1/node.proto\x1a\x19chunksched/v1/types.proto\x1a\x1echunksched/v1/volunteers.proto\"\xcf\x04\n" +
 	"\aCommand\x12;\n" +
 	"\n" +
 	"initialize\x18\x01 \x01(\v2\x19.chunksched.v1.InitializeH\x00R\n" +
@@ -1160,7 +1176,8 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\abarrier\x18\x03 \x01(\v2\x16.chunksched.v1.BarrierH\x00R\abarrier\x126\n" +
 	"\tmark_dead\x18\v \x01(\v2\x17.chunksched.v1.MarkDeadH\x00R\bmarkDead\x129\n" +
 	"\aeffects\x18\x16 \x01(\v2\x1d.chunksched.v1.CatalogEffectsH\x00R\aeffects\x12B\n" +
-	"\fstage_effect\x18\x17 \x01(\v2\x1d.chunksched.v1.EffectFragmentH\x00R\vstageEffect\x12'\n" +
+	"\fstage_effect\x18\x17 \x01(\v2\x1d.chunksched.v1.EffectFragmentH\x00R\vstageEffect\x12@\n" +
+	"\fserved_bytes\x18\xc8\x01 \x01(\v2\x1a.chunksched.v1.ServedBytesH\x00R\vservedBytes\x12'\n" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
@@ -1300,21 +1317,22 @@ var file_chunksched_v1_log_proto_goTypes = []any{
 	(*CommitCommandResponse)(nil), // 9: chunksched.v1.CommitCommandResponse
 	(*CommittedSubmission)(nil),   // 10: chunksched.v1.CommittedSubmission
 	(*Initialize)(nil),            // 11: chunksched.v1.Initialize
-	(*BatchID)(nil),               // 12: chunksched.v1.BatchID
-	(*NameList)(nil),              // 13: chunksched.v1.NameList
-	(*LeaderTimers)(nil),          // 14: chunksched.v1.LeaderTimers
-	(*RelayList)(nil),             // 15: chunksched.v1.RelayList
-	(*CatalogEffect)(nil),         // 16: chunksched.v1.CatalogEffect
-	(*Call)(nil),                  // 17: chunksched.v1.Call
-	(Reason)(0),                   // 18: chunksched.v1.Reason
-	(Liveness)(0),                 // 19: chunksched.v1.Liveness
-	(ChunkFormat)(0),              // 20: chunksched.v1.ChunkFormat
-	(ObjectState)(0),              // 21: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),          // 22: chunksched.v1.AcceptSchema
-	(*WorkerRoute)(nil),           // 23: chunksched.v1.WorkerRoute
-	(*WorkerSpec)(nil),            // 24: chunksched.v1.WorkerSpec
-	(*Change)(nil),                // 25: chunksched.v1.Change
-	(*CallOutcome)(nil),           // 26: chunksched.v1.CallOutcome
+	(*ServedBytes)(nil),           // 12: chunksched.v1.ServedBytes
+	(*BatchID)(nil),               // 13: chunksched.v1.BatchID
+	(*NameList)(nil),              // 14: chunksched.v1.NameList
+	(*LeaderTimers)(nil),          // 15: chunksched.v1.LeaderTimers
+	(*RelayList)(nil),             // 16: chunksched.v1.RelayList
+	(*CatalogEffect)(nil),         // 17: chunksched.v1.CatalogEffect
+	(*Call)(nil),                  // 18: chunksched.v1.Call
+	(Reason)(0),                   // 19: chunksched.v1.Reason
+	(Liveness)(0),                 // 20: chunksched.v1.Liveness
+	(ChunkFormat)(0),              // 21: chunksched.v1.ChunkFormat
+	(ObjectState)(0),              // 22: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),          // 23: chunksched.v1.AcceptSchema
+	(*WorkerRoute)(nil),           // 24: chunksched.v1.WorkerRoute
+	(*WorkerSpec)(nil),            // 25: chunksched.v1.WorkerSpec
+	(*Change)(nil),                // 26: chunksched.v1.Change
+	(*CallOutcome)(nil),           // 27: chunksched.v1.CallOutcome
 }
 var file_chunksched_v1_log_proto_depIdxs = []int32{
 	11, // 0: chunksched.v1.Command.initialize:type_name -> chunksched.v1.Initialize
@@ -1323,32 +1341,33 @@ var file_chunksched_v1_log_proto_depIdxs = []int32{
 	5,  // 3: chunksched.v1.Command.mark_dead:type_name -> chunksched.v1.MarkDead
 	3,  // 4: chunksched.v1.Command.effects:type_name -> chunksched.v1.CatalogEffects
 	4,  // 5: chunksched.v1.Command.stage_effect:type_name -> chunksched.v1.EffectFragment
-	12, // 6: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
-	13, // 7: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
-	14, // 8: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
-	15, // 9: chunksched.v1.Barrier.relays:type_name -> chunksched.v1.RelayList
-	16, // 10: chunksched.v1.CatalogEffects.effects:type_name -> chunksched.v1.CatalogEffect
-	17, // 11: chunksched.v1.MarkDead.call:type_name -> chunksched.v1.Call
-	7,  // 12: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
-	0,  // 13: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
-	18, // 14: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
-	19, // 15: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
-	8,  // 16: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
-	20, // 17: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
-	21, // 18: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
-	22, // 19: chunksched.v1.Operation.schema:type_name -> chunksched.v1.AcceptSchema
-	23, // 20: chunksched.v1.Operation.route:type_name -> chunksched.v1.WorkerRoute
-	24, // 21: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
-	10, // 22: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
-	25, // 23: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
-	26, // 24: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
-	1,  // 25: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
-	9,  // 26: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	12, // 6: chunksched.v1.Command.served_bytes:type_name -> chunksched.v1.ServedBytes
+	13, // 7: chunksched.v1.Barrier.batches:type_name -> chunksched.v1.BatchID
+	14, // 8: chunksched.v1.Barrier.gateways:type_name -> chunksched.v1.NameList
+	15, // 9: chunksched.v1.Barrier.timers:type_name -> chunksched.v1.LeaderTimers
+	16, // 10: chunksched.v1.Barrier.relays:type_name -> chunksched.v1.RelayList
+	17, // 11: chunksched.v1.CatalogEffects.effects:type_name -> chunksched.v1.CatalogEffect
+	18, // 12: chunksched.v1.MarkDead.call:type_name -> chunksched.v1.Call
+	7,  // 13: chunksched.v1.Cycle.operations:type_name -> chunksched.v1.Operation
+	0,  // 14: chunksched.v1.Operation.kind:type_name -> chunksched.v1.OperationKind
+	19, // 15: chunksched.v1.Operation.reason:type_name -> chunksched.v1.Reason
+	20, // 16: chunksched.v1.Operation.liveness:type_name -> chunksched.v1.Liveness
+	8,  // 17: chunksched.v1.Operation.registration:type_name -> chunksched.v1.Registration
+	21, // 18: chunksched.v1.Operation.format:type_name -> chunksched.v1.ChunkFormat
+	22, // 19: chunksched.v1.Operation.object_state:type_name -> chunksched.v1.ObjectState
+	23, // 20: chunksched.v1.Operation.schema:type_name -> chunksched.v1.AcceptSchema
+	24, // 21: chunksched.v1.Operation.route:type_name -> chunksched.v1.WorkerRoute
+	25, // 22: chunksched.v1.Registration.spec:type_name -> chunksched.v1.WorkerSpec
+	10, // 23: chunksched.v1.CommitCommandResponse.submissions:type_name -> chunksched.v1.CommittedSubmission
+	26, // 24: chunksched.v1.CommittedSubmission.change:type_name -> chunksched.v1.Change
+	27, // 25: chunksched.v1.CommittedSubmission.refusal:type_name -> chunksched.v1.CallOutcome
+	1,  // 26: chunksched.v1.CommandService.CommitCommand:input_type -> chunksched.v1.Command
+	9,  // 27: chunksched.v1.CommandService.CommitCommand:output_type -> chunksched.v1.CommitCommandResponse
+	27, // [27:28] is the sub-list for method output_type
+	26, // [26:27] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_log_proto_init() }
@@ -1359,6 +1378,7 @@ func file_chunksched_v1_log_proto_init() {
 	file_chunksched_v1_catalog_proto_init()
 	file_chunksched_v1_node_proto_init()
 	file_chunksched_v1_types_proto_init()
+	file_chunksched_v1_volunteers_proto_init()
 	file_chunksched_v1_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Initialize)(nil),
 		(*Command_Cycle)(nil),
@@ -1366,6 +1386,7 @@ func file_chunksched_v1_log_proto_init() {
 		(*Command_MarkDead)(nil),
 		(*Command_Effects)(nil),
 		(*Command_StageEffect)(nil),
+		(*Command_ServedBytes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

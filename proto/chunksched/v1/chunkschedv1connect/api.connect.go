@@ -89,6 +89,20 @@ const (
 	// SchedulerServiceRevokeNodeProcedure is the procedure name of the SchedulerService's RevokeNode
 	// RPC.
 	SchedulerServiceRevokeNodeProcedure = "/chunksched.v1.SchedulerService/RevokeNode"
+	// SchedulerServiceRevokeOperatorProcedure is the procedure name of the SchedulerService's
+	// RevokeOperator RPC.
+	SchedulerServiceRevokeOperatorProcedure = "/chunksched.v1.SchedulerService/RevokeOperator"
+	// SchedulerServiceCreateInvitationProcedure is the procedure name of the SchedulerService's
+	// CreateInvitation RPC.
+	SchedulerServiceCreateInvitationProcedure = "/chunksched.v1.SchedulerService/CreateInvitation"
+	// SchedulerServiceListInvitationsProcedure is the procedure name of the SchedulerService's
+	// ListInvitations RPC.
+	SchedulerServiceListInvitationsProcedure = "/chunksched.v1.SchedulerService/ListInvitations"
+	// SchedulerServiceRevokeInvitationProcedure is the procedure name of the SchedulerService's
+	// RevokeInvitation RPC.
+	SchedulerServiceRevokeInvitationProcedure = "/chunksched.v1.SchedulerService/RevokeInvitation"
+	// SchedulerServiceGetUsageProcedure is the procedure name of the SchedulerService's GetUsage RPC.
+	SchedulerServiceGetUsageProcedure = "/chunksched.v1.SchedulerService/GetUsage"
 	// SchedulerServiceTransferLeaderProcedure is the procedure name of the SchedulerService's
 	// TransferLeader RPC.
 	SchedulerServiceTransferLeaderProcedure = "/chunksched.v1.SchedulerService/TransferLeader"
@@ -272,6 +286,41 @@ var (
 			Procedure:  SchedulerServiceRevokeNodeProcedure,
 		}
 	})
+	schedulerServiceRevokeOperatorSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("RevokeOperator"),
+			Procedure:  SchedulerServiceRevokeOperatorProcedure,
+		}
+	})
+	schedulerServiceCreateInvitationSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CreateInvitation"),
+			Procedure:  SchedulerServiceCreateInvitationProcedure,
+		}
+	})
+	schedulerServiceListInvitationsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("ListInvitations"),
+			Procedure:  SchedulerServiceListInvitationsProcedure,
+		}
+	})
+	schedulerServiceRevokeInvitationSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("RevokeInvitation"),
+			Procedure:  SchedulerServiceRevokeInvitationProcedure,
+		}
+	})
+	schedulerServiceGetUsageSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("GetUsage"),
+			Procedure:  SchedulerServiceGetUsageProcedure,
+		}
+	})
 	schedulerServiceTransferLeaderSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -357,6 +406,13 @@ type SchedulerServiceClient interface {
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	MarkNodesDead(context.Context, *v1.MarkNodesDeadRequest) (*v1.MarkNodesDeadResponse, error)
 	RevokeNode(context.Context, *v1.RevokeNodeRequest) (*v1.RevokeNodeResponse, error)
+	// RevokeOperator invalidates every certificate, token and invitation of an operator.
+	RevokeOperator(context.Context, *v1.RevokeOperatorRequest) (*v1.RevokeOperatorResponse, error)
+	CreateInvitation(context.Context, *v1.CreateInvitationRequest) (*v1.CreateInvitationResponse, error)
+	ListInvitations(context.Context, *v1.ListInvitationsRequest) (*v1.ListInvitationsResponse, error)
+	// RevokeInvitation refuses further joins. The invitation's workers keep running.
+	RevokeInvitation(context.Context, *v1.RevokeInvitationRequest) (*v1.RevokeInvitationResponse, error)
+	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
 	// UpdateSettings also sets the pause switches, which are settings.
@@ -458,6 +514,13 @@ type SchedulerServiceHandler interface {
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	MarkNodesDead(context.Context, *v1.MarkNodesDeadRequest) (*v1.MarkNodesDeadResponse, error)
 	RevokeNode(context.Context, *v1.RevokeNodeRequest) (*v1.RevokeNodeResponse, error)
+	// RevokeOperator invalidates every certificate, token and invitation of an operator.
+	RevokeOperator(context.Context, *v1.RevokeOperatorRequest) (*v1.RevokeOperatorResponse, error)
+	CreateInvitation(context.Context, *v1.CreateInvitationRequest) (*v1.CreateInvitationResponse, error)
+	ListInvitations(context.Context, *v1.ListInvitationsRequest) (*v1.ListInvitationsResponse, error)
+	// RevokeInvitation refuses further joins. The invitation's workers keep running.
+	RevokeInvitation(context.Context, *v1.RevokeInvitationRequest) (*v1.RevokeInvitationResponse, error)
+	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
 	TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error)
 	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
 	// UpdateSettings also sets the pause switches, which are settings.
@@ -498,6 +561,11 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceDrainNodeSpec(), Handler: adapter.drainNode},
 		connect.Method{Spec: schedulerServiceMarkNodesDeadSpec(), Handler: adapter.markNodesDead},
 		connect.Method{Spec: schedulerServiceRevokeNodeSpec(), Handler: adapter.revokeNode},
+		connect.Method{Spec: schedulerServiceRevokeOperatorSpec(), Handler: adapter.revokeOperator},
+		connect.Method{Spec: schedulerServiceCreateInvitationSpec(), Handler: adapter.createInvitation},
+		connect.Method{Spec: schedulerServiceListInvitationsSpec(), Handler: adapter.listInvitations},
+		connect.Method{Spec: schedulerServiceRevokeInvitationSpec(), Handler: adapter.revokeInvitation},
+		connect.Method{Spec: schedulerServiceGetUsageSpec(), Handler: adapter.getUsage},
 		connect.Method{Spec: schedulerServiceTransferLeaderSpec(), Handler: adapter.transferLeader},
 		connect.Method{Spec: schedulerServiceGetSettingsSpec(), Handler: adapter.getSettings},
 		connect.Method{Spec: schedulerServiceUpdateSettingsSpec(), Handler: adapter.updateSettings},
@@ -630,6 +698,26 @@ func (UnimplementedSchedulerServiceHandler) MarkNodesDead(context.Context, *v1.M
 
 func (UnimplementedSchedulerServiceHandler) RevokeNode(context.Context, *v1.RevokeNodeRequest) (*v1.RevokeNodeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.RevokeNode is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) RevokeOperator(context.Context, *v1.RevokeOperatorRequest) (*v1.RevokeOperatorResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.RevokeOperator is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) CreateInvitation(context.Context, *v1.CreateInvitationRequest) (*v1.CreateInvitationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CreateInvitation is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) ListInvitations(context.Context, *v1.ListInvitationsRequest) (*v1.ListInvitationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.ListInvitations is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) RevokeInvitation(context.Context, *v1.RevokeInvitationRequest) (*v1.RevokeInvitationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.RevokeInvitation is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.GetUsage is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) TransferLeader(context.Context, *v1.TransferLeaderRequest) (*v1.TransferLeaderResponse, error) {
@@ -843,6 +931,46 @@ func (c *schedulerServiceClient) MarkNodesDead(ctx context.Context, req *v1.Mark
 func (c *schedulerServiceClient) RevokeNode(ctx context.Context, req *v1.RevokeNodeRequest) (*v1.RevokeNodeResponse, error) {
 	var res v1.RevokeNodeResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceRevokeNodeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) RevokeOperator(ctx context.Context, req *v1.RevokeOperatorRequest) (*v1.RevokeOperatorResponse, error) {
+	var res v1.RevokeOperatorResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceRevokeOperatorSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) CreateInvitation(ctx context.Context, req *v1.CreateInvitationRequest) (*v1.CreateInvitationResponse, error) {
+	var res v1.CreateInvitationResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceCreateInvitationSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) ListInvitations(ctx context.Context, req *v1.ListInvitationsRequest) (*v1.ListInvitationsResponse, error) {
+	var res v1.ListInvitationsResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceListInvitationsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) RevokeInvitation(ctx context.Context, req *v1.RevokeInvitationRequest) (*v1.RevokeInvitationResponse, error) {
+	var res v1.RevokeInvitationResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceRevokeInvitationSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) GetUsage(ctx context.Context, req *v1.GetUsageRequest) (*v1.GetUsageResponse, error) {
+	var res v1.GetUsageResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceGetUsageSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1176,6 +1304,66 @@ func (h schedulerServiceHandler) revokeNode(ctx context.Context, _ connect.Spec,
 		return err
 	}
 	res, err := h.svc.RevokeNode(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) revokeOperator(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RevokeOperatorRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RevokeOperator(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) createInvitation(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CreateInvitationRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CreateInvitation(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) listInvitations(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListInvitationsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListInvitations(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) revokeInvitation(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.RevokeInvitationRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.RevokeInvitation(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) getUsage(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.GetUsageRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetUsage(ctx, &req)
 	if err != nil {
 		return err
 	}
