@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -28,7 +29,12 @@ func TestWorkerDownloadsFromAPeerWhenTheOriginIsDown(t *testing.T) {
 func TestUnreachableWorkerCountsTowardNoFloor(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(2, 2, "heartbeat_interval=1s")
-	worker := dev.getNode("worker-1")
+	worker, gateway := dev.getNode("worker-1"), dev.getNode("gateway-1")
+	// A relay would make the worker reachable.
+	killNode(t, gateway)
+	gateway.Command = gateway.Command[:slices.Index(gateway.Command, "--relay-listen")]
+	w.startNode(&gateway)
+	waitUntilNodeIsReady(t, gateway)
 	otherServer := httptest.NewServer(http.NotFoundHandler())
 	defer otherServer.Close()
 	for _, address := range []string{otherServer.Listener.Addr().String(), getAddress(dev.getNode("worker-2"))} {

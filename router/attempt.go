@@ -34,6 +34,8 @@ type attempt struct {
 	proof   workerapi.ProofRequest
 	// isShort means that the proof is expected to fit one frame.
 	isShort bool
+	// isDetour is that of workerclient.Target.
+	isDetour bool
 	// run is nil while the attempt is on the stream's goroutine, to which it and cancelled belong.
 	run       *backgroundRun
 	cancelled bool
@@ -49,7 +51,13 @@ type attempt struct {
 	detail string
 }
 
-func (a *attempt) getTarget() workerclient.Target { return getTarget(a.worker, a.isShort) }
+func (a *attempt) getTarget() workerclient.Target { return a.getTargetOfSize(a.isShort) }
+
+func (a *attempt) getTargetOfSize(isShort bool) workerclient.Target {
+	target := getTarget(a.worker, isShort)
+	target.IsDetour = a.isDetour
+	return target
+}
 
 func (a *attempt) sendRequest(connection workerclient.Exchange) error {
 	a.connection = connection

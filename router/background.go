@@ -104,8 +104,8 @@ func (b *backgroundRun) finishExchange(err error) {
 	case !b.isRepeat && a.connection.MayBeStale() && b.needed.Err() == nil:
 		a.releaseConnection()
 		// The worker has probably restarted, which closed its other connections too.
-		b.pool.CloseIdle(getTarget(a.worker, true), b.startedAt)
-		b.pool.CloseIdle(getTarget(a.worker, false), b.startedAt)
+		b.pool.CloseIdle(a.getTargetOfSize(true), b.startedAt)
+		b.pool.CloseIdle(a.getTargetOfSize(false), b.startedAt)
 		// The repeat avoids frames, whose acknowledgement timeout a slow link may never meet.
 		b.isRepeat, b.startedAt, a.isShort = true, time.Now(), false
 		b.requestConnection()

@@ -21,6 +21,7 @@ const maxInlineWait = 50 * time.Millisecond
 func (s *replicaStream) StartAttempt(index int, worker *Worker, kind gatewaycore.AttemptKind) {
 	s.query.router.metrics.attempts[kind].Inc()
 	started := s.newAttempt(index, worker)
+	started.isDetour = kind == gatewaycore.DetourAttempt
 	s.attempts = append(s.attempts, started)
 	if index > 0 {
 		s.startInBackground(started)

@@ -26,7 +26,7 @@ func (s *subscription) startInventoryRequests() {
 }
 
 func (r *Router) fetchInventory(ctx context.Context, worker *Worker) ([]uint64, error) {
-	request := &attempt{worker: worker, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.InventoryPath}}
+	request := &attempt{worker: worker, isDetour: true, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.InventoryPath}}
 	ctx, cancel := context.WithTimeout(ctx, r.selector.Snapshot().Settings().AttemptTimeout())
 	defer cancel()
 	if !request.runExchange(ctx, r.pool) {

@@ -12,7 +12,7 @@ import (
 var (
 	attemptKindLabels = [...]string{
 		gatewaycore.FirstAttempt: "first", gatewaycore.RetryAttempt: "retry",
-		gatewaycore.HedgeAttempt: "hedge", gatewaycore.BypassAttempt: "bypass",
+		gatewaycore.HedgeAttempt: "hedge", gatewaycore.BypassAttempt: "bypass", gatewaycore.DetourAttempt: "detour",
 	}
 	testResultLabels = [...]string{gatewaycore.TestPassed: "passed", gatewaycore.TestFailed: "failed", gatewaycore.TestNotMade: "not_made"}
 	outcomeLabels    = [...]string{

@@ -26,6 +26,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // The routing state. Values of these types are shared, and must not be modified.
@@ -59,6 +61,11 @@ type Config struct {
 	MaxIdleConnections int
 	// Site is the region of this gateway. Reads prefer the workers that have the same. It may be empty.
 	Site string
+	// RelayListenAddress, if not empty, is the host:port on which the router relays other nodes' connections to workers.
+	RelayListenAddress string
+	// RelayAdvertiseAddress is the host or host:port that those nodes dial. The default is the
+	// listener's address or, for a wildcard, that of the interface that leads to the schedulers.
+	RelayAdvertiseAddress string
 	// Registerer, if not nil, receives the router's metrics.
 	Registerer prometheus.Registerer
 	// Logger may be nil, for slog.Default.
@@ -77,6 +84,13 @@ type Router struct {
 	metrics    *metrics
 	reads      readCounter
 	served     servedCounter
+	// dialer is complete before the first view that has a snapshot.
+	dialer workerdial.Dialer
+	// relays is the last list in a heartbeat, or nil.
+	relays atomic.Pointer[pb.RelayList]
+	// failedDetours holds the names of the workers that no forwarder has just reached.
+	failedDetours sync.Map
+	workerIndex   workerIndex
 	// invalidProofLog limits the log messages that a worker can cause.
 	invalidProofLog rate.Sometimes
 	// published is the only state that a query reads from the control stream.
@@ -131,6 +145,13 @@ func (r *Router) getTime() time.Duration { return time.Since(r.startedAt) }
 // returns nil. It retries while schedulers are unreachable, and fails only if
 // the token or the data directory is refused. Call it once.
 func (r *Router) Run(ctx context.Context) error {
+	relayListener, err := r.listenAsRelay()
+	if err != nil {
+		return err
+	}
+	if relayListener != nil {
+		defer relayListener.Close()
+	}
 	credentials, err := pki.Obtain(ctx, pki.JoinConfig{
 		Role: pki.RoleGateway, Token: r.config.JoinToken, Directory: r.config.DataDirectory,
 		Schedulers: r.config.Schedulers, Logger: r.logger,
@@ -153,6 +174,9 @@ func (r *Router) Run(ctx context.Context) error {
 	}
 	stream := controlstream.NewGatewayStream(client, (*subscription)(r))
 	var tasks sync.WaitGroup
+	if err := r.startRelays(ctx, credentials, relayListener, &tasks); err != nil {
+		return err
+	}
 	r.mutex.Lock()
 	if r.config.DataDirectory != "" {
 		var stored *Snapshot

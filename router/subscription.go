@@ -67,6 +67,9 @@ func (s *subscription) Received(update *pb.GatewayUpdate) {
 		}
 		// Frequent changes trigger reports that keep postponing the timer.
 		s.reads.drainCounts(s.core.CountReads)
+		if list := update.GetHeartbeat().GetRelays(); list != nil {
+			s.relays.Store(list)
+		}
 		base := s.core.Snapshot()
 		if s.core.Receive(update, now); s.snapshotFile != nil && s.core.Snapshot() != base {
 			s.snapshotFile.RecordUpdate(base, s.core.Snapshot(), update.GetDelta())
@@ -83,6 +86,9 @@ func (s *subscription) Disconnected(error) {
 // served, so queries must see its snapshot first. Core.View only reads.
 func (s *subscription) Send(message *pb.GatewayMessage) {
 	s.publishView()
+	if report := message.GetReport(); report != nil {
+		report.RelayAddress = s.dialer.LocalAddress
+	}
 	s.stream.Send(message)
 }
 

@@ -16,8 +16,6 @@ const (
 	// idleTimeout plus sweepInterval is below the workers' own timeout, so that the gateway closes first.
 	idleTimeout   = 90 * time.Second
 	sweepInterval = 10 * time.Second
-	// dialSilenceTimeouts limits a dial.
-	dialSilenceTimeouts = 2
 )
 
 func getTarget(worker *Worker, isShort bool) workerclient.Target {
@@ -36,21 +34,6 @@ func (r *Router) IsVersionBlocked(version uint64) bool {
 // newProbe returns an attempt that asks for the worker's health endpoint.
 func newProbe(worker *Worker) *attempt {
 	return &attempt{worker: worker, request: httpcodec.Request{Method: http.MethodGet, URI: workerapi.ProbePath}}
-}
-
-func (r *Router) dialWorker(target workerclient.Target) (*workerclient.Connection, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), dialSilenceTimeouts*r.selector.Snapshot().Settings().SilenceTimeout())
-	defer cancel()
-	connection, err := workerclient.Dial(ctx, target, r.credentials.QueryTLS(target.Name))
-	if err != nil {
-		return nil, err
-	}
-	if connection.DidResume() {
-		r.metrics.resumedHandshakes.Inc()
-	} else {
-		r.metrics.fullHandshakes.Inc()
-	}
-	return connection, nil
 }
 
 // sweepConnections closes expired idle connections, and deletes obsolete TLS sessions, until ctx ends.

@@ -144,7 +144,7 @@ func prepareDevCluster(command *cobra.Command, cluster *localcluster.Cluster, op
 	}
 	if _, err := cluster.AddNodes(slices.Concat(
 		listMissing("workers", options.worker, options.workerCount),
-		listMissing("gateways", localcluster.NodeSpec{Role: localcluster.RoleGateway}, options.gatewayCount))...); err != nil {
+		listMissing("gateways", localcluster.NodeSpec{Role: localcluster.RoleGateway, Arguments: []string{"--relay-listen", "127.0.0.1:0"}}, options.gatewayCount))...); err != nil {
 		return err
 	}
 

@@ -58,6 +58,8 @@ func describeGatewayState(gateway *pb.GatewayInfo) string {
 		return "silent"
 	case gateway.Lagging:
 		return "lagging"
+	case gateway.RelayAddress != "":
+		return "in contact, relays at " + gateway.RelayAddress
 	}
 	return "in contact"
 }
@@ -80,6 +82,13 @@ func describeWorkerState(worker *pb.WorkerInfo) string {
 	}
 	if offered := worker.Spec.GetOfferedCapacity(); offered > worker.Spec.GetCapacity() {
 		states = append(states, "lacks space for the "+units.FormatSize(offered)+" that it offers")
+	}
+	var relayNames []string
+	for _, relay := range status.GetRoute().GetRelays() {
+		relayNames = append(relayNames, relay.GetName())
+	}
+	if len(relayNames) > 0 {
+		states = append(states, "relayed by "+strings.Join(relayNames, " and "))
 	}
 	if worker.Problem != "" {
 		states = append(states, "faulty: "+worker.Problem)

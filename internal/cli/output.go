@@ -73,9 +73,9 @@ func convertMessage(message proto.Message) map[string]any {
 	return object
 }
 
-// isNestedMessage holds for the submessages that have a field with the name of one of their parent's.
+// isNestedMessage holds for the submessages that have a field with the name of one of their parent's, or are mostly absent.
 func isNestedMessage(descriptor protoreflect.MessageDescriptor) bool {
-	return slices.ContainsFunc([]proto.Message{(*pb.Patch)(nil), (*pb.ArchiveStatus)(nil), (*pb.PartsStatus)(nil)}, func(message proto.Message) bool {
+	return slices.ContainsFunc([]proto.Message{(*pb.Patch)(nil), (*pb.ArchiveStatus)(nil), (*pb.PartsStatus)(nil), (*pb.WorkerRoute)(nil)}, func(message proto.Message) bool {
 		return message.ProtoReflect().Descriptor() == descriptor
 	})
 }

@@ -34,6 +34,8 @@ func newGatewayCommand() *cobra.Command {
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, "127.0.0.1:8080")
 	flags.BoolVar(&config.PublicMetrics, "public-metrics", false, "serve /metrics on --listen even if that is not a loopback address")
 	flags.StringVar(&config.Site, "site", "", "`NAME` of the gateway's region; reads prefer workers with the same --site")
+	flags.StringVar(&config.RelayListenAddress, "relay-listen", "", "`HOST:PORT` on which to relay for workers that accept no connection, and for other gateways (default: none)")
+	flags.StringVar(&config.RelayAdvertiseAddress, "relay-advertise-address", "", "`HOST[:PORT]` at which other nodes reach --relay-listen (default: this machine's own)")
 	flags.BoolVar(&config.ServeStale, "serve-stale", false, "after grace_window without schedulers, stay ready and mark answers as stale instead of refusing queries")
 	flags.StringVar(&config.CORSOrigin, "cors-origin", "*", "`ORIGIN` whose web pages may read the API; empty allows none")
 	allowEmptyValue(flags, "cors-origin")

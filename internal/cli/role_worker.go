@@ -34,7 +34,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.StringVar(&config.Name, "name", "", "with an invitation, join as OPERATOR.`NAME` (default: derived from the machine and --data-dir)")
 	addListenFlags(flags, &config.ListenAddress, &config.MetricsAddress, ":7401")
 	addProfilingFlag(flags, &config.Profiling)
-	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: --listen, if it names a host)")
+	flags.StringVar(&config.AdvertiseAddress, "advertise-address", "", "`HOST[:PORT]` at which other nodes reach this one (default: this machine's own); if they cannot, it serves through relays")
 	flags.StringVar(&config.Site, "site", "", "`NAME` of this worker's region, such as eu-west; gateways prefer workers of their own site")
 	addParsedFlag(flags, &config.DownloadProxy, parseProxyURL, "download-proxy", "", "`URL` of an HTTP proxy for all downloads, from the origin and from peers (default: none)")
 	addParsedFlag(flags, &config.Capacity, parsePositiveSize, "capacity", "", capacityUsage)

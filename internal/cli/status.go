@@ -80,6 +80,9 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	output.addField("workers", "%d alive, %d suspect, %d dead; %d lagging, %d draining",
 		status.AliveWorkers, status.SuspectWorkers, status.DeadWorkers, status.LaggingWorkers, status.DrainingWorkers)
 	output.addField("gateways", "%d; %d lagging, %d silent", status.Gateways, status.LaggingGateways, len(status.SilentGateways))
+	if status.Relays > 0 || status.RelayedWorkers > 0 {
+		output.addField("relays", "%d, for %s", status.Relays, formatCount(int(status.RelayedWorkers), "worker"))
+	}
 	output.addField("chunks", "%d visible; %d below their floor, %d unavailable", status.VisibleChunks, status.ChunksBelowFloor, status.UnavailableChunks)
 	if status.ChunksBelowFloor > 0 {
 		output.addField("repair", "%s; see 'chunk below-floor'", describe.FormatRepair(status.RepairRemainingBytes, status.NextRepairSeconds))

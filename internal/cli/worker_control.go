@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -115,6 +116,9 @@ func writeWorkerStatus(output table, status *worker.Status) {
 	output.addRow("worker", fmt.Sprintf("%s of operator %s, at %s", status.Name, status.Operator, status.Address))
 	if status.Site != "" {
 		output.addRow("site", status.Site)
+	}
+	if len(status.Relays) > 0 {
+		output.addRow("relayed", fmt.Sprintf("through %s; %s", strings.Join(status.Relays, " and "), status.RelayReason))
 	}
 	output.addRow("state", describeWorkerCondition(status))
 	for _, warning := range status.Warnings {

@@ -55,6 +55,8 @@ type Config struct {
 	PublicMetrics bool
 	// Site is the gateway's region. Reads prefer its workers.
 	Site string
+	// RelayListenAddress and RelayAdvertiseAddress are those of router.Config.
+	RelayListenAddress, RelayAdvertiseAddress string
 	// ServeStale makes allow_stale true by default, and keeps a stale gateway ready.
 	ServeStale bool
 	// CORSOrigin is the origin whose web pages may read the API, or "*". Empty allows none.
@@ -163,6 +165,7 @@ func Run(ctx context.Context, config Config) error {
 	chunkRouter, err := router.New(router.Config{
 		JoinToken: config.JoinToken, DataDirectory: config.DataDirectory, Schedulers: config.Schedulers,
 		MaxIdleConnections: config.MaxIdleConnections, Site: config.Site, Registerer: registry, Logger: config.Logger,
+		RelayListenAddress: config.RelayListenAddress, RelayAdvertiseAddress: config.RelayAdvertiseAddress,
 	})
 	if err != nil {
 		return err

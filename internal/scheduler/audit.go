@@ -15,6 +15,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -48,7 +49,7 @@ func (s *server) AuditWorker(audit schedulercore.Audit) {
 }
 
 func describeAudit(audit schedulercore.Audit) *pb.InspectWorkerRequest {
-	request := &pb.InspectWorkerRequest{Name: audit.Name, Address: audit.Address}
+	request := &pb.InspectWorkerRequest{Name: audit.Name, Address: audit.Address, Relays: audit.Relays}
 	for _, chunk := range audit.Copies {
 		request.Copies = append(request.Copies, &pb.FoundVersion{Version: chunk.Version, Order: &pb.DownloadOrder{Chunk: chunk.Spec, KeyField: chunk.KeyField}})
 	}
@@ -58,7 +59,7 @@ func describeAudit(audit schedulercore.Audit) *pb.InspectWorkerRequest {
 func (s *server) auditWorker(audit schedulercore.Audit) schedulercore.AuditResult {
 	ctx, cancel := context.WithTimeout(s.ctx, auditTimeoutFactor*s.getTimeout())
 	defer cancel()
-	client := s.newWorkerClient(audit.Name, audit.Address)
+	client := s.newWorkerClient(workerdial.Target{Name: audit.Name, Address: audit.Address, Relays: audit.Relays})
 	defer client.transport.CloseIdleConnections()
 	return client.auditCopies(ctx, audit)
 }

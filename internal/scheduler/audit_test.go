@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -71,7 +72,7 @@ func TestUnansweredReadMakesAnAuditInconclusive(t *testing.T) {
 	address := pkitest.Serve(t, authority.Issue(pki.RoleWorker, "worker").ServerTLS(), http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		<-request.Context().Done()
 	}))
-	client := s.newWorkerClient("worker", address)
+	client := s.newWorkerClient(workerdial.Target{Name: "worker", Address: address})
 	client.responseTimeout = 100 * time.Millisecond
 	defer client.transport.CloseIdleConnections()
 	result := client.auditCopies(t.Context(), schedulercore.Audit{Copies: []schedulercore.StoredChunk{chunk}})

@@ -127,6 +127,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"versions_without_root", "Visible versions whose reads cannot be verified yet.", float64(status.VersionsWithoutRoot)},
 		{"faulty_workers", "Workers that are quarantined, that gateways cannot reach, whose downloads keep failing, or whose engine was outvoted.", float64(len(status.FaultyWorkers))},
 		{"quarantined_workers", "Workers whose copies count toward no floor because of a fault.", float64(quarantinedCount)},
+		{"relays", "Gateways in contact that relay.", float64(status.Relays)},
+		{"relayed_workers", "Workers that are not dead, and that only relays reach.", float64(status.RelayedWorkers)},
 		{"silent_gateways", "Gateways that have stopped reporting.", float64(len(status.SilentGateways))},
 		{"origin_failing", "1 while so many workers fail to download from the origin that the fault is not theirs.", convertBool(status.OriginProblem != "")},
 		{"archive_lag_seconds", "Time since the archive last had every record of the catalog and no failure.", status.GetArchive().GetLagSeconds()},

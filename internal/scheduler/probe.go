@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
@@ -18,41 +20,46 @@ import (
 
 const (
 	maxConcurrentProbes = 128
+	// Background probes mostly wait for their timeouts, so they have slots of their own.
+	maxBackgroundProbes = 32
 	maxProbeHeaderBytes = 4 << 10
 )
 
 // Probe implements schedulercore.Output. A probe that is still queued at the end of
 // its period of leadership is dropped, as is the core's record of it.
-func (s *server) Probe(name, address string, session uint64) {
-	period := s.leadership
+func (s *server) Probe(probe schedulercore.Probe) {
+	period, slots := s.leadership, s.probeSlots
+	if probe.IsBackground {
+		slots = s.backgroundProbeSlots
+	}
 	// The first failure of an incarnation is committed at once, so that the worker learns of a wrong address.
-	worker := s.machine.State().WorkerByName(name)
+	worker := s.machine.State().WorkerByName(probe.Target.GetName())
 	isRepeated := worker.IsReachable() || worker.ProbeError() != ""
 	s.tasks.Go(func() {
-		if s.probeSlots.Acquire(s.ctx, 1) != nil {
+		if slots.Acquire(s.ctx, 1) != nil {
 			return
 		}
 		var isCurrent bool
 		s.runQueuedEvent(&s.workerQueue, func(time.Duration) { isCurrent = s.leadership == period })
 		if !isCurrent || s.workerGate.waitForHandshake(s.ctx) != nil {
-			s.probeSlots.Release(1)
+			slots.Release(1)
 			return
 		}
-		err := s.probeWorker(name, address)
-		if err != nil && isRepeated && s.passesOnPeer(&pb.InspectWorkerRequest{Name: name, Address: address}, s.getTimeout()) {
+		err := s.probeWorker(probe.Target)
+		if err != nil && isRepeated && s.passesOnPeer(probe.Target, s.getTimeout()) {
 			err = nil
 		}
-		s.probeSlots.Release(1)
+		slots.Release(1)
 		if s.ctx.Err() == nil {
-			s.runQueuedEvent(&s.workerQueue, func(now time.Duration) { s.core.ProbeFinished(name, session, err, now) })
+			s.runQueuedEvent(&s.workerQueue, func(now time.Duration) { s.core.ProbeFinished(probe, err, now) })
 		}
 	})
 }
 
-func (s *server) probeWorker(name, address string) error {
+func (s *server) probeWorker(request *pb.InspectWorkerRequest) error {
 	ctx, cancel := context.WithTimeout(s.ctx, s.getTimeout())
 	defer cancel()
-	client := s.newWorkerClient(name, address)
+	client := s.newWorkerClient(workerdial.Target{Name: request.GetName(), Address: request.GetAddress(), Relays: request.GetRelays(), Forwarders: request.GetForwarders()})
 	client.transport.DisableKeepAlives = true
 	response, err := client.sendRequest(ctx, workerapi.ProbePath)
 	if err != nil {
@@ -75,9 +82,9 @@ func (s *server) passesOnPeer(request *pb.InspectWorkerRequest, timeout time.Dur
 
 func (s peerService) InspectWorker(_ context.Context, request *pb.InspectWorkerRequest) (*pb.InspectWorkerResponse, error) {
 	if len(request.GetCopies()) == 0 {
-		return &pb.InspectWorkerResponse{}, s.probeWorker(request.GetName(), request.GetAddress())
+		return &pb.InspectWorkerResponse{}, s.probeWorker(request)
 	}
-	audit := schedulercore.Audit{Name: request.GetName(), Address: request.GetAddress()}
+	audit := schedulercore.Audit{Name: request.GetName(), Address: request.GetAddress(), Relays: request.GetRelays()}
 	for _, found := range request.GetCopies() {
 		audit.Copies = append(audit.Copies, schedulercore.StoredChunk{Version: found.GetVersion(), Spec: found.GetOrder().GetChunk(), KeyField: found.GetOrder().GetKeyField()})
 	}
@@ -87,19 +94,19 @@ func (s peerService) InspectWorker(_ context.Context, request *pb.InspectWorkerR
 // workerClient sends a request only after the handshake has verified the worker's
 // name, and follows no redirect: the worker chose the address.
 type workerClient struct {
-	transport     *http.Transport
-	name, address string
+	transport *http.Transport
+	target    workerdial.Target
 	// responseTimeout limits the wait for the header of an audit's read.
 	responseTimeout time.Duration
 }
 
-func (s *server) newWorkerClient(name, address string) workerClient {
+func (s *server) newWorkerClient(target workerdial.Target) workerClient {
 	timeout := s.getTimeout()
 	// A cached session would outlive its worker, and a restarted worker cannot resume it.
-	clientTLS := s.credentials.ClientTLS(pki.RoleWorker, name)
+	clientTLS := s.credentials.ClientTLS(pki.RoleWorker, target.Name)
 	clientTLS.ClientSessionCache = nil
-	return workerClient{name: name, address: address, responseTimeout: responseTimeoutFactor * timeout, transport: &http.Transport{
-		DialContext:            workerdial.NewHTTPDialer(timeout),
+	return workerClient{target: target, responseTimeout: responseTimeoutFactor * timeout, transport: &http.Transport{
+		DialContext:            s.workerDialer.NewHTTPDialer(timeout),
 		TLSClientConfig:        clientTLS,
 		TLSHandshakeTimeout:    timeout,
 		MaxResponseHeaderBytes: maxProbeHeaderBytes,
@@ -110,7 +117,8 @@ func (s *server) newWorkerClient(name, address string) workerClient {
 // sendRequest takes a path with its query.
 func (c workerClient) sendRequest(ctx context.Context, target string) (*http.Response, error) {
 	path, query, _ := strings.Cut(target, "?")
-	request, err := http.NewRequestWithContext(workerdial.WithName(ctx, c.name), http.MethodGet, (&url.URL{Scheme: "https", Host: c.address, Path: path, RawQuery: query}).String(), nil)
+	host := cmp.Or(c.target.Address, nodeprotocol.GetRelayedAddress(c.target.Name))
+	request, err := http.NewRequestWithContext(workerdial.WithTarget(ctx, c.target), http.MethodGet, (&url.URL{Scheme: "https", Host: host, Path: path, RawQuery: query}).String(), nil)
 	if err != nil {
 		return nil, err
 	}

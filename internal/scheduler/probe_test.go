@@ -10,6 +10,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 func TestProbeCachesNoTLSSession(t *testing.T) {
@@ -21,7 +22,7 @@ func TestProbeCachesNoTLSSession(t *testing.T) {
 		resumptions <- request.TLS.DidResume
 	}))
 	for range 2 {
-		require.NoError(t, s.probeWorker("worker", address))
+		require.NoError(t, s.probeWorker(&pb.InspectWorkerRequest{Name: "worker", Address: address}))
 		assert.False(t, <-resumptions)
 	}
 }

@@ -37,6 +37,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
 // Config describes one scheduler.
@@ -84,6 +85,7 @@ type server struct {
 	origins        *origin.Set
 	originClient   *origin.Client
 	archiveLocator *archive.Locator
+	workerDialer   workerdial.Dialer
 	// isProbingOrigin admits one run of observeOriginFailure at a time.
 	isProbingOrigin atomic.Bool
 	hashingPeer     atomic.Pointer[peerPreference]
@@ -109,7 +111,7 @@ type server struct {
 	// hasRefusedWorker is passed to the core at its next tick.
 	hasRefusedWorker atomic.Bool
 
-	handshakeSlots, workerHandshakeSlots, pageSlots, probeSlots, scanSlots, restoreSlots *semaphore.Weighted
+	handshakeSlots, workerHandshakeSlots, pageSlots, probeSlots, backgroundProbeSlots, scanSlots, restoreSlots *semaphore.Weighted
 
 	// ctx ends at shutdown, and with it every task.
 	ctx     context.Context
@@ -148,6 +150,10 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 	if err != nil {
 		return err
 	}
+	forwarder := s.newForwarder()
+	if err := forwarder.RegisterMetrics(s.metrics.registry); err != nil {
+		return err
+	}
 	if err := s.openConsensus(config, listener.Addr().String()); err != nil {
 		return err
 	}
@@ -167,7 +173,7 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 		serverTLS.GetConfigForClient = s.admitHandshake
 		return httpserver.Serve(ctx, &throttledListener{Listener: listener}, httpserver.Config{
 			Handler: s.announceCommitDelay(s.newHandler(monitoring)), TLS: serverTLS, Logger: s.logger,
-			GetShutdownTimeout: s.getShutdownTimeout,
+			GetShutdownTimeout: s.getShutdownTimeout, Configure: forwarder.Register,
 		})
 	})
 	group.Go(func() error {
@@ -220,6 +226,7 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 		handshakeSlots:       semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
 		workerHandshakeSlots: semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
 		recoveryHandshakes:   rate.NewLimiter(recoveryHandshakesPerSecond, recoveryHandshakeBurst),
+		backgroundProbeSlots: semaphore.NewWeighted(maxBackgroundProbes),
 		probeSlots:           semaphore.NewWeighted(maxConcurrentProbes),
 		scanSlots:            semaphore.NewWeighted(1),
 		restoreSlots:         semaphore.NewWeighted(1),

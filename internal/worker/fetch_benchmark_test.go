@@ -19,6 +19,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -75,7 +76,7 @@ func BenchmarkDownload(b *testing.B) {
 	// A worker whose context has ended passes no event to its core.
 	stopped, stop := context.WithCancel(b.Context())
 	stop()
-	w := &worker{ctx: stopped, store: store, fetcher: newFetcher(cluster.Issue(pki.RoleWorker, "alpha"), nil, nil)}
+	w := &worker{ctx: stopped, store: store, fetcher: newFetcher(cluster.Issue(pki.RoleWorker, "alpha"), nil, nil, &workerdial.Dialer{})}
 	defer w.fetcher.closeConnections()
 
 	b.ReportAllocs()

@@ -45,7 +45,7 @@ func (f *fetcher) prepareNextPart(ctx context.Context, cache *sourceCache, next 
 	if err != nil || responseDelay < minPreconnectDelay {
 		return
 	}
-	request, err := http.NewRequestWithContext(workerdial.WithName(ctx, peer.Name), http.MethodHead, "https://"+peer.Address+workerapi.ProbePath, nil)
+	request, err := http.NewRequestWithContext(workerdial.WithTarget(ctx, workerdial.NewTarget(peer)), http.MethodHead, "https://"+peer.Address+workerapi.ProbePath, nil)
 	if err != nil {
 		return
 	}

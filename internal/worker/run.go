@@ -12,8 +12,6 @@ import (
 	"net"
 	"net/url"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,7 +39,8 @@ type Config struct {
 	// ListenAddress is the host:port of the query server.
 	ListenAddress string
 	// AdvertiseAddress is the host:port that other nodes dial. A host alone takes
-	// the listener's port. The default is the listener's address, if it has one host.
+	// the listener's port. The default is the listener's address or, for a wildcard, that of
+	// the interface that leads to the schedulers.
 	AdvertiseAddress string
 	// Site names the worker's region, or is empty.
 	Site string
@@ -91,23 +90,6 @@ func (c Config) validate() error {
 		return fmt.Errorf("invalid scrub interval %s: expected a positive duration", c.ScrubInterval)
 	}
 	return c.getLimits().validate()
-}
-
-func resolveAdvertiseAddress(configured string, listener net.Addr) (string, error) {
-	address := cmp.Or(configured, listener.String())
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		host = strings.Trim(address, "[]")
-		_, port, _ = net.SplitHostPort(listener.String())
-	}
-	ip := net.ParseIP(host)
-	if host == "" || ip != nil && ip.IsUnspecified() {
-		return "", fmt.Errorf("other nodes cannot dial %s: set --advertise-address to this machine's HOST:PORT", address)
-	}
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || ip == nil && strings.ContainsAny(host, ":/ ") {
-		return "", fmt.Errorf("invalid advertise address %q: expected HOST:PORT", address)
-	}
-	return net.JoinHostPort(host, port), nil
 }
 
 // Run runs a worker until ctx ends, and then returns nil.
@@ -173,6 +155,9 @@ func openAndRun(ctx context.Context, config Config) error {
 		},
 	})
 	if err == nil {
+		if config.AdvertiseAddress == "" {
+			config.AdvertiseAddress = guessAdvertiseAddress(ctx, listener.Addr(), credentials)
+		}
 		err = runWorker(ctx, config, store, credentials, listener)
 	}
 	if ctx.Err() != nil {
@@ -194,7 +179,7 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 
 	roles := []pki.Role{pki.RoleGateway, pki.RoleScheduler, pki.RoleWorker}
 	group.Go(func() error {
-		return httpserver.Serve(ctx, listener, httpserver.Config{
+		return httpserver.Serve(ctx, w.tunnels.WrapListener(listener), httpserver.Config{
 			Handler: credentials.Require(w.queryServer, roles...), TLS: credentials.ServerTLS(roles...), FastPath: true, Logger: w.logger,
 			Configure: w.configureProtocols,
 		})
@@ -209,6 +194,7 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	w.startTask(func() {
 		store.Scrub(ctx, cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.ScrubInterval, DefaultScrubInterval), w.reportCorruption)
 	})
+	w.startTask(func() { w.tunnels.Run(ctx) })
 	w.startTask(w.monitorDisk)
 	w.startTask(w.monitorSpace)
 	w.startTask(w.inspectCopies)

@@ -59,7 +59,7 @@ type sourceCache struct {
 	holderLookups sync.Map
 }
 
-func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, proxy *url.URL) *fetcher {
+func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, proxy *url.URL, dialer *workerdial.Dialer) *fetcher {
 	name := credentials.Identity().Name
 	userAgent := "chunksched-worker/" + name
 	// Any worker of the cluster will do, because the hashes authenticate the bytes.
@@ -69,7 +69,7 @@ func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, 
 		MaxIdleConnsPerHost: origin.MaxIdleConnections, MaxResponseHeaderBytes: 64 << 10,
 	}
 	if proxy == nil {
-		transport.DialContext = workerdial.NewHTTPDialer(peerDialTimeout)
+		transport.DialContext = dialer.NewHTTPDialer(peerDialTimeout)
 	}
 	peerClient := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return &fetcher{
@@ -196,7 +196,7 @@ func (f *fetcher) openPeerRange(ctx context.Context, cache *sourceCache, request
 		startedAt := time.Now()
 		defer func() { go f.prepareNextPart(ctx, cache, next, time.Since(startedAt)) }()
 	}
-	ctx = workerdial.WithName(ctx, peer.Name)
+	ctx = workerdial.WithTarget(ctx, workerdial.NewTarget(peer))
 	peerURL := "https://" + peer.Address
 	if request.Proven {
 		body, err = f.openProvenRange(ctx, peerURL, request)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -34,6 +35,8 @@ type storedState struct {
 	SchedulerNames []string `json:"scheduler_names,omitempty"`
 	// ArchivedSequence keeps this worker from supporting a leader whose machines were reverted.
 	ArchivedSequence uint64 `json:"archived_sequence,omitempty"`
+	// Route names the relays through which other nodes dial this worker.
+	Route *pb.WorkerRoute `json:"route,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
 	Limits     Limits `json:"limits"`
 	Configured Limits `json:"configured"`
@@ -139,7 +142,7 @@ func (w *worker) requestSave() {
 func (w *worker) saveStateChanges() {
 	saveState := func() error {
 		return w.state.updateState(func(state *storedState) {
-			state.ArchivedSequence = w.archivedSequence.Load()
+			state.ArchivedSequence, state.Route = w.archivedSequence.Load(), w.route.Load()
 			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
 		})
 	}

@@ -22,6 +22,9 @@ type Status struct {
 	Address   string `json:"address"`
 	Site      string `json:"site"`
 	ClusterID string `json:"cluster_id"`
+	// Relays are the gateways through which it serves, and RelayReason says why Address is not enough.
+	Relays      []string `json:"relays,omitempty"`
+	RelayReason string   `json:"relay_reason,omitempty"`
 	Limits
 	// UsableCapacity is below Capacity if the file system cannot hold that.
 	UsableCapacity int64 `json:"usable_capacity"`
@@ -95,6 +98,12 @@ func (w *worker) getStatus(listReplicas bool) *Status {
 	if status.UsableCapacity = core.Spec.Capacity; capacityWarning != "" {
 		status.Warnings = append(status.Warnings, capacityWarning)
 	}
+	if route := w.route.Load(); len(route.GetRelays()) > 0 {
+		status.Relays, status.RelayReason = listRelayNames(route), route.GetReason()
+	}
+	if core.Worker.GetProbeError() != "" && core.InContact && core.DiskError == "" {
+		status.Problem += w.describeMissingTunnels()
+	}
 	for _, replica := range replicas {
 		status.Replicas = append(status.Replicas, describeReplica(replica))
 	}
@@ -142,9 +151,11 @@ func describeProblem(core workercore.Status, streamError error) string {
 		return "no contact with a scheduler: " + streamError.Error()
 	case !core.InContact:
 		return startingProblem
+	case core.Worker.GetProbeError() != "" && nodeprotocol.IsRelayedAddress(core.Spec.Address):
+		return awaitingRelayProblem
 	case core.Worker.GetProbeError() != "":
 		return "the schedulers cannot reach the advertised address " + core.Spec.Address +
-			", so this worker gets no chunks; check --advertise-address and the firewall: " + core.Worker.GetProbeError()
+			", so this worker gets no chunks until a relay works; check --advertise-address and the firewall: " + core.Worker.GetProbeError()
 	case !core.Worker.GetReconciled() || !core.Worker.GetReachable():
 		return startingProblem
 	}

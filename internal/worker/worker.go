@@ -19,6 +19,8 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/transport/controlstream"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/relay"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 	"github.com/fathom-archive/chunksched/internal/worker/chunkstore"
 	"github.com/fathom-archive/chunksched/internal/worker/queryserver"
 	"github.com/fathom-archive/chunksched/internal/worker/workercore"
@@ -42,6 +44,9 @@ type worker struct {
 	stream      *controlstream.WorkerStream
 	fetcher     *fetcher
 	queryServer *queryserver.Server
+	tunnels     *relay.Tunnels
+	// route is the last one that tunnels was given, and may be nil.
+	route atomic.Pointer[pb.WorkerRoute]
 	// settings lets a query read the core's settings without mutex.
 	settings         atomic.Pointer[settings.Settings]
 	metrics          metrics
@@ -118,7 +123,8 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 		return nil, err
 	}
 	w.stream = controlstream.NewWorkerStream(w.schedulers, w)
-	w.fetcher = newFetcher(credentials, w.schedulers, config.DownloadProxy)
+	w.createTunnels(state.Route)
+	w.fetcher = newFetcher(credentials, w.schedulers, config.DownloadProxy, &workerdial.Dialer{Client: relay.NewClient(ctx, w.getRelayNode()), Site: config.Site})
 	coreConfig, err := w.buildCoreConfig(state)
 	if err != nil {
 		return nil, err
@@ -252,6 +258,7 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			w.settings.Store(new(w.core.GetSettings()))
 			revoked, hasRevoked = w.core.GetRevokedNodes()
 		}
+		w.observeRoute(update)
 		w.logCondition()
 	})
 	if names := update.GetWelcome().GetSchedulerNames(); len(names) > 0 {
@@ -280,9 +287,13 @@ func (w *worker) logCondition() {
 	w.streamError = nil
 	if problem := describeProblem(status, nil); problem != w.loggedProblem {
 		w.loggedProblem = problem
-		if problem == "" {
+		switch problem {
+		case "":
 			w.logger.Info("ready", "incarnation", status.Incarnation, "replicas", status.EntryCount)
-		} else if problem != startingProblem {
+		case awaitingRelayProblem:
+			w.logger.Warn(problem)
+		case startingProblem:
+		default:
 			w.logger.Error(problem)
 		}
 	}
@@ -312,6 +323,7 @@ func (w *worker) SendReport(report *pb.WorkerReport) {
 	if nodeprotocol.GetEpoch(report.GetApplied()) > w.state.getState().Epoch {
 		return
 	}
+	report.Tunnels = w.tunnels.ListAddresses()
 	w.stream.Send(&pb.WorkerMessage{Message: &pb.WorkerMessage_Report{Report: report}})
 }
 

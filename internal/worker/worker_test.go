@@ -131,6 +131,6 @@ func TestResolveAdvertiseAddress(t *testing.T) {
 	} {
 		address, err := resolveAdvertiseAddress(configured, wildcard)
 		assert.Equal(t, expected, address, configured)
-		assert.Equal(t, expected == "", err != nil, configured)
+		assert.Equal(t, expected == "" && configured != "", err != nil, configured)
 	}
 }

@@ -29,6 +29,8 @@ type candidate struct {
 	worker    *snapshot.Worker
 	startedAt time.Duration
 	attempt   int
+	// tier is that of the last choice.
+	tier tier
 	// throughput is the latest sample of this read, in bytes per second, or zero.
 	throughput float64
 	// stalledTime is the duration of its transfers since the last one that made progress.
@@ -44,6 +46,8 @@ type candidate struct {
 	wasReadmitted bool
 	// isUnlisted means that the newest snapshot does not list the worker for the version.
 	isUnlisted bool
+	// isDetour describes the last attempt.
+	isDetour bool
 }
 
 // expireExclusion admits the candidate to the next round, unless it has sent an invalid proof.
@@ -147,9 +151,7 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 			continue
 		}
 		entryTier, weight := r.selector.rateWorker(entry.worker, now)
-		if r.request.IsConnected != nil && !r.request.IsConnected(entry.worker) {
-			weight *= unconnectedWeight
-		}
+		entry.tier, weight = entryTier, weight*r.weighPath(entry)
 		if chosen == nil || entryTier < chosenTier {
 			chosen, chosenTier, totalWeight = entry, entryTier, weight
 		} else if entryTier == chosenTier {

@@ -192,6 +192,9 @@ func (r *Read) startAttempt(entry *candidate, kind AttemptKind, now time.Duratio
 		bypassDelay := min(max(bypassHedgeDelays*hedgeDelay, heartbeat/minBypassDivisor), retryHeartbeats*heartbeat)
 		r.hedgeAt, r.bypassAt, r.remoteHedgeAt = now+hedgeDelay, now+bypassDelay, now+heartbeat/remoteHedgeDivisor
 	}
+	if entry.isDetour = r.needsDetour(entry); entry.isDetour {
+		kind = DetourAttempt
+	}
 	r.output.StartAttempt(entry.attempt, entry.worker, kind)
 }
 

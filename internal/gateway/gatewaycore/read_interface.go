@@ -44,6 +44,8 @@ const (
 	HedgeAttempt
 	// BypassAttempt runs beside a hung attempt, regardless of the budget.
 	BypassAttempt
+	// DetourAttempt replaces those kinds for an unreachable worker. Other gateways and the schedulers may forward it.
+	DetourAttempt
 )
 
 // The errors of ReadOutput.FailRead.

@@ -24,7 +24,7 @@ const (
 )
 
 // tier orders replicas: a read tries a higher tier only after every lower one.
-type tier int
+type tier uint8
 
 const (
 	tierHealthy tier = iota
@@ -200,7 +200,7 @@ func (s *Selector) recordLatency(id uint32, latency, now time.Duration) {
 }
 
 // recordCompletion records a whole answer. A header alone shows nothing about the worker.
-func (s *Selector) recordCompletion(id uint32, now time.Duration) {
+func (s *Selector) recordCompletion(id uint32, isDetour bool, now time.Duration) {
 	wasEjected := false
 	s.updateHealth(id, func(health workerHealth) workerHealth {
 		wasEjected = health.ejected
@@ -209,7 +209,7 @@ func (s *Selector) recordCompletion(id uint32, now time.Duration) {
 		health.refusals.recordCompletion()
 		return health
 	})
-	if wasEjected {
+	if wasEjected && !isDetour {
 		s.ProbeFinished(id, true)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 	"github.com/fathom-archive/chunksched/internal/transport/socket"
-	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
 const (
@@ -33,7 +32,7 @@ var codecs = sync.Pool{New: func() any { return new(httpcodec.Codec) }}
 type Connection struct {
 	socket  *socket.Conn
 	secured *tls.Conn
-	plain   *net.TCPConn
+	plain   net.Conn
 	// multiplexer, if not nil, replaces the methods for an exchange.
 	multiplexer *multiplexer
 	// Both are measured by Dial.
@@ -56,13 +55,18 @@ type Connection struct {
 	writeDeadline time.Time
 }
 
-// Dial connects and completes the handshake.
+// Dial connects to the target's address and completes the handshake.
 func Dial(ctx context.Context, target Target, config *tls.Config) (*Connection, error) {
-	plain, err := workerdial.Dial(ctx, workerdial.Target{Name: target.Name, Address: target.Address})
+	plain, err := socket.Connect(ctx, target.Address)
 	if err != nil {
 		return nil, err
 	}
-	c, connectedAt := &Connection{socket: socket.Wrap(plain), plain: plain.(*net.TCPConn)}, time.Now()
+	return Handshake(ctx, plain, target, config)
+}
+
+// Handshake takes ownership of a connection from package workerdial.
+func Handshake(ctx context.Context, plain net.Conn, target Target, config *tls.Config) (*Connection, error) {
+	c, connectedAt := &Connection{socket: socket.Wrap(plain), plain: plain}, time.Now()
 	if target.IsShort {
 		config = config.Clone()
 		config.NextProtos = []string{frames.Protocol, "http/1.1"}

@@ -23,6 +23,8 @@ type Target struct {
 	// IsShort selects the connections for proofs that are expected to fit one frame. They
 	// use HTTP/1.1 too if the worker's release has no frames.
 	IsShort bool
+	// IsDetour selects the connections that other gateways and schedulers may forward.
+	IsDetour bool
 }
 
 // Pool is safe for concurrent use.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
-	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
 )
 
 // setFilter makes the socket drop the packets for which the classic BPF program returns zero.
@@ -40,7 +40,7 @@ func TestConnectDoesNotWaitForARetransmission(t *testing.T) {
 	setFilter(t, listener, dropPacket)
 	// Linux sends no SYN from 7 s until 11 s or later.
 	time.AfterFunc(8*time.Second, func() { setFilter(t, listener, acceptPacket) })
-	connection, err := workerdial.Dial(t.Context(), workerdial.Target{Name: "worker", Address: listener.Addr().String()})
+	connection, err := socket.Connect(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
 	defer connection.Close()
 	raw, err := connection.(*net.TCPConn).SyscallConn()
@@ -106,7 +106,7 @@ func startExchangeServer(t *testing.T, method string, body []byte) (func(path st
 		connection, err := pool.Acquire(t.Context(), Target{Name: "worker", Address: server.Listener.Addr().String()}, 0)
 		require.NoError(t, err)
 		defer connection.Release()
-		require.NoError(t, connection.plain.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}))
+		require.NoError(t, connection.plain.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}))
 		require.NoError(t, connection.Send(&httpcodec.Request{Method: method, URI: path, Body: body}))
 		connection.SetDeadline(time.Now().Add(30 * time.Second))
 		if err = connection.AwaitHeaderOrLoss(); err == nil {

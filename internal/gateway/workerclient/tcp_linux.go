@@ -13,7 +13,7 @@ import (
 
 // startAcknowledgementTimeout applies acknowledgementTimeout until the request is acknowledged, or clearTimeout
 // is called. It would otherwise close the connection after one lost keepalive probe, while an engine computes.
-func startAcknowledgementTimeout(connection *net.TCPConn) (clearTimeout func()) {
+func startAcknowledgementTimeout(connection net.Conn) (clearTimeout func()) {
 	const pollInterval = acknowledgementTimeout / 4
 	setAcknowledgementTimeout(connection, acknowledgementTimeout)
 	var isCleared atomic.Bool
@@ -34,7 +34,7 @@ func startAcknowledgementTimeout(connection *net.TCPConn) (clearTimeout func()) 
 }
 
 // hasUnacknowledgedBytes includes unsent bytes. It returns false for a closed socket.
-func hasUnacknowledgedBytes(connection *net.TCPConn) bool {
+func hasUnacknowledgedBytes(connection net.Conn) bool {
 	_, queuedCount := socket.MeasureSendQueue(connection)
 	return queuedCount > 0
 }
@@ -42,7 +42,7 @@ func hasUnacknowledgedBytes(connection *net.TCPConn) bool {
 // setAcknowledgementTimeout makes the kernel close the connection once sent bytes have
 // been unacknowledged for timeout. Zero restores the default. It fails only on a
 // closed socket, which the next read reports.
-func setAcknowledgementTimeout(connection *net.TCPConn, timeout time.Duration) {
+func setAcknowledgementTimeout(connection net.Conn, timeout time.Duration) {
 	socket.ControlDescriptor(connection, func(descriptor int) {
 		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})

@@ -8,9 +8,9 @@ import (
 )
 
 // startAcknowledgementTimeout has no effect without TCP_USER_TIMEOUT.
-func startAcknowledgementTimeout(*net.TCPConn) (clearTimeout func()) { return func() {} }
+func startAcknowledgementTimeout(net.Conn) (clearTimeout func()) { return func() {} }
 
 // getRoundTrip returns an upper bound.
 func (c *Connection) getRoundTrip() time.Duration { return c.handshakeDuration }
 
-func setAcknowledgementTimeout(*net.TCPConn, time.Duration) {}
+func setAcknowledgementTimeout(net.Conn, time.Duration) {}

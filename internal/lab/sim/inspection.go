@@ -35,8 +35,8 @@ func (p *schedulerProcess) askWorker(host *workerHost, answer func(err error)) {
 	p.runAfter(delay, func() { answer(err) })
 }
 
-func (p *schedulerProcess) Probe(name, _ string, session uint64) {
-	p.askWorker(p.s.workersByName[name], func(err error) { p.scheduler.ProbeFinished(name, session, err, p.readClock()) })
+func (p *schedulerProcess) Probe(probe schedulercore.Probe) {
+	p.askWorker(p.s.workersByName[probe.Target.GetName()], func(err error) { p.scheduler.ProbeFinished(probe, err, p.readClock()) })
 }
 
 func (p *schedulerProcess) AuditWorker(audit schedulercore.Audit) {

@@ -71,7 +71,7 @@ func (s *Snapshot) iteratePages(isTransient bool) iter.Seq[*pb.SnapshotDelta] {
 			})
 		}
 		for worker := range s.Workers() {
-			if !p.reserveEntry(len(worker.Name) + len(worker.Address) + len(worker.Operator) + len(worker.Site)) {
+			if !p.reserveEntry(len(worker.Name) + len(worker.Address) + len(worker.Operator) + len(worker.Site) + worker.relays.getTextSize()) {
 				return
 			}
 			p.page.Workers = append(p.page.Workers, worker.toProto())

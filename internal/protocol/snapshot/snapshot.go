@@ -69,19 +69,21 @@ type Worker struct {
 	Quarantined bool
 	// FeatureLevel is the worker's own claim; see nodeprotocol.FeatureLevel.
 	FeatureLevel uint32
+	relays       relaySet
 }
 
 func newWorker(message *pb.RoutingWorker) *Worker {
 	return &Worker{
 		ID: message.GetId(), Name: message.GetName(), Address: message.GetAddress(), Liveness: message.GetLiveness(),
 		Operator: message.GetOperator(), Site: message.GetSite(), Quarantined: message.GetQuarantined(), FeatureLevel: message.GetFeatureLevel(),
+		relays: newRelaySet(message.GetRelays()),
 	}
 }
 
 func (w *Worker) toProto() *pb.RoutingWorker {
 	return &pb.RoutingWorker{
 		Id: w.ID, Name: w.Name, Address: w.Address, Liveness: w.Liveness,
-		Operator: w.Operator, Site: w.Site, Quarantined: w.Quarantined, FeatureLevel: w.FeatureLevel,
+		Operator: w.Operator, Site: w.Site, Quarantined: w.Quarantined, FeatureLevel: w.FeatureLevel, Relays: w.ListRelays(),
 	}
 }
 

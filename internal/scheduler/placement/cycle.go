@@ -160,6 +160,8 @@ func (s *State) applyWorkerOperation(operation *pb.Operation, worker Worker) boo
 	case kind == OpRecordProbe && isCurrent:
 		s.touchStatus(worker)
 		worker.reachable, worker.probeError = operation.GetMessage() == "", operation.GetMessage()
+	case kind == OpSetRoute && isCurrent:
+		return s.setRoute(worker, operation.GetRoute())
 	case kind == OpReconcileWorker && isCurrent && worker.liveness != Dead && operation.GetApplied() >= worker.lastRemoval:
 		s.touchStatus(worker)
 		worker.reconciled = true

@@ -40,6 +40,9 @@ type workerRow struct {
 	drainIsVoluntary                bool
 	quarantineReason                string
 
+	// route is replaced rather than modified.
+	route *pb.WorkerRoute
+
 	// drainStartedAt is the elapsed time at which the last drain began. It is zero if that is unknown.
 	drainStartedAt time.Duration
 
@@ -92,14 +95,14 @@ func (w Worker) HasAssignment(applied, checksum uint64) bool {
 func (w Worker) ToStatus() *pb.WorkerStatus {
 	return &pb.WorkerStatus{
 		Liveness: w.liveness, Reconciled: w.reconciled, Reachable: w.reachable, ProbeError: w.probeError,
-		Draining: w.draining, DrainIsVoluntary: w.drainIsVoluntary, QuarantineReason: w.quarantineReason,
+		Draining: w.draining, DrainIsVoluntary: w.drainIsVoluntary, QuarantineReason: w.quarantineReason, Route: w.route,
 	}
 }
 
 // ToRouting returns the worker's entry in the routing snapshot.
 func (w Worker) ToRouting() *pb.RoutingWorker {
 	return &pb.RoutingWorker{
-		Id: w.id, Name: w.name, Address: w.spec.GetAddress(), Liveness: w.liveness,
+		Id: w.id, Name: w.name, Address: w.GetRoutingAddress(), Relays: w.route.GetRelays(), Liveness: w.liveness,
 		Operator: w.Operator(), Site: w.spec.GetSite(), Quarantined: w.IsQuarantined(), FeatureLevel: w.spec.GetFeatureLevel(),
 	}
 }
@@ -158,6 +161,10 @@ func (s *State) registerWorker(registration *pb.Registration) bool {
 	s.countEngineWorker(worker, +1)
 	worker.session, worker.incarnation = registration.GetSession(), s.transaction.number
 	worker.reconciled, worker.reachable, worker.probeError = false, false, ""
+	if worker.route.GetKeepsAddress() {
+		// No probe ends such a route, because relays use the tunnels once those exist.
+		worker.route = nil
+	}
 	// A delete order names an incarnation, and the disk may have been swapped.
 	for version := range worker.Versions() {
 		if version.FindReplica(worker).State() == Dropping {

@@ -40,9 +40,8 @@ type Output interface {
 	SendDeltas(stream StreamID, updates [][]byte)
 	// CloseStream ends a stream that the core has already forgotten.
 	CloseStream(stream StreamID, reason error)
-	// Probe checks that the named worker answers at address. The driver follows
-	// it with ProbeFinished, unless StepDown comes first.
-	Probe(name, address string, session uint64)
+	// The driver follows Probe with ProbeFinished, unless StepDown comes first.
+	Probe(probe Probe)
 	// The driver follows WriteArchive with FinishArchiveRequest.
 	WriteArchive(request *ArchiveRequest)
 	Inspector
@@ -103,6 +102,8 @@ type Core struct {
 	commitTimes, barrierTimes timeline.Timeline
 	// timers are those of the last periodic barrier, or nil.
 	timers *pb.LeaderTimers
+	// relays is nil before the first periodic barrier. It is replaced only if it differs.
+	relays *pb.RelayList
 
 	runningChecks     runningChecks
 	runningAuditCount int
@@ -167,6 +168,7 @@ func (c *Core) Committed(commit *Commit, now time.Duration) {
 	if barrier := commit.Command.GetBarrier(); barrier != nil && commit.Err == nil {
 		if barrier.GetPeriodic() {
 			c.timers = barrier.GetTimers()
+			c.observeRelays(barrier.GetRelays())
 			c.barrierTimes.Record(c.state.Number(), now)
 			c.barrierTimes.Trim(now - c.state.Settings().SilenceTimeout())
 			c.pushWorkerHeartbeats(barrier)

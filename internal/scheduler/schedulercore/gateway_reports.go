@@ -32,6 +32,7 @@ type gatewayTable struct {
 // gatewayTracker describes one process.
 type gatewayTracker struct {
 	name, site        string
+	relayAddress      string
 	sequence, applied uint64
 	// startNumber was a silence timeout old when the process first reported, without a snapshot.
 	// It starts on a number that is committed after that report, and so serves nothing older.
@@ -118,7 +119,7 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 		// A later batch has overtaken this one.
 		return
 	}
-	tracker.site = truncateMessage(report.GetSite())
+	tracker.site, tracker.relayAddress = truncateMessage(report.GetSite()), parseRelayAddress(report.GetRelayAddress())
 	tracker.sequence, tracker.applied, tracker.heardAt = report.GetSequence(), report.GetApplied(), now
 	tracker.hasReported, tracker.transferNumber = true, report.GetTransferNumber()
 	if report.GetLacksParts() {

@@ -31,7 +31,7 @@ type harness struct {
 	// isPartitioned holds proposals back.
 	isPartitioned bool
 	proposals     []*pb.Command
-	probes        []*scriptedWorker
+	probes        []schedulercore.Probe
 	workers       []*scriptedWorker
 
 	// checks and audits hold the requests that the test has not answered.
@@ -71,6 +71,9 @@ type scriptedWorker struct {
 	leaseExpiresAt time.Duration
 	// findings are added to each report.
 	findings pb.WorkerReport
+	// tunnels is that of its reports.
+	tunnels         []string
+	refusesGateways bool
 }
 
 const gatewayStream = 1000
@@ -158,12 +161,20 @@ func (h *harness) SendDeltas(stream schedulercore.StreamID, updates [][]byte) {
 
 func (h *harness) CloseStream(stream schedulercore.StreamID, reason error) { h.closed[stream] = reason }
 
-func (h *harness) Probe(name, _ string, _ uint64) {
+func (h *harness) Probe(probe schedulercore.Probe) { h.probes = append(h.probes, probe) }
+
+func (h *harness) answerProbe(probe schedulercore.Probe) error {
 	for _, worker := range h.workers {
-		if worker.name == name {
-			h.probes = append(h.probes, worker)
+		isRefused := map[schedulercore.ProbeKind]bool{
+			schedulercore.AddressProbe:   worker.isUnreachable,
+			schedulercore.TunnelProbe:    len(worker.tunnels) == 0,
+			schedulercore.ForwardedProbe: worker.isUnreachable || worker.refusesGateways,
+		}[probe.Kind]
+		if worker.name == probe.Target.GetName() && !isRefused {
+			return nil
 		}
 	}
+	return errors.New("connection refused")
 }
 
 func (h *harness) CheckObject(check schedulercore.ObjectCheck) { h.checks = append(h.checks, check) }
@@ -228,11 +239,7 @@ func (h *harness) runFor(duration time.Duration) {
 		}
 		h.sendDueReports()
 		for ; len(h.probes) > 0; h.probes = h.probes[1:] {
-			var err error
-			if h.probes[0].isUnreachable {
-				err = errors.New("connection refused")
-			}
-			h.core.ProbeFinished(h.probes[0].name, h.probes[0].session, err, h.now)
+			h.core.ProbeFinished(h.probes[0], h.answerProbe(h.probes[0]), h.now)
 		}
 	}
 }
@@ -250,6 +257,7 @@ func (h *harness) sendDueReports() {
 			worker.isReportDue = false
 			worker.sequence++
 			report := &pb.WorkerReport{
+				Tunnels: worker.tunnels,
 				Session: worker.session, Incarnation: worker.incarnation, Sequence: worker.sequence, Applied: worker.applied,
 				Unknown: worker.unknown, Spec: &pb.WorkerSpec{Address: worker.name + ":1", Capacity: 1000, DownloadBudget: 100},
 			}

@@ -65,6 +65,7 @@ type Audit struct {
 	Worker        uint32
 	Session       uint64
 	Name, Address string
+	Relays        []*pb.Relay
 	Copies        []StoredChunk
 }
 

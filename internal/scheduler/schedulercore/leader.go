@@ -150,6 +150,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.expireSilentGateways(now)
 		l.detectGatewayPartition(now)
 		barrier.DisputedWorkers = l.listDisputedWorkers(now)
+		barrier.Relays = l.listRelays()
 		barrier.TransferNumbers = l.gateways.listTransferNumbers()
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)

@@ -216,7 +216,8 @@ func (l *leader) startAudit(record *faultRecord, now time.Duration) {
 	record.isAuditing, record.isAuditRequested = true, false
 	l.core.runningAuditCount++
 	l.core.output.AuditWorker(Audit{
-		Worker: worker.ID(), Session: worker.Session(), Name: worker.Name(), Address: worker.Spec().GetAddress(), Copies: l.sampleCopies(record, now),
+		Worker: worker.ID(), Session: worker.Session(), Name: worker.Name(), Address: worker.GetRoutingAddress(), Relays: worker.Route().GetRelays(),
+		Copies: l.sampleCopies(record, now),
 	})
 }
 

@@ -11,17 +11,15 @@ import (
 )
 
 const (
-	// A worker that gateways report, and that passes its probe, is probed again after repair_delay / repeatedProbeDivisor.
-	repeatedProbeDivisor = 4
 	// A minority of the gateways overrules the schedulers' probes for at most one worker in
 	// disputedFleetDivisor. Beyond that, the network of those gateways is the likelier cause.
 	disputedFleetDivisor = 20
 )
 
-// reachability is the evidence on whether a worker's advertised address works.
+// reachability is the evidence on whether any path to a worker works.
 // A worker that reports but cannot be reached counts as silent.
 type reachability struct {
-	isProbing   bool
+	pathState
 	nextProbeAt time.Duration
 	// probeResult is that of the last probe until it is committed: "" for success.
 	probeResult *string
@@ -48,40 +46,6 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 	l.recordArrival(tracker, r.deferredSource, now)
 	l.workers.setVerdict(tracker, placement.Alive)
 	r.deferredSource = nil
-}
-
-// probeWorker probes an address that no scheduler has reached in this incarnation, or that a gateway cannot reach.
-func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
-	r, worker := &tracker.reachability, tracker.worker
-	isProbeUnresolved := r.isProbing || r.probeResult != nil
-	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
-	if (!worker.IsReachable() || len(r.probeRequests) > 0) && !isProbeUnresolved && now >= r.nextProbeAt {
-		r.isProbing = true
-		l.core.output.Probe(worker.Name(), worker.Spec().GetAddress(), worker.Session())
-	}
-}
-
-// ProbeFinished answers Output.Probe.
-func (c *Core) ProbeFinished(name string, session uint64, err error, now time.Duration) {
-	if c.leader == nil {
-		return
-	}
-	tracker := c.leader.workers.byName[name]
-	if tracker == nil || tracker.session != session {
-		return
-	}
-	message := ""
-	if err != nil {
-		message = truncateMessage("cannot reach " + tracker.worker.Spec().GetAddress() + ": " + err.Error())
-	}
-	r := &tracker.reachability
-	r.isProbing, r.nextProbeAt, r.probeResult = false, now+c.leader.settings.HeartbeatInterval, &message
-	if err == nil && tracker.worker.IsReachable() {
-		r.nextProbeAt = max(r.nextProbeAt, now+c.leader.settings.RepairDelay/repeatedProbeDivisor)
-		r.confirmedUntil = r.nextProbeAt + c.leader.settings.SilenceTimeout()
-	}
-	c.leader.workers.markChanged(tracker)
-	c.leader.acceptDeferredReport(tracker, now)
 }
 
 // truncateMessage makes a text fit for the log: short, and valid UTF-8.

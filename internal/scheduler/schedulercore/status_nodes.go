@@ -28,6 +28,9 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 		if problem := l.explainWorker(worker, now); problem != "" {
 			status.FaultyWorkers = append(status.FaultyWorkers, &pb.WorkerProblem{Name: worker.Name(), Reason: problem})
 		}
+		if worker.IsRelayed() {
+			status.RelayedWorkers++
+		}
 		if worker.IsDraining() {
 			status.DrainingWorkers++
 		}
@@ -35,6 +38,7 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 			status.LaggingWorkers++
 		}
 	}
+	status.Relays = uint32(len(l.core.relays.GetRelays()))
 	for _, processes := range l.gateways.byName.Scan {
 		if l.describeGateway(processes, now).GetLagging() {
 			status.LaggingGateways++
@@ -88,7 +92,7 @@ func (l *leader) areProcessesConcurrent(processes []*gatewayTracker) bool {
 func (l *leader) describeGateway(processes []*gatewayTracker, now time.Duration) *pb.GatewayInfo {
 	latest := slices.MaxFunc(processes, compareHeardAt)
 	isLagging := slices.ContainsFunc(processes, func(tracker *gatewayTracker) bool { return l.isGatewayLagging(tracker, now) })
-	return &pb.GatewayInfo{Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site}
+	return &pb.GatewayInfo{Name: latest.name, Applied: latest.applied, Lagging: isLagging, Site: latest.site, RelayAddress: latest.relayAddress}
 }
 
 func (l *leader) explainWorker(worker placement.Worker, now time.Duration) string {

@@ -1,6 +1,10 @@
 package schedulercore
 
-import "slices"
+import (
+	"slices"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
 
 // streamHeader is what the streams of workers and gateways have in common.
 type streamHeader struct {
@@ -10,6 +14,8 @@ type streamHeader struct {
 	applied uint64
 	// index is the position in streamSet.all.
 	index int
+	// sentRelays is the last list in a heartbeat, or nil.
+	sentRelays *pb.RelayList
 }
 
 func (h *streamHeader) getHeader() *streamHeader { return h }

@@ -39,6 +39,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	}
 	tracker.sequence = report.GetSequence()
 	l.detectReturn(tracker, now)
+	l.observeTunnels(tracker, report.GetTunnels(), now)
 	l.probeWorker(tracker, now)
 	tracker.reachability.deferredSource, tracker.reachability.deferredAt = source, now
 	l.acceptDeferredReport(tracker, now)
@@ -149,6 +150,7 @@ func (l *leader) addStatusOperations(step *planner.Step, tracker *workerTracker)
 	if tracker.liveness != worker.Liveness() {
 		step.Add(&pb.Operation{Kind: placement.OpSetLiveness, Worker: worker.ID(), Liveness: tracker.liveness})
 	}
+	l.addRouteOperation(step, tracker)
 	if result := tracker.reachability.probeResult; result != nil {
 		// Failures differ in details such as port numbers, which are not worth a commit.
 		if *result == "" && !worker.IsReachable() || *result != "" && worker.ProbeError() == "" {

@@ -30,6 +30,8 @@ type workerStream struct {
 	heldNumber   uint64
 	// isUnregistered means that the session has been told so.
 	isUnregistered bool
+	// hasRoute means that the last assignment has asked for tunnels.
+	hasRoute bool
 	reportQueue
 	// witness is that of the latest report, and pushedSequence the last that pushPosition has sent.
 	witness        *pb.WitnessReport
@@ -153,7 +155,7 @@ func (c *Core) buildFirstAssignment(stream *workerStream, worker placement.Worke
 }
 
 func (c *Core) sendAssignment(stream *workerStream, message *pb.Assignment) {
-	message.Restoring = c.state.IsRestoring()
+	message.Restoring, stream.hasRoute = c.state.IsRestoring(), message.GetStatus().GetRoute() != nil
 	c.output.SendToWorker(stream.id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Assignment{Assignment: message}})
 }
 
@@ -215,6 +217,9 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 		heartbeat := &pb.Heartbeat{Number: c.state.Number(), Restoring: c.state.IsRestoring(), Challenge: barrier.GetChallenge()}
 		heartbeat.ReportNow = barrier.GetFirstOfTerm() || barrier.GetRequestsVotes() && c.committee.memberLeases[stream.name] != 0
 		heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
+		if stream.hasRoute {
+			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
+		}
 		if c.canReplacePosition(stream.witness) {
 			if heartbeat.Position = position; stream.acknowledgeBatch(batch) && canGetLease(c.state.WorkerByName(stream.name)) {
 				heartbeat.AcknowledgedSequence = stream.acknowledged

@@ -1,4 +1,4 @@
-package workerdial
+package socket
 
 import (
 	"context"
@@ -12,9 +12,9 @@ import (
 // returned. The kernel retransmits a SYN after 1 s, and later after 2, 4 and 8 s.
 const connectInterval = 500 * time.Millisecond
 
-// connectTCP runs one connect for as long as ctx allows, for a slow link, and
+// Connect runs one connect for as long as ctx allows, for a slow link, and
 // beside it a new one every connectInterval. The first refusal ends both.
-func connectTCP(ctx context.Context, address string) (net.Conn, error) {
+func Connect(ctx context.Context, address string) (net.Conn, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	connection, err := hedge.Race(ctx, 2, connectInterval, func(ctx context.Context, index int, _ func()) (net.Conn, error) {

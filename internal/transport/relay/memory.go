@@ -1,0 +1,60 @@
+package relay
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/libp2p/go-yamux/v5"
+)
+
+var errNoMemory = errors.New("the relay has no memory for another connection")
+
+// windowBudget limits the sum of the receive windows of a server's streams, and so the bytes that
+// it can be made to buffer. Windows grow only within the first half, which leaves the rest to new streams.
+type windowBudget struct {
+	limit    int64
+	reserved atomic.Int64
+}
+
+// hasRoom refuses a connection before the limit does, because yamux then ends a whole session.
+func (b *windowBudget) hasRoom() bool { return b.reserved.Load() <= b.limit-b.limit/8 }
+
+func (b *windowBudget) newReservation() (yamux.MemoryManager, error) {
+	return &windowReservation{budget: b}, nil
+}
+
+// windowReservation is the window of one stream.
+type windowReservation struct {
+	budget *windowBudget
+	size   atomic.Int64
+	isDone atomic.Bool
+}
+
+// ReserveMemory implements yamux.MemoryManager.
+func (r *windowReservation) ReserveMemory(size int, _ uint8) error {
+	limit := r.budget.limit
+	if isGrowth := r.size.Load() > 0; isGrowth {
+		limit /= 2
+	}
+	if r.budget.reserved.Add(int64(size)) > limit {
+		r.budget.reserved.Add(-int64(size))
+		return errNoMemory
+	}
+	if r.size.Add(int64(size)); r.isDone.Load() {
+		// The reader of a stream that has ended still grows its window.
+		r.Done()
+	}
+	return nil
+}
+
+// ReleaseMemory implements yamux.MemoryManager.
+func (r *windowReservation) ReleaseMemory(size int) {
+	r.size.Add(-int64(size))
+	r.budget.reserved.Add(-int64(size))
+}
+
+// Done implements yamux.MemoryManager.
+func (r *windowReservation) Done() {
+	r.isDone.Store(true)
+	r.budget.reserved.Add(-r.size.Swap(0))
+}

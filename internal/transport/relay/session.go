@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/libp2p/go-yamux/v5"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/transport/pki"
+	"github.com/fathom-archive/chunksched/internal/transport/socket"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// initialWindow is fixed by the yamux protocol.
+	initialWindow = 256 << 10
+	// maxAnswerWindow is what the window for a worker's answers may grow to: 80 MB/s at a round trip of 100 ms.
+	maxAnswerWindow = 16 << 20
+	// maxFrameSize includes a frame's header. It bounds the delay that one stream causes to the others.
+	maxFrameSize = 64 << 10
+	// minTimeout keeps a short heartbeat interval from ending the sessions of a busy process.
+	minTimeout = 4 * time.Second
+)
+
+// Node is what each end of a session needs.
+type Node struct {
+	Credentials *pki.Credentials
+	// GetSettings is called concurrently.
+	GetSettings func() settings.Settings
+}
+
+// getTimeout limits a handshake, a write and the wait for a ping's answer.
+func (n Node) getTimeout() time.Duration { return max(n.GetSettings().SilenceTimeout(), minTimeout) }
+
+// newSessionConfig pings after an idle heartbeat interval. That keeps a NAT's mapping, and finds that it has changed.
+func (n Node) newSessionConfig(maxWindow, maxIncomingStreams uint32) *yamux.Config {
+	config := yamux.DefaultConfig()
+	config.KeepAliveInterval, config.ConnectionWriteTimeout = n.GetSettings().HeartbeatInterval, n.getTimeout()
+	config.MaxStreamWindowSize, config.MaxIncomingStreams, config.MaxMessageSize = maxWindow, maxIncomingStreams, maxFrameSize
+	config.LogOutput = io.Discard
+	return config
+}
+
+// dialSession connects to a gateway or, if relay has no name, to a scheduler.
+func (n Node) dialSession(ctx context.Context, relay *pb.Relay, protocol string, config *yamux.Config) (*yamux.Session, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.getTimeout())
+	defer cancel()
+	plain, err := socket.Connect(ctx, relay.GetAddress())
+	if err != nil {
+		return nil, err
+	}
+	role := pki.RoleGateway
+	if relay.GetName() == "" {
+		role = pki.RoleScheduler
+	}
+	clientTLS := n.Credentials.ClientTLS(role, relay.GetName())
+	clientTLS.NextProtos, clientTLS.DynamicRecordSizingDisabled = []string{protocol}, true
+	secured := tls.Client(socket.Wrap(plain), clientTLS)
+	if err = secured.HandshakeContext(ctx); err == nil && secured.ConnectionState().NegotiatedProtocol != protocol {
+		err = fmt.Errorf("the server does not support %s", protocol)
+	}
+	if err != nil {
+		_ = plain.Close()
+		return nil, err
+	}
+	return yamux.Client(sessionConn{secured}, config, nil)
+}
+
+// sessionConn is the connection below a session.
+type sessionConn struct{ *tls.Conn }
+
+// Write sends all TLS records of a frame with one system call.
+func (c sessionConn) Write(frame []byte) (int, error) {
+	const maxRecordSize = 16 << 10
+	plain, canBatch := c.NetConn().(*socket.Conn)
+	if !canBatch || len(frame) <= maxRecordSize {
+		return c.Conn.Write(frame)
+	}
+	plain.BeginBatch()
+	count, err := c.Conn.Write(frame)
+	if batchErr := plain.EndBatch(); err == nil {
+		err = batchErr
+	}
+	return count, err
+}
+
+// Close omits the TLS alert, whose write blocks on a failed link.
+func (c sessionConn) Close() error { return c.NetConn().Close() }
+
+// openStream sends request, and returns the stream once the other end has accepted it.
+func openStream(ctx context.Context, session *yamux.Session, request []byte) (net.Conn, error) {
+	opened, err := session.OpenStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	connection := &stream{inner: opened}
+	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	if _, err = connection.Write(request); err == nil {
+		err = readAnswer(connection)
+	}
+	if !stopWatching() {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}

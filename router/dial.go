@@ -1,0 +1,138 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/hedge"
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/gateway/workerclient"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file dials workers. A plain dial takes the worker's own paths: its address and its tunnels. A detour,
+// which only a read without a reachable replica takes, also asks other gateways and the schedulers to dial.
+
+const (
+	// dialSilenceTimeouts limits a dial.
+	dialSilenceTimeouts = 2
+	// detourStagger is the head start of the worker's own paths in a detour.
+	detourStagger = 250 * time.Millisecond
+	// connectStallTimeout exceeds the round trip of any link that is worth using.
+	connectStallTimeout = time.Second
+)
+
+var errOnlyDetour = errors.New("it does not answer this gateway, but does answer other nodes")
+
+func (r *Router) dialWorker(target workerclient.Target) (connection *workerclient.Connection, err error) {
+	newest := r.selector.Snapshot()
+	ctx, cancel := context.WithTimeout(context.Background(), dialSilenceTimeouts*newest.Settings().SilenceTimeout())
+	defer cancel()
+	// A recovery's former holders are in no snapshot.
+	worker := cmp.Or(r.workerIndex.findWorker(newest, target.Name), &Worker{Name: target.Name})
+	switch {
+	case target.IsDetour:
+		connection, err = r.dialDetour(ctx, target, worker)
+	case r.selector.IsUnreachable(worker.ID):
+		connection, err = r.dialOwnPaths(ctx, target, worker, func() {})
+	default:
+		connection, err = r.dialUnlessStalled(ctx, target, worker)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if connection.DidResume() {
+		r.metrics.resumedHandshakes.Inc()
+	} else {
+		r.metrics.fullHandshakes.Inc()
+	}
+	return connection, nil
+}
+
+// dialOwnPaths calls onConnect before the handshake.
+func (r *Router) dialOwnPaths(ctx context.Context, target workerclient.Target, worker *Worker, onConnect func()) (*workerclient.Connection, error) {
+	plain, err := r.dialer.Dial(ctx, workerdial.Target{Name: target.Name, Address: target.Address, Relays: worker.ListRelays()})
+	if err != nil {
+		return nil, err
+	}
+	onConnect()
+	return workerclient.Handshake(ctx, plain, target, r.credentials.QueryTLS(target.Name))
+}
+
+// dialUnlessStalled fails long before its timeout if another node reaches the worker meanwhile, so that reads can take a detour.
+func (r *Router) dialUnlessStalled(ctx context.Context, target workerclient.Target, worker *Worker) (*workerclient.Connection, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hasDetour atomic.Bool
+	stall := time.AfterFunc(connectStallTimeout, func() {
+		if connection, err := r.dialForwarders(ctx, target, worker); err == nil {
+			connection.Abort()
+			hasDetour.Store(true)
+			cancel()
+		}
+	})
+	defer stall.Stop()
+	connection, err := r.dialOwnPaths(ctx, target, worker, func() {
+		// A slow handshake more often shows overload, which a second one would increase.
+		stall.Reset(max(r.selector.Snapshot().Settings().SilenceTimeout(), connectStallTimeout))
+	})
+	if err != nil && hasDetour.Load() {
+		return nil, errOnlyDetour
+	}
+	return connection, err
+}
+
+// dialDetour fails with the error of the worker's own paths.
+func (r *Router) dialDetour(ctx context.Context, target workerclient.Target, worker *Worker) (*workerclient.Connection, error) {
+	var ownError error
+	connection, err := hedge.Race(ctx, 2, detourStagger, func(ctx context.Context, index int, _ func()) (connection *workerclient.Connection, err error) {
+		if index == 1 {
+			return r.dialForwarders(ctx, target, worker)
+		}
+		connection, ownError = r.dialOwnPaths(ctx, target, worker, func() {})
+		return connection, ownError
+	}, (*workerclient.Connection).Abort)
+	if err != nil {
+		return nil, fmt.Errorf("%w; no other node connects to it either", ownError)
+	}
+	return connection, nil
+}
+
+// dialForwarders pauses after a failure, because the reads of an outage would repeat it many times a second.
+func (r *Router) dialForwarders(ctx context.Context, target workerclient.Target, worker *Worker) (*workerclient.Connection, error) {
+	if _, isPaused := r.failedDetours.Load(target.Name); isPaused {
+		return nil, workerdial.ErrNoPath
+	}
+	plain, err := r.dialer.Dial(ctx, workerdial.Target{Name: target.Name, Forwarders: r.listForwarders(worker)})
+	if err == nil {
+		return workerclient.Handshake(ctx, plain, target, r.credentials.QueryTLS(target.Name))
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		r.failedDetours.Store(target.Name, true)
+		time.AfterFunc(r.selector.Snapshot().Settings().HeartbeatInterval/2, func() { r.failedDetours.Delete(target.Name) })
+	}
+	return nil, err
+}
+
+// listForwarders ends with the schedulers, which forward only to alive workers.
+func (r *Router) listForwarders(worker *Worker) []*pb.Relay {
+	relays := slices.DeleteFunc(slices.Clone(r.relays.Load().GetRelays()), func(relay *pb.Relay) bool {
+		return relay.GetAddress() == r.dialer.LocalAddress && worker.ID != 0
+	})
+	forwarders := gatewaycore.SelectForwarders(relays, worker, r.config.Site)
+	if worker.Liveness != pb.Liveness_LIVENESS_ALIVE {
+		return forwarders
+	}
+	var schedulers []*pb.Relay
+	for _, address := range r.credentials.Schedulers() {
+		schedulers = append(schedulers, &pb.Relay{Address: address})
+	}
+	return append(forwarders, nodeprotocol.RankRelays(worker.Name, "", schedulers)...)
+}
