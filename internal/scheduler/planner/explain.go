@@ -38,7 +38,7 @@ func (p *Planner) GetRemainingBytes(version placement.Version) int64 {
 	if version.Phase() != catalog.Visible {
 		return 0
 	}
-	missingCount := max(version.Floor()-version.CountEligible(placement.Listed)-version.CountEligible(placement.Confirmed), 0)
+	missingCount := countMissingCopies(version)
 	remainingBytes := int64(missingCount) * version.Size()
 	for replica := range version.Replicas() {
 		entry := p.findDownload(version, replica.Worker())
@@ -50,11 +50,21 @@ func (p *Planner) GetRemainingBytes(version placement.Version) int64 {
 	return remainingBytes
 }
 
-// SumRemainingBytes sums GetRemainingBytes over the chunks that are below their floor.
-func (p *Planner) SumRemainingBytes() (remainingBytes int64) {
-	for version, task := range p.tasks {
-		if task.isBelowFloor {
-			remainingBytes += p.GetRemainingBytes(version)
+func countMissingCopies(version placement.Version) int {
+	return max(version.Floor()-version.CountEligible(placement.Listed)-version.CountEligible(placement.Confirmed), 0)
+}
+
+// SumRemainingBytes sums GetRemainingBytes over the chunks that are below their floor. It examines only those with a download in progress.
+func (p *Planner) SumRemainingBytes() int64 {
+	remainingBytes, isCounted := p.missingBytes, map[*task]bool{}
+	for _, current := range p.fleet.nodes {
+		for _, entry := range current.downloads {
+			if entry.written == 0 {
+				continue
+			}
+			if task := p.tasks[entry.version]; task != nil && task.isBelowFloor && !isCounted[task] {
+				remainingBytes, isCounted[task] = remainingBytes+p.GetRemainingBytes(entry.version)-task.missingBytes, true
+			}
 		}
 	}
 	return remainingBytes

@@ -20,8 +20,8 @@ func (p *Planner) CheckSettled() error {
 		return fmt.Errorf("the planner counts %d unplaced, %d pending and %v assigned bytes", a.getUnplacedBytes(), a.pendingBytes, p.copyBytes)
 	case a.missing.versionBytes != 0 || len(a.missing.heldBytes) > 0:
 		return fmt.Errorf("the planner counts missing replicas: %+v", a.missing)
-	case p.belowFloorCount != 0 || p.unavailableCount != 0:
-		return fmt.Errorf("the planner counts %d chunks below their floor and %d unavailable", p.belowFloorCount, p.unavailableCount)
+	case p.belowFloorCount != 0 || p.unavailableCount != 0 || p.missingBytes != 0:
+		return fmt.Errorf("the planner counts %d chunks below their floor, %d unavailable and %d missing bytes", p.belowFloorCount, p.unavailableCount, p.missingBytes)
 	case p.hotspots.tracked.Len() > 0:
 		return fmt.Errorf("the planner tracks %d hot versions", p.hotspots.tracked.Len())
 	}

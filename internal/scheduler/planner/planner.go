@@ -96,6 +96,8 @@ type Planner struct {
 	drawCount uint32
 
 	belowFloorCount, unavailableCount int64
+	// missingBytes sums that of the tasks.
+	missingBytes int64
 }
 
 type replicaKey struct {
@@ -178,6 +180,8 @@ type task struct {
 	hasUncountedLoss bool
 
 	isBelowFloor, isUnavailable bool
+	// missingBytes is the size of the copies that it lacked at its last review, if isBelowFloor.
+	missingBytes int64
 }
 
 // New scans the unsettled versions, for work that an earlier leader left.

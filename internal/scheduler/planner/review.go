@@ -127,6 +127,11 @@ func (p *Planner) updateAvailability(task *task) {
 	}
 	setCountedFlag(&task.isBelowFloor, &p.belowFloorCount, isVisible && listedCount < version.Floor())
 	setCountedFlag(&task.isUnavailable, &p.unavailableCount, isVisible && listedCount == 0)
+	var missingBytes int64
+	if task.isBelowFloor {
+		missingBytes = int64(countMissingCopies(version)) * version.Size()
+	}
+	p.missingBytes, task.missingBytes = p.missingBytes+missingBytes-task.missingBytes, missingBytes
 }
 
 // setCountedFlag sets a flag and maintains the count of such flags that are true.
