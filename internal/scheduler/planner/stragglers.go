@@ -69,14 +69,16 @@ func (p *Planner) restoreCompletionTime(current *node) {
 	if len(current.downloads) == 0 {
 		return
 	}
-	worker, since := current.worker, p.state.Number()
+	worker, first := current.worker, current.downloads[0]
+	// This spares the scan below for the workers of a mass repair, whose first download is recent.
+	if replica := first.version.FindReplica(worker); !replica.IsZero() && p.state.GetCommitAge(replica.Since()) < convertSeconds(first.getDuration(&p.fleet.model))+p.settings.SilenceTimeout() {
+		return
+	}
+	since := p.state.Number()
 	for _, entry := range current.downloads {
 		if replica := entry.version.FindReplica(worker); !replica.IsZero() {
 			since = min(since, replica.Since())
 		}
-	}
-	if p.state.GetCommitAge(since).Seconds() < current.downloads[0].getDuration(&p.fleet.model) {
-		return
 	}
 	// No copy was completed after the last transition of its record.
 	for version := range worker.Versions() {
