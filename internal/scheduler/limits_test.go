@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 	"github.com/fathom-archive/chunksched/internal/transport/pki/pkitest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -62,11 +61,11 @@ func TestStalledGatewayReleasesPageSlot(t *testing.T) {
 		s.pageSlots = semaphore.NewWeighted(1)
 		disconnected := make(chan struct{})
 		go func() {
-			assert.ErrorIs(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, 0, func(*pb.GatewayUpdate) error { <-disconnected; return io.ErrClosedPipe }), io.ErrClosedPipe)
+			assert.ErrorIs(t, s.sendPages(t.Context(), transferKey{full: buildSnapshot(t, 1)}, 0, func(*pb.GatewayUpdate) error { <-disconnected; return io.ErrClosedPipe }), io.ErrClosedPipe)
 		}()
 		synctest.Wait()
 		require.False(t, s.pageSlots.TryAcquire(1))
-		assert.NoError(t, s.sendPages(t.Context(), transferKey{full: snapshot.Empty()}, 0, func(*pb.GatewayUpdate) error { return nil }))
+		assert.NoError(t, s.sendPages(t.Context(), transferKey{full: buildSnapshot(t, 1)}, 0, func(*pb.GatewayUpdate) error { return nil }))
 		close(disconnected)
 		synctest.Wait()
 		assert.True(t, s.pageSlots.TryAcquire(1))

@@ -63,8 +63,11 @@ func (s *server) checkForeignUploads(ctx context.Context, request *pb.ChangeRequ
 			continue
 		}
 		checkOwner := func(time.Duration) (any, error) {
-			current, visible := s.getCatalog(), s.machine.Snapshot().Lookup(request.GetDataset(), chunk.GetStart())
-			if current.IsKnownUpload(chunk.GetUrl()) || visible != nil && current.Version(visible.Version).URL() == chunk.GetUrl() {
+			var visible catalog.Version
+			if dataset := s.getCatalog().Dataset(request.GetDataset()); !dataset.IsZero() {
+				visible = dataset.FindVisible(chunk.GetStart())
+			}
+			if s.getCatalog().IsKnownUpload(chunk.GetUrl()) || !visible.IsZero() && visible.URL() == chunk.GetUrl() {
 				return nil, nil
 			}
 			return nil, catalog.Errorf(catalog.Conflict, "chunk %d:%d: %s is an upload of another cluster, whose `origin gc` may delete it, or one that a restore has discarded: "+

@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -37,7 +36,7 @@ type queuedUpdate struct {
 }
 
 type queuedSnapshot struct {
-	full      *snapshot.Snapshot
+	full      *schedulercore.FullSnapshot
 	firstPage int
 }
 
@@ -162,7 +161,7 @@ func (d *driver) SendToGateway(stream schedulercore.StreamID, update *pb.Gateway
 }
 
 // SendSnapshot implements schedulercore.Output.
-func (d *driver) SendSnapshot(stream schedulercore.StreamID, full *snapshot.Snapshot, firstPage int) {
+func (d *driver) SendSnapshot(stream schedulercore.StreamID, full *schedulercore.FullSnapshot, firstPage int) {
 	d.streams[stream].addUpdate(queuedUpdate{snapshot: &queuedSnapshot{full, firstPage}})
 }
 

@@ -102,10 +102,10 @@ func (s nodeService) FindVersions(ctx context.Context, request *pb.FindVersionsR
 	}
 	defer s.scanSlots.Release(1)
 	size := proto.Size(response)
-	for batch := range slices.Chunk(s.listVersionIDs(), scanBatchSize) {
+	for batch := range slices.Chunk(s.findVersionIDs(hashes), scanBatchSize) {
 		s.mutex.Lock()
 		for _, id := range batch {
-			if version := s.machine.State().Version(id); !version.IsZero() && version.IsLive() && hashes[version.SHA256()] {
+			if version := s.machine.State().Version(id); !version.IsZero() && version.IsLive() && !version.IsPart() {
 				found := &pb.FoundVersion{Version: id, Order: version.ToDownloadOrder(pb.Reason_REASON_UNSPECIFIED, 0)}
 				size += proto.Size(found)
 				if size <= maxFoundBytes {
@@ -131,19 +131,17 @@ func findVersionsByID(current *placement.State, ids []uint64) (*pb.FindVersionsR
 	return response, nil
 }
 
-// listVersionIDs returns the pending and routed versions. It walks only
-// immutable structures, and so needs the mutex just to collect them.
-func (d *driver) listVersionIDs() []uint64 {
-	var additions [][]placement.Version
+// findVersionIDs scans the catalog without the mutex.
+func (d *driver) findVersionIDs(hashes map[[sha256.Size]byte]bool) (ids []uint64) {
 	d.mutex.Lock()
-	routing := d.machine.Snapshot()
-	for change := range d.machine.State().PendingChanges() {
-		additions = append(additions, change.Adds())
-	}
+	view := d.machine.State().Catalog().TakeVersionView()
 	d.mutex.Unlock()
-	ids := slices.AppendSeq(make([]uint64, 0, routing.VersionCount()), routing.VersionIDs())
-	for _, version := range slices.Concat(additions...) {
-		ids = append(ids, version.ID())
+	for versions := range view {
+		for _, version := range versions {
+			if hashes[version.SHA256()] {
+				ids = append(ids, version.ID())
+			}
+		}
 	}
 	return ids
 }

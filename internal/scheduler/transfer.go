@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -23,7 +22,7 @@ const (
 )
 
 type transferKey struct {
-	full *snapshot.Snapshot
+	full *schedulercore.FullSnapshot
 	// isBinary means that the stream has the binary codec.
 	isBinary bool
 }
@@ -74,7 +73,7 @@ type transferTable struct {
 	transfers map[transferKey]*transfer
 }
 
-func (t *transferTable) acquireTransfer(key transferKey) *transfer {
+func (t *transferTable) acquireTransfer(key transferKey, stateLock sync.Locker) *transfer {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.transfers == nil {
@@ -82,12 +81,8 @@ func (t *transferTable) acquireTransfer(key transferKey) *transfer {
 	}
 	shared := t.transfers[key]
 	if shared == nil || !shared.sharePages() {
-		pages := key.full.Pages()
-		if key.isBinary {
-			pages = key.full.TransientPages()
-		}
 		shared = &transfer{isBinary: key.isBinary, isShared: shared != nil}
-		shared.next, shared.stop = iter.Pull(pages)
+		shared.next, shared.stop = iter.Pull(key.full.Pages(stateLock, key.isBinary))
 		t.transfers[key] = shared
 	}
 	shared.streamCount++
@@ -111,7 +106,7 @@ func (s *server) sendPages(ctx context.Context, key transferKey, firstPage int, 
 	if firstPage == 0 {
 		s.metrics.fullSnapshots.Inc()
 	}
-	shared := s.transfers.acquireTransfer(key)
+	shared := s.transfers.acquireTransfer(key, &s.mutex)
 	defer s.transfers.releaseTransfer(key, shared)
 	for index := firstPage; ; index++ {
 		if err := s.pageSlots.Acquire(ctx, 1); err != nil {

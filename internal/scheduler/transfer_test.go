@@ -9,18 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func buildSnapshot(t *testing.T, chunkCount int64) *snapshot.Snapshot {
-	delta := &pb.SnapshotDelta{Number: 1, Datasets: []*pb.Dataset{{Name: "events"}}}
-	for key := range chunkCount {
-		delta.Chunks = append(delta.Chunks, &pb.RoutingChunk{Version: uint64(key + 1), Dataset: "events", Start: key, End: key + 1})
-	}
-	full, err := snapshot.Empty().Advance(delta)
-	require.NoError(t, err)
-	return full
+func buildSnapshot(t *testing.T, chunkCount int64) *schedulercore.FullSnapshot {
+	return schedulercore.NewMachine(placementtest.NewVisibleState(t, chunkCount)).NewFullSnapshot()
 }
 
 func TestResumedTransferGetsThePagesThatAnotherHasDiscarded(t *testing.T) {
@@ -66,7 +61,8 @@ func TestOverlappingTransfersShareTheirPages(t *testing.T) {
 			rebuilt, err = rebuilt.Apply(received.GetDelta())
 			require.NoError(t, err)
 		}
-		assert.Equal(t, full.Checksum(), rebuilt.Checksum())
+		assert.False(t, rebuilt.IsPartial())
+		assert.Equal(t, 80_000, rebuilt.VersionCount())
 		assert.Empty(t, s.transfers.transfers, "the pages must not outlive their streams")
 	}
 }

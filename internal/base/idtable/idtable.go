@@ -64,6 +64,26 @@ func (t *Table[T]) Get(id uint64) (value T) {
 	return value
 }
 
+// AppendValues appends the result of Get for each of ids. It overlaps their cache misses.
+func (t *Table[T]) AppendValues(values []T, ids []uint64) []T {
+	var zero T
+	var addresses [64]*T
+	for batch := range slices.Chunk(ids, len(addresses)) {
+		for position, id := range batch {
+			addresses[position] = &zero
+			if pageIndex, found := t.indexes[id/pageLength]; found {
+				if index, found := t.pages[pageIndex].findValue(uint8(id)); found {
+					addresses[position] = &t.pages[pageIndex].values[index]
+				}
+			}
+		}
+		for _, address := range addresses[:len(batch)] {
+			values = append(values, *address)
+		}
+	}
+	return values
+}
+
 func newReference(pageIndex uint32, id uint64) Reference {
 	return Reference(pageIndex*pageLength + uint32(id%pageLength))
 }

@@ -38,6 +38,9 @@ func (l *List[T]) findKey(key int64) (blockIndex, index int, found bool) {
 	if l.length == 0 {
 		return 0, 0, false
 	}
+	if last := l.blocks[len(l.blocks)-1]; last[len(last)-1].Key() < key {
+		return len(l.blocks) - 1, len(last), false
+	}
 	blockIndex = sort.Search(len(l.blocks)-1, func(i int) bool { return l.blocks[i][len(l.blocks[i])-1].Key() >= key })
 	block := l.blocks[blockIndex]
 	index = sort.Search(len(block), func(i int) bool { return block[i].Key() >= key })

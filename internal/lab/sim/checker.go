@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
@@ -23,6 +24,8 @@ type checker struct {
 
 	newestState *placement.State
 	newest      *snapshot.Snapshot
+	// transferred is the last snapshot that findSnapshot has built.
+	transferred *snapshot.Snapshot
 	// publications is indexed by commit number.
 	publications map[uint64]*publication
 	// retained holds the publications that have their snapshot, oldest first.
@@ -95,7 +98,15 @@ func (c *checker) checkCommit(entry *logEntry, commit *schedulercore.Commit, sou
 		c.s.abort(errFinished)
 		return
 	}
-	c.addPublication(source.machine.Snapshot())
+	if commit.ReplacesRouting {
+		c.addPublication(receiveSnapshot(source.machine.NewFullSnapshot()))
+	} else if next, err := previous.Apply(delta); err == nil {
+		c.addPublication(next)
+	} else {
+		c.addViolation("P4", "commit %d cannot be applied to the published snapshot: %v", delta.Number, err)
+		c.s.abort(errFinished)
+		return
+	}
 	c.publications[delta.Number].hasChange = c.newest.LastChange() > previous.LastChange()
 	c.observeDelta(delta)
 	for _, changed := range commit.Assignments {
@@ -163,6 +174,25 @@ func (c *checker) applyDelta(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (
 		return known.snapshot, nil
 	}
 	return base.Apply(delta)
+}
+
+// findSnapshot returns the result of a transfer, which the gateways of a large simulation share.
+func (c *checker) findSnapshot(full *schedulercore.FullSnapshot) *snapshot.Snapshot {
+	if known := c.publications[full.Number()]; known != nil && known.snapshot != nil {
+		return known.snapshot
+	}
+	if c.transferred == nil || c.transferred.Number() != full.Number() {
+		c.transferred = receiveSnapshot(full)
+	}
+	return c.transferred
+}
+
+func receiveSnapshot(full *schedulercore.FullSnapshot) *snapshot.Snapshot {
+	received, err := snapshot.ApplyPages(full.Pages(new(sync.Mutex), true))
+	if err != nil {
+		panic(fmt.Sprintf("the pages of snapshot %d are invalid: %v", full.Number(), err))
+	}
+	return received
 }
 
 // checkReplica checks that a follower's application of an entry repeats the leader's.

@@ -156,7 +156,7 @@ func (l *replicatedLog) commit(entry *logEntry) {
 }
 
 func (r replica) getOutcome() commitOutcome {
-	return commitOutcome{r.state.Number(), r.machine.Snapshot().Checksum()}
+	return commitOutcome{r.state.Number(), r.machine.Outline().Checksum()}
 }
 
 func (p *schedulerProcess) handleCommit(commit *schedulercore.Commit) {

@@ -71,7 +71,7 @@ func (s *simulation) preloadCluster() error {
 		s.log.base, s.log.preloaded = s.log.encodeState(p.state), &preloaded
 	}
 	s.checker.newestState = p.state
-	s.checker.addPublication(preloaded.machine.Snapshot())
+	s.checker.addPublication(receiveSnapshot(preloaded.machine.NewFullSnapshot()))
 	for page := range p.state.RoutingPages() {
 		// Each page only adds entries, so it can be observed like a delta.
 		page.Full = false

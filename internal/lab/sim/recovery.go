@@ -60,7 +60,7 @@ func (p *schedulerProcess) applyEntry(entry *logEntry) *schedulercore.Commit {
 	}
 	p.replica = newReplica(p.s.log.decodeState(entry.recovered))
 	p.scheduler.ReplaceMachine(p.machine, p.readClock())
-	return &schedulercore.Commit{Result: &placement.Result{}, Snapshot: p.machine.Snapshot()}
+	return &schedulercore.Commit{Result: &placement.Result{}}
 }
 
 // observeRecovery takes the recovered state as the newest. It lists no replica, so
@@ -70,7 +70,7 @@ func (c *checker) observeRecovery(recovered replica) {
 	if number := recovered.state.Number(); nodeprotocol.GetEpoch(number) <= nodeprotocol.GetEpoch(previous.Number()) {
 		c.addViolation("P2", "a recovery took number %d after number %d", number, previous.Number())
 	}
-	c.addPublication(recovered.machine.Snapshot())
+	c.addPublication(receiveSnapshot(recovered.machine.NewFullSnapshot()))
 	for chunk := range previous.Versions() {
 		for _, id := range listVisibleReplicas(previous, chunk.Version) {
 			c.workersByID[id].retainCopy(chunk.Version, c.retainedUntil)

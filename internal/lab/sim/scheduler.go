@@ -1,12 +1,12 @@
 package sim
 
 import (
+	"sync"
 	"time"
 	"weak"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -155,12 +155,12 @@ func (s *simulation) decodeUpdate(encoded []byte) *pb.GatewayUpdate {
 	return update
 }
 
-func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *snapshot.Snapshot, firstPage int) {
+func (p *schedulerProcess) SendSnapshot(id schedulercore.StreamID, full *schedulercore.FullSnapshot, firstPage int) {
 	if p.s.isLarge() {
-		p.sendToGateway(id, full)
+		p.sendToGateway(id, p.s.checker.findSnapshot(full))
 		return
 	}
-	for page := range full.Pages() {
+	for page := range full.Pages(new(sync.Mutex), false) {
 		if int(page.PageIndex) >= firstPage || !page.MorePages {
 			p.sendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}})
 		}

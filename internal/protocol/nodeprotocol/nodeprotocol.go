@@ -3,6 +3,7 @@
 package nodeprotocol
 
 import (
+	"encoding/hex"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,3 +48,10 @@ func HashEntry(version uint64, state pb.ReplicaState, replaced bool) uint64 {
 // ComputeFingerprint shortens a hexadecimal SHA-256, to tell a copy from another
 // object under the same version ID.
 func ComputeFingerprint(sha256 string) uint64 { return xxhash.Sum64String(strings.ToLower(sha256)) }
+
+// ComputeDigestFingerprint is ComputeFingerprint for a binary SHA-256.
+func ComputeDigestFingerprint(digest [32]byte) uint64 {
+	var text [2 * len(digest)]byte
+	hex.Encode(text[:], digest[:])
+	return xxhash.Sum64(text[:])
+}

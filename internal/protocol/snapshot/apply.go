@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"iter"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -14,7 +15,7 @@ var ErrChecksum = errors.New("snapshot checksum mismatch")
 // delta's base, consistency and checksum. A page of a full snapshot continues a
 // partial s, and otherwise builds on an empty snapshot.
 func (s *Snapshot) Apply(delta *pb.SnapshotDelta) (*Snapshot, error) {
-	next, err := s.buildNext(delta)
+	next, err := s.buildNext(delta, (*editor).applyChunks)
 	if err != nil {
 		return nil, err
 	}
@@ -27,9 +28,20 @@ func (s *Snapshot) Apply(delta *pb.SnapshotDelta) (*Snapshot, error) {
 	return next, nil
 }
 
+// ApplyPages returns the snapshot that a receiver of all pages gets.
+func ApplyPages(pages iter.Seq[*pb.SnapshotDelta]) (result *Snapshot, err error) {
+	result = Empty()
+	for page := range pages {
+		if result, err = result.Apply(page); err != nil {
+			return nil, err
+		}
+	}
+	return result, nil
+}
+
 // Advance is Apply for the author of the delta: it sets the checksums instead of checking them.
 func (s *Snapshot) Advance(delta *pb.SnapshotDelta) (*Snapshot, error) {
-	next, err := s.buildNext(delta)
+	next, err := s.buildNext(delta, (*editor).applyChunks)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +49,7 @@ func (s *Snapshot) Advance(delta *pb.SnapshotDelta) (*Snapshot, error) {
 	return next, nil
 }
 
-func (s *Snapshot) buildNext(delta *pb.SnapshotDelta) (*Snapshot, error) {
+func (s *Snapshot) buildNext(delta *pb.SnapshotDelta, applyChunks func(*editor, *pb.SnapshotDelta) error) (*Snapshot, error) {
 	if err := s.checkSequence(delta); err != nil {
 		return nil, err
 	}
@@ -48,7 +60,7 @@ func (s *Snapshot) buildNext(delta *pb.SnapshotDelta) (*Snapshot, error) {
 		return &Snapshot{number: delta.Number, content: s.content}, nil
 	}
 	edit := newEditor(s.content, delta.Number)
-	if err := edit.applyDelta(delta); err != nil {
+	if err := edit.applyDelta(delta, applyChunks); err != nil {
 		return nil, fmt.Errorf("invalid delta for snapshot %d: %w", delta.Number, err)
 	}
 	return &Snapshot{number: delta.Number, content: edit.content}, nil

@@ -34,12 +34,12 @@ func (c *checksums) subtract(entry checksums) { c.add(checksums{-entry.base, -en
 // submission raises that without taking a number, so it can be higher in a snapshot
 // that a scheduler rebuilt from its state.
 func (s *Snapshot) Checksum() uint64 {
-	return s.entrySum.base + s.config.hash + hashValues(countersSeed, s.historyStart)
+	return s.entrySum.base + s.totals.sums.base + s.config.hash + hashValues(countersSeed, s.historyStart)
 }
 
 // ExtendedChecksum covers the fields of feature level 1.
 func (s *Snapshot) ExtendedChecksum() uint64 {
-	return s.entrySum.extended + hashValues(countersSeed, uint64(countIf(s.proofsRequired)))
+	return s.entrySum.extended + s.totals.sums.extended + hashValues(countersSeed, uint64(countIf(s.proofsRequired)))
 }
 
 // CombinedChecksum covers the fields of both checksums.

@@ -54,9 +54,7 @@ func newEditor(base *content, number uint64) *editor {
 	return &editor{content: &next, number: number, owner: new(treeOwner), datasetEdits: map[string]*datasetEdit{}, replicaChanges: map[uint32]int{}}
 }
 
-func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
-	e.chunkBuffers = chunkBufferPool.Get().(*chunkBuffers)
-	defer chunkBufferPool.Put(e.chunkBuffers)
+func (e *editor) applyDelta(delta *pb.SnapshotDelta, applyChunks func(*editor, *pb.SnapshotDelta) error) error {
 	e.isFull, e.partial = delta.Full, delta.MorePages
 	e.historyStart = max(e.historyStart, delta.HistoryStart)
 	e.lastVersion = max(e.lastVersion, delta.LastVersion)
@@ -79,13 +77,19 @@ func (e *editor) applyDelta(delta *pb.SnapshotDelta) error {
 		e.workers.putValue(int64(worker.ID), worker, e.owner)
 		e.entrySum.add(hashWorker(worker))
 	}
-	if err := e.updateParts(delta); err != nil {
-		return err
-	}
-	if err := e.updateChunks(delta); err != nil {
+	if err := applyChunks(e, delta); err != nil {
 		return err
 	}
 	return e.updateReplicaCounts(delta.RemovedWorkers)
+}
+
+func (e *editor) applyChunks(delta *pb.SnapshotDelta) error {
+	e.chunkBuffers = chunkBufferPool.Get().(*chunkBuffers)
+	defer chunkBufferPool.Put(e.chunkBuffers)
+	if err := e.updateParts(delta); err != nil {
+		return err
+	}
+	return e.updateChunks(delta)
 }
 
 func (e *editor) setConfig(message *pb.Settings, revokedNodes []string) error {

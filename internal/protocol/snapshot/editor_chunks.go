@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"unique"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -73,10 +74,10 @@ func (e *editor) expireVersions(versions []uint64) error {
 }
 
 // setFromMessage shares the message's replicas.
-func (c *Chunk) setFromMessage(message *pb.RoutingChunk, dataset *Dataset) {
+func (c *Chunk) setFromMessage(message *pb.RoutingChunk, dataset unique.Handle[string]) {
 	*c = Chunk{
 		Version: message.Version, Start: message.Start, End: message.End, Size: message.Size, Replicas: message.Replicas, Format: message.Format,
-		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, dataset: dataset.handle, parent: message.Parent, offset: message.Offset,
+		VisibleFrom: message.VisibleFrom, ReplacedAt: message.ReplacedAt, dataset: dataset, parent: message.Parent, offset: message.Offset,
 	}
 	copy(c.SHA256[:], message.Sha256)
 	copy(c.Root[:], message.Root)
@@ -84,7 +85,7 @@ func (c *Chunk) setFromMessage(message *pb.RoutingChunk, dataset *Dataset) {
 
 func newChunk(message *pb.RoutingChunk, dataset *Dataset) *Chunk {
 	chunk := new(Chunk)
-	chunk.setFromMessage(message, dataset)
+	chunk.setFromMessage(message, dataset.handle)
 	chunk.Replicas = append(chunk.inlineReplicas[:0], message.Replicas...)
 	return chunk
 }
@@ -103,7 +104,7 @@ func (e *editor) putChunk(message *pb.RoutingChunk) error {
 		return fmt.Errorf("unknown dataset %q", message.Dataset)
 	}
 	var chunk Chunk
-	chunk.setFromMessage(message, dataset.Dataset)
+	chunk.setFromMessage(message, dataset.handle)
 	if !e.isFull {
 		if e.replaceReplicas(dataset.Dataset, &chunk) {
 			return nil
@@ -164,9 +165,7 @@ func (e *editor) addToTotals(dataset *Dataset, chunk *Chunk, sign int) {
 		dataset.visibleSize += int64(sign) * chunk.Size
 		dataset.fingerprint += uint64(sign) * identity
 	}
-	e.entrySum.add(checksums{uint64(sign) * sums.base, uint64(sign) * sums.extended})
-	e.versionCount += sign
-	e.lastChange = max(e.lastChange, chunk.VisibleFrom, chunk.ReplacedAt)
+	e.totals.addHashedChunk(chunk, sums, sign)
 	if !e.isFull || chunk.ReplacedAt != 0 {
 		e.countReplicas(chunk.Replicas, sign)
 	}

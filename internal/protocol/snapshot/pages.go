@@ -45,18 +45,24 @@ func (p *pager) addChunk(chunk *Chunk) bool {
 	if !p.reserveEntry(len(chunk.Dataset()) + replicaBytes*len(chunk.Replicas)) {
 		return false
 	}
-	p.columns.appendChunk(p.page, chunk)
+	if chunk.IsPart() {
+		p.page.Chunks = append(p.page.Chunks, chunk.toPartMessage())
+	} else {
+		p.columns.appendChunk(p.page, chunk)
+	}
 	return true
 }
 
 // Pages returns the full snapshot as pages of about 1 MiB at most. Datasets and
 // workers precede the chunks that name them.
-func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] { return s.iteratePages(false) }
+func (s *Snapshot) Pages() iter.Seq[*pb.SnapshotDelta] { return s.iteratePages(false, s.scanChunks) }
 
 // TransientPages is Pages with little garbage: each page is valid only until the next.
-func (s *Snapshot) TransientPages() iter.Seq[*pb.SnapshotDelta] { return s.iteratePages(true) }
+func (s *Snapshot) TransientPages() iter.Seq[*pb.SnapshotDelta] {
+	return s.iteratePages(true, s.scanChunks)
+}
 
-func (s *Snapshot) iteratePages(isTransient bool) iter.Seq[*pb.SnapshotDelta] {
+func (s *Snapshot) iteratePages(isTransient bool, chunks iter.Seq[*Chunk]) iter.Seq[*pb.SnapshotDelta] {
 	return func(yield func(*pb.SnapshotDelta) bool) {
 		p := pager{yield: yield, isTransient: isTransient, page: &pb.SnapshotDelta{
 			Number: s.number, Full: true, Settings: s.config.message, RevokedNodes: s.config.revokedNodes,
@@ -76,23 +82,30 @@ func (s *Snapshot) iteratePages(isTransient bool) iter.Seq[*pb.SnapshotDelta] {
 			}
 			p.page.Workers = append(p.page.Workers, worker.toProto())
 		}
-		// Key order lets the receiver insert whole blocks.
-		for dataset := range s.Datasets() {
-			running := true
-			addChunk := func(chunk *Chunk) bool {
-				running = running && p.addChunk(chunk)
-				return running
-			}
-			buffer := new(Chunk)
-			dataset.blocks.scanAll(func(_ int64, block chunkBlock) bool { return dataset.scanBlock(&block, buffer, addChunk) })
-			dataset.replaced.Scan(addChunk)
-			if !running {
+		for chunk := range chunks {
+			if !p.addChunk(chunk) {
 				return
 			}
 		}
-		if p.addParts(s) {
-			s.writeChecksums(p.page)
-			yield(p.page)
+		s.writeChecksums(p.page)
+		yield(p.page)
+	}
+}
+
+// scanChunks yields chunks that are valid until the next, and then the parts. Key order lets the receiver insert whole blocks.
+func (s *Snapshot) scanChunks(yield func(*Chunk) bool) {
+	buffer := new(Chunk)
+	for dataset := range s.Datasets() {
+		for _, block := range dataset.blocks.scanAll {
+			if !dataset.scanBlock(&block, buffer, yield) {
+				return
+			}
+		}
+		for chunk := range dataset.replaced.Scan {
+			if !yield(chunk) {
+				return
+			}
 		}
 	}
+	s.parts.scanAll(func(_ int64, part *Chunk) bool { return yield(part) })
 }

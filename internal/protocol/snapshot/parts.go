@@ -66,7 +66,7 @@ func (e *editor) putPart(message *pb.RoutingChunk) error {
 	index, _ := slices.BinarySearch(ids, part.Version)
 	e.partLists.putValue(int64(part.parent), slices.Insert(slices.Clip(ids), index, part.Version), e.owner)
 	e.countReplicas(part.Replicas, 1)
-	e.entrySum.add(hashPart(part))
+	e.totals.addHashedChunk(part, hashPart(part), +1)
 	return nil
 }
 
@@ -77,7 +77,7 @@ func (e *editor) removePart(id uint64) {
 	}
 	e.parts.deleteKey(int64(id), e.owner)
 	e.countReplicas(part.Replicas, -1)
-	e.entrySum.subtract(hashPart(part))
+	e.totals.addHashedChunk(part, hashPart(part), -1)
 	if ids, _ := e.partLists.getValue(int64(part.parent)); len(ids) == 1 {
 		e.partLists.deleteKey(int64(part.parent), e.owner)
 	} else {
@@ -85,16 +85,9 @@ func (e *editor) removePart(id uint64) {
 	}
 }
 
-// addParts returns false once the consumer has stopped.
-func (p *pager) addParts(s *Snapshot) bool {
-	for _, part := range s.parts.scanAll {
-		if !p.reserveEntry(len(part.Dataset()) + replicaBytes*len(part.Replicas)) {
-			return false
-		}
-		p.page.Chunks = append(p.page.Chunks, &pb.RoutingChunk{
-			Version: part.Version, Dataset: part.Dataset(), Start: part.Start, End: part.End, Size: part.Size, Replicas: part.Replicas,
-			VisibleFrom: part.VisibleFrom, ReplacedAt: part.ReplacedAt, Sha256: part.SHA256[:], Root: part.Root[:], Format: part.Format, Parent: part.parent, Offset: part.offset,
-		})
+func (c *Chunk) toPartMessage() *pb.RoutingChunk {
+	return &pb.RoutingChunk{
+		Version: c.Version, Dataset: c.Dataset(), Start: c.Start, End: c.End, Size: c.Size, Replicas: slices.Clone(c.Replicas), VisibleFrom: c.VisibleFrom, ReplacedAt: c.ReplacedAt,
+		Sha256: slices.Clone(c.SHA256[:]), Root: slices.Clone(c.Root[:]), Format: c.Format, Parent: c.parent, Offset: c.offset,
 	}
-	return true
 }

@@ -144,18 +144,17 @@ type Snapshot struct {
 type content struct {
 	// partial is true between the first and the last page of a full snapshot.
 	partial bool
-	// entrySum is the sum of the hashes of all datasets, workers and chunks.
+	// entrySum is the sum of the hashes of all datasets and workers.
 	entrySum       checksums
+	totals         ChunkTotals
 	proofsRequired bool
 	historyStart   uint64
 	lastVersion    uint64
-	lastChange     uint64
 	config         *clusterConfig
 	datasets       *btree.Map[string, *Dataset]
 	workers        tree[*Worker]
 	datasetNames   []string
 	versions       tree[indexBlock]
-	versionCount   int
 	// replicaCounts has the number of chunks that name each worker, if not zero.
 	replicaCounts tree[int]
 	// parts is keyed by the part's ID, and partLists by that of its version.
@@ -211,7 +210,7 @@ func (s *Snapshot) LastVersion() uint64 { return s.lastVersion }
 
 // LastChange returns the highest VisibleFrom or ReplacedAt that the snapshot has
 // held. It increases whenever a change becomes visible.
-func (s *Snapshot) LastChange() uint64 { return s.lastChange }
+func (s *Snapshot) LastChange() uint64 { return s.totals.lastChange }
 
 // Dataset returns the named dataset, or nil.
 func (s *Snapshot) Dataset(name string) *Dataset {

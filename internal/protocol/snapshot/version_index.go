@@ -104,13 +104,6 @@ func (s *Snapshot) Versions() iter.Seq[*Chunk] {
 	}
 }
 
-// VersionIDs returns the IDs of Versions, and decodes no chunk.
-func (s *Snapshot) VersionIDs() iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		s.scanLocations(func(location versionLocation) bool { return yield(uint64(location.id)) })
-	}
-}
-
 // DrawVersion returns a random visible or retained chunk version, or nil if there is none. The draw is roughly uniform.
 func (s *Snapshot) DrawVersion(random *rand.Rand) *Chunk {
 	for node := s.versions.root; node != nil; {
@@ -125,7 +118,7 @@ func (s *Snapshot) DrawVersion(random *rand.Rand) *Chunk {
 }
 
 // VersionCount returns the number of visible and retained chunk versions.
-func (s *Snapshot) VersionCount() int { return s.versionCount }
+func (s *Snapshot) VersionCount() int { return s.totals.versionCount }
 
 // IsExpired reports whether the version ID was issued and is neither visible
 // nor retained. That also holds for the version of a pending change, so the
@@ -141,7 +134,7 @@ func (e *editor) indexAllChunks() error {
 	// Sorting the locations of runLength chunks at a time, and packing them, bounds the temporary memory.
 	const runLength = 1 << 16
 	var runs []locationRun
-	locations := make([]versionLocation, 0, min(e.versionCount, runLength))
+	locations := make([]versionLocation, 0, min(e.totals.versionCount, runLength))
 	endRun := func() {
 		if len(locations) > 0 {
 			runs, locations = append(runs, newLocationRun(locations)), locations[:0]

@@ -127,6 +127,9 @@ func (c *Catalog) Version(id uint64) Version { return c.versions.Get(id) }
 // Versions iterates over the unexpired versions in ID order.
 func (c *Catalog) Versions() iter.Seq[Version] { return c.versions.Values() }
 
+// TakeVersionView needs the same lock as Apply. Without that lock, only the IDs and hashes of its versions may be read.
+func (c *Catalog) TakeVersionView() idtable.View[Version] { return c.versions.TakeView() }
+
 // PendingChange returns the pending change with this ID, or zero.
 func (c *Catalog) PendingChange(id uint64) Change {
 	change, _ := c.pendingChanges.Get(id)

@@ -76,6 +76,27 @@ func (d Dataset) IterateVisibleVersions(start, end int64) iter.Seq[Version] {
 	return d.iterateVisible(keyRange{start, end})
 }
 
+// IterateVisibleFrom yields the visible versions that start at or above key, in key order.
+func (d Dataset) IterateVisibleFrom(key int64) iter.Seq[Version] { return d.visible.Ascend(key) }
+
+// FindVisible returns the visible version that contains key, or zero.
+func (d Dataset) FindVisible(key int64) Version {
+	previous, next := d.visible.FindNeighbors(key)
+	for _, version := range [...]Version{previous, next} {
+		if !version.IsZero() && version.start <= key && key < version.end {
+			return version
+		}
+	}
+	return Version{}
+}
+
+// FindOuterVersions returns the first and the last visible version, or zero.
+func (d Dataset) FindOuterVersions() (first, last Version) {
+	_, first = d.visible.FindNeighbors(allKeys.start)
+	last, _ = d.visible.FindNeighbors(allKeys.end)
+	return first, last
+}
+
 func (d Dataset) iterateVisible(keys keyRange) iter.Seq[Version] {
 	return func(yield func(Version) bool) {
 		if keys.start >= d.writtenEnd {

@@ -57,6 +57,15 @@ type rareFields struct {
 	replacedAt uint64
 }
 
+// LoadCacheLines reads from each cache line of the row. The caller must keep the meaningless result alive.
+func (v Version) LoadCacheLines() uint64 {
+	sum := uint64(v.phase) + v.stamp.number + uint64(v.sha256[len(v.sha256)-1])
+	if v.dataset.IsZero() {
+		sum++
+	}
+	return sum
+}
+
 func (v Version) getCommon() commonFields {
 	if v.common == (unique.Handle[commonFields]{}) {
 		return commonFields{}

@@ -3,6 +3,7 @@ package placement
 import (
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -23,6 +24,8 @@ type Result struct {
 	// Delta is the change of the routing snapshot, without its checksum. It is
 	// nil unless the command took a number.
 	Delta *pb.SnapshotDelta
+	// RoutingChange is the effect of Delta's chunks and expired versions.
+	RoutingChange snapshot.ChunkTotals
 	// ReplacesRouting means that the command has ended a recovery, so that the snapshot is RoutingPages, and not the result of Delta.
 	ReplacesRouting bool
 	// Assignments has a delta for each worker whose records or status changed.

@@ -30,9 +30,13 @@ type workerIndex struct {
 	usage      Usage
 }
 
+func (s *State) countShards() int {
+	return min(runtime.GOMAXPROCS(0), maxShardCount, s.versions.Len()/minVersionsPerShard+1)
+}
+
 // buildIndexes takes a state that has only its rows.
 func (s *State) buildIndexes() {
-	shards := make([]shardIndex, min(runtime.GOMAXPROCS(0), maxShardCount, s.versions.Len()/minVersionsPerShard+1))
+	shards := make([]shardIndex, s.countShards())
 	var group sync.WaitGroup
 	for index := range shards {
 		group.Go(func() { shards[index] = s.indexShard(index, len(shards)) })

@@ -34,6 +34,7 @@ func TestRandomOperationsOnPartsKeepFloorsAndReplay(t *testing.T) {
 				}
 			}
 		})
+		requireViews := recordViews(f)
 		f.AddWorkers(3, 1<<20)
 		for range 300 {
 			operation := &pb.Operation{Kind: kinds[random.IntN(len(kinds))], Change: f.Catalog().LastChange()}
@@ -44,6 +45,7 @@ func TestRandomOperationsOnPartsKeepFloorsAndReplay(t *testing.T) {
 				appliedCounts[operation.GetKind()]++
 			}
 		}
+		requireViews()
 		recovered := placement.NewFromCatalog(replayed)
 		require.NoError(t, recovered.BeginRecovery(1, 0))
 		require.NoError(t, recovered.CheckInvariants(), "seed %d", seed)

@@ -184,12 +184,14 @@ func TestRecoveryServesTheFormThatWorkersHold(t *testing.T) {
 			for index, former := range workers[:3] {
 				worker := f.Register(former.Name(), former.Operator(), 1000)
 				inventory := f.NewOperation(placement.OpListInventory, placement.Version{}, worker)
-				if inventory.Versions = []uint64{parts[0].ID(), parts[1].ID()}; index < 2 {
-					inventory.Versions = append(inventory.Versions, version.ID())
+				ids := []uint64{parts[0].ID(), parts[1].ID()}
+				if index < 2 {
+					ids = append(ids, version.ID())
 				}
 				if !hasLostJoin {
-					inventory.Versions = append(inventory.Versions, parts[2].ID())
+					ids = append(ids, parts[2].ID())
 				}
+				inventory.VersionDifferences = placement.EncodeInventory(ids)
 				f.RunCycle(inventory)
 				f.Connect(worker)
 			}

@@ -115,6 +115,7 @@ func TestArbitraryCommands(t *testing.T) {
 				require.NoError(t, archived.Replay(record))
 			}
 		})
+		requireViews := recordViews(f)
 		f.SetFloor(2)
 		workers := f.AddWorkers(3, 1000)
 		checkpoint := f.BeginCheckpoint()
@@ -196,6 +197,7 @@ func TestArbitraryCommands(t *testing.T) {
 			"": func(t *rapid.T) { views.requireEqual(t, f.State) },
 		})
 
+		requireViews()
 		follower := copyState(t, checkpoint)
 		for _, command := range log {
 			follower.Apply(f.Term, command)

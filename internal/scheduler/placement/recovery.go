@@ -50,8 +50,8 @@ func (s *State) listInventory(operation *pb.Operation, worker Worker) bool {
 	if !s.restoring || worker.liveness == Dead || operation.GetIncarnation() != worker.incarnation || operation.GetApplied() < worker.lastRemoval {
 		return false
 	}
-	for _, id := range operation.GetVersions() {
-		switch version := s.Version(id); {
+	for _, version := range s.LookUpVersions(decodeInventory(operation)) {
+		switch {
 		case version.IsZero() || version.Phase() != catalog.Visible || !version.FindReplica(worker).IsZero():
 		case version.HasParts():
 			s.setReplica(version, worker, Confirmed)
@@ -67,6 +67,22 @@ func (s *State) listInventory(operation *pb.Operation, worker Worker) bool {
 		}
 	}
 	return true
+}
+
+// EncodeInventory returns pb.Operation.VersionDifferences, in the array of ids.
+func EncodeInventory(ids []uint64) []uint64 {
+	for index := len(ids) - 1; index > 0; index-- {
+		ids[index] -= ids[index-1]
+	}
+	return ids
+}
+
+func decodeInventory(operation *pb.Operation) []uint64 {
+	ids := slices.Clone(operation.GetVersionDifferences())
+	for index := 1; index < len(ids); index++ {
+		ids[index] += ids[index-1]
+	}
+	return ids
 }
 
 func (s *State) endRestore() {

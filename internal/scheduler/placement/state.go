@@ -70,6 +70,8 @@ type State struct {
 
 	transaction transaction
 	checkpoints []*Checkpoint
+	// lastUndo is empty, and nil until the first RoutingView.
+	lastUndo *undoNode
 }
 
 // New returns the state of a cluster that is not yet initialized.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // transaction records what the current command changes. Every mutation is
@@ -21,20 +20,12 @@ type transaction struct {
 	// addedVersions are those of the current effect.
 	addedVersions []Version
 	// routed holds the routing entry of each of result.Versions before the command.
-	routed []routingDigest
+	routed []routingEntry
 }
 
 type workerDelta struct {
 	versions      []Version
 	statusChanged bool
-}
-
-// routingDigest tells whether a version's routing entry changed.
-type routingDigest struct {
-	phase    catalog.Phase
-	replicas []uint32
-	root     [32]byte
-	format   pb.ChunkFormat
 }
 
 func (s *State) beginTransaction() *Result {
@@ -49,7 +40,8 @@ func (s *State) touchVersion(version Version) {
 	version.touched = true
 	s.preserveVersion(version)
 	s.transaction.result.Versions = append(s.transaction.result.Versions, version)
-	s.transaction.routed = append(s.transaction.routed, routingDigest{version.Phase(), s.listRoutingReplicas(version), version.Root(), version.Format()})
+	s.transaction.routed = append(s.transaction.routed, routingEntry{})
+	s.readRoutingEntry(&s.transaction.routed[len(s.transaction.routed)-1], version)
 	if parent := version.Parent(); !parent.IsZero() {
 		s.touchVersion(parent)
 	}

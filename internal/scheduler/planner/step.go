@@ -3,14 +3,17 @@ package planner
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // maxOperations keeps a cycle's log entry below 512 KiB.
 const maxOperations = 12_000
 
-// versionsPerOperation is the length of pb.Operation.Versions that takes the space of one operation.
-const versionsPerOperation = 4
+// operationBytes is the space that each of those may take.
+const operationBytes = 512 << 10 / maxOperations
 
 // Step is the input and the output of one cycle.
 type Step struct {
@@ -30,16 +33,18 @@ type Step struct {
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
 	Operations            []*pb.Operation
-	// versionCount sums the lengths of their Versions.
-	versionCount int
+	// inventoryBytes sums the sizes of those that list an inventory.
+	inventoryBytes int
 }
 
 // Add appends an operation.
 func (s *Step) Add(operation *pb.Operation) {
-	s.Operations, s.versionCount = append(s.Operations, operation), s.versionCount+len(operation.GetVersions())
+	if s.Operations = append(s.Operations, operation); operation.GetKind() == placement.OpListInventory {
+		s.inventoryBytes += proto.Size(operation)
+	}
 }
 
-func (s *Step) getSize() int { return len(s.Operations) + s.versionCount/versionsPerOperation }
+func (s *Step) getSize() int { return len(s.Operations) + s.inventoryBytes/operationBytes }
 
 // IsFull reports whether further work must wait for the next cycle. A unit of
 // work that has begun may still add its operations.

@@ -125,7 +125,7 @@ func BenchmarkTenfold(b *testing.B) {
 	b.Logf("live heap: %d MB", memory.HeapAlloc/1e6)
 	core := schedulercore.New(schedulercore.Config{Session: 1}, machine, &harness{}, 0)
 	runWithCPUTime(b, "become_leader", func(*testing.B) { core.BecomeLeader(1, 0) })
-	benchmarkTransfer(b, "columns", machine.Snapshot().Pages())
+	benchmarkTransfer(b, "columns", machine.NewFullSnapshot().Pages(new(sync.Mutex), true))
 	runWithCPUTime(b, "encode_checkpoint", func(b *testing.B) {
 		view := machine.State().BeginCheckpoint()
 		defer view.Release()

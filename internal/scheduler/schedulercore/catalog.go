@@ -51,12 +51,12 @@ func (c *Core) ListChunks(request *pb.ListChunksRequest, now time.Duration) (*pb
 		return nil, err
 	}
 	response := &pb.ListChunksResponse{Snapshot: c.state.Number()}
-	for chunk := range c.machine.routing.Chunks(request.GetDataset(), keys.GetStart(), keys.GetEnd()) {
+	for chunk := range dataset.IterateVisibleVersions(keys.GetStart(), keys.GetEnd()) {
 		if len(response.Chunks) == limit {
-			response.NextRange = &pb.KeyRange{Start: chunk.Start, End: keys.GetEnd()}
+			response.NextRange = &pb.KeyRange{Start: chunk.Start(), End: keys.GetEnd()}
 			break
 		}
-		response.Chunks = append(response.Chunks, c.summarizeVersion(c.state.Version(chunk.Version), now))
+		response.Chunks = append(response.Chunks, c.summarizeVersion(c.state.Version(chunk.ID()), now))
 	}
 	return response, nil
 }
@@ -89,8 +89,8 @@ func (c *Core) ExplainChunk(request *pb.ExplainChunkRequest, now time.Duration) 
 			response.Versions = append(response.Versions, c.describeVersion(version, now))
 		}
 	}
-	if chunk := c.machine.routing.Lookup(dataset.Name(), key); chunk != nil {
-		addIfContaining(c.state.Version(chunk.Version))
+	if chunk := dataset.FindVisible(key); !chunk.IsZero() {
+		addIfContaining(c.state.Version(chunk.ID()))
 	}
 	for change := range c.state.PendingChanges() {
 		for _, version := range placement.FindOverlapping(change.Adds(), key, key+1) {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
@@ -35,7 +34,7 @@ type Output interface {
 	SendToWorker(stream StreamID, update *pb.WorkerUpdate)
 	SendToGateway(stream StreamID, update *pb.GatewayUpdate)
 	// SendSnapshot sends the snapshot's pages from firstPage on, and at least the last, in order with the other updates.
-	SendSnapshot(stream StreamID, full *snapshot.Snapshot, firstPage int)
+	SendSnapshot(stream StreamID, full *FullSnapshot, firstPage int)
 	// SendDeltas sends encoded pb.GatewayUpdate messages, which can exceed MaxUpdateBytes.
 	SendDeltas(stream StreamID, updates [][]byte)
 	// CloseStream ends a stream that the core has already forgotten.

@@ -29,12 +29,12 @@ type deltaHistory struct {
 
 type snapshotIdentity struct{ number, checksum uint64 }
 
-func identifySnapshot(s *snapshot.Snapshot) snapshotIdentity {
+func identifySnapshot(s snapshot.Outline) snapshotIdentity {
 	return snapshotIdentity{s.Number(), s.CombinedChecksum()}
 }
 
 // addDelta returns the encoded update from base to next, or nil if it is too large to be kept.
-func (h *deltaHistory) addDelta(base, next *snapshot.Snapshot, delta *pb.SnapshotDelta) []byte {
+func (h *deltaHistory) addDelta(base, next snapshot.Outline, delta *pb.SnapshotDelta) []byte {
 	update, limit := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}}, max(minHistoryBytes, historyBytesPerVersion*next.VersionCount())
 	encoded, err := proto.Marshal(update)
 	if err != nil || len(encoded)+historyEntryBytes > limit {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,14 +15,14 @@ const (
 	sharedSnapshotPeriod = 64
 	// The newest recentSnapshotCount stay, until a barrier can have named those in transfer.
 	recentSnapshotCount = 2
-	// maxTransferSnapshots limits the older ones, each of which retains the blocks that have changed since.
+	// maxTransferSnapshots limits the older ones, each of which retains the entries that have changed since.
 	maxTransferSnapshots = 4
 	// resumeTimeouts is the number of silence timeouts for which a transfer can be continued.
 	resumeTimeouts = 5
 )
 
 type sharedSnapshot struct {
-	*snapshot.Snapshot
+	*FullSnapshot
 	expiresAt time.Duration
 }
 
@@ -44,7 +43,7 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 		deltas, _, _ = c.machine.findDeltas(full.Number())
 	}
 	if stream.lacksParts && slices.ContainsFunc(deltas, func(delta []byte) bool { return len(delta) > MaxUpdateBytes }) {
-		c.output.SendSnapshot(stream.id, c.machine.routing, 0)
+		c.output.SendSnapshot(stream.id, c.selectSharedSnapshot(c.state.Number()), 0)
 	} else if len(deltas) > 0 {
 		c.output.SendDeltas(stream.id, deltas)
 	}
@@ -60,7 +59,7 @@ func (c *Core) acceptOffer(stream *gatewayStream) (deltas [][]byte, isAccepted b
 	index := slices.IndexFunc(c.sharedSnapshots, func(shared sharedSnapshot) bool { return shared.Number() == offer.GetNumber() })
 	switch {
 	case offer.GetPageCount() > 0 && index >= 0:
-		c.output.SendSnapshot(stream.id, c.sharedSnapshots[index].Snapshot, int(offer.GetPageCount()))
+		c.output.SendSnapshot(stream.id, c.sharedSnapshots[index].FullSnapshot, int(offer.GetPageCount()))
 	case offer.GetPageCount() == 0 && offer.GetChecksum() == checksum:
 		c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_AcceptedOffer{AcceptedOffer: offer}})
 	default:
@@ -70,21 +69,26 @@ func (c *Core) acceptOffer(stream *gatewayStream) (deltas [][]byte, isAccepted b
 }
 
 // selectSharedSnapshot returns one of at least minNumber whose deltas are kept.
-func (c *Core) selectSharedSnapshot(minNumber uint64) *snapshot.Snapshot {
+func (c *Core) selectSharedSnapshot(minNumber uint64) *FullSnapshot {
 	if count := len(c.sharedSnapshots); count > 0 {
-		newest := c.sharedSnapshots[count-1].Snapshot
+		newest := c.sharedSnapshots[count-1].FullSnapshot
 		if _, _, found := c.machine.findDeltas(newest.Number()); found && newest.Number() >= minNumber {
 			return newest
 		}
 	}
-	c.sharedSnapshots = append(c.sharedSnapshots, sharedSnapshot{Snapshot: c.machine.routing})
-	return c.machine.routing
+	return c.shareNewestSnapshot()
+}
+
+func (c *Core) shareNewestSnapshot() *FullSnapshot {
+	newest := c.machine.NewFullSnapshot()
+	c.sharedSnapshots = append(c.sharedSnapshots, sharedSnapshot{FullSnapshot: newest})
+	return newest
 }
 
 // updateSharedSnapshots follows each commit.
 func (c *Core) updateSharedSnapshots(commit *Commit, now time.Duration) {
-	if commit.Delta != nil && commit.Snapshot.Number()%sharedSnapshotPeriod == 0 && !c.state.IsRestoring() {
-		c.sharedSnapshots = append(c.sharedSnapshots, sharedSnapshot{Snapshot: commit.Snapshot})
+	if commit.Delta != nil && c.state.Number()%sharedSnapshotPeriod == 0 && !c.state.IsRestoring() {
+		c.shareNewestSnapshot()
 	}
 	for index := len(c.sharedSnapshots) - 1; index >= 0; index-- {
 		shared, newerCount := &c.sharedSnapshots[index], len(c.sharedSnapshots)-1-index
@@ -118,7 +122,7 @@ func (c *Core) pushDelta(commit *Commit) {
 			c.output.SendToGateway(stream.id, update)
 		case commit.encodedDelta == nil || stream.lacksParts:
 			// A gateway of 43b8777 joins no fragments.
-			c.output.SendSnapshot(stream.id, c.selectSharedSnapshot(commit.Snapshot.Number()), 0)
+			c.output.SendSnapshot(stream.id, c.selectSharedSnapshot(c.state.Number()), 0)
 		default:
 			c.output.SendDeltas(stream.id, [][]byte{commit.encodedDelta})
 		}

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/checkpoint"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -146,7 +145,7 @@ func (h *harness) SendToGateway(_ schedulercore.StreamID, update *pb.GatewayUpda
 	h.gatewayUpdates = append(h.gatewayUpdates, update)
 }
 
-func (h *harness) SendSnapshot(_ schedulercore.StreamID, full *snapshot.Snapshot, firstPage int) {
+func (h *harness) SendSnapshot(_ schedulercore.StreamID, full *schedulercore.FullSnapshot, firstPage int) {
 	h.firstPage = firstPage
 	h.fullSnapshots = append(h.fullSnapshots, full.Number())
 }

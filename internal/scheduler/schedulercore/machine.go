@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"hash/fnv"
 
-	"github.com/fathom-archive/chunksched/internal/base/pipeline"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -13,10 +12,10 @@ import (
 // MaxUpdateBytes is below the message limit. The driver sends a larger delta in fragments.
 const MaxUpdateBytes = 3 << 20
 
-// Machine is the replicated state with its routing snapshot and recent deltas.
+// Machine is the replicated state with the outline of its routing snapshot and recent deltas.
 type Machine struct {
 	state   *placement.State
-	routing *snapshot.Snapshot
+	routing snapshot.Outline
 	history deltaHistory
 }
 
@@ -24,21 +23,15 @@ type Machine struct {
 type Commit struct {
 	*placement.Result
 	Command *pb.Command
-	// Snapshot is the routing snapshot after the command.
-	Snapshot *snapshot.Snapshot
 	// encodedDelta is nil if a full snapshot must replace Delta.
 	encodedDelta []byte
 }
 
 // NewMachine takes ownership of the state.
 func NewMachine(current *placement.State) *Machine {
-	m := &Machine{state: current, routing: snapshot.Empty()}
+	m := &Machine{state: current, routing: snapshot.EmptyOutline()}
 	if current.ClusterID() != "" {
-		// Besides the queued pages, one is being built and one applied.
-		const queueLength = 2
-		for page := range pipeline.Prefetch(current.TransientRoutingPages(queueLength+2), queueLength) {
-			m.advance(page)
-		}
+		m.advance(current.BuildRoutingHeader(), current.ComputeRoutingTotals())
 	}
 	return m
 }
@@ -46,14 +39,14 @@ func NewMachine(current *placement.State) *Machine {
 // State returns the state, which only Apply may modify.
 func (m *Machine) State() *placement.State { return m.state }
 
-// Snapshot returns the newest routing snapshot.
-func (m *Machine) Snapshot() *snapshot.Snapshot { return m.routing }
+// Outline returns that of the newest routing snapshot.
+func (m *Machine) Outline() snapshot.Outline { return m.routing }
 
 // ComputeDigest takes constant time. Identical replicas have the same digest.
 func (m *Machine) ComputeDigest() uint64 {
 	hash := fnv.New64a()
 	m.state.WriteSummary(hash)
-	hash.Write(fmt.Appendln(nil, m.routing.Checksum(), m.routing.ExtendedChecksum()))
+	hash.Write(fmt.Appendln(nil, m.routing.CombinedChecksum()))
 	return hash.Sum64()
 }
 
@@ -65,20 +58,19 @@ func (m *Machine) Apply(term uint64, command *pb.Command) *Commit {
 	} else if delta := commit.Delta; delta != nil {
 		base := m.routing
 		// Gateways get no commit of a recovery.
-		if m.advance(delta); m.state.IsRestoring() {
+		if m.advance(delta, commit.RoutingChange); m.state.IsRestoring() {
 			m.history = deltaHistory{}
 		} else {
 			commit.encodedDelta = m.history.addDelta(base, m.routing, delta)
 		}
 	}
-	commit.Snapshot = m.routing
 	return commit
 }
 
 // advance panics if the snapshot finds the state inconsistent: stopping is safer
 // than publishing it, and running gateways keep answering.
-func (m *Machine) advance(delta *pb.SnapshotDelta) {
-	next, err := m.routing.Advance(delta)
+func (m *Machine) advance(delta *pb.SnapshotDelta, change snapshot.ChunkTotals) {
+	next, err := m.routing.Advance(delta, change)
 	if err != nil {
 		panic(fmt.Sprintf("commit %d gives an invalid routing snapshot: %v", delta.GetNumber(), err))
 	}

@@ -24,5 +24,5 @@ func TestRebuiltSnapshotHasThePublishedChecksum(t *testing.T) {
 	// A submission issues a version ID and takes no number.
 	machine.Apply(1, placementtest.NewSubmitCommand(t, machine.State(), &pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}}))
 	require.Equal(t, 1, machine.State().PendingChangeCount())
-	require.Equal(t, machine.Snapshot().Checksum(), NewMachine(machine.State()).Snapshot().Checksum())
+	require.Equal(t, machine.Outline().Checksum(), NewMachine(machine.State()).Outline().Checksum())
 }

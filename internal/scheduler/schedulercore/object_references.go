@@ -19,24 +19,25 @@ const (
 )
 
 func (l *leader) findReferences(version placement.Version) (references []*pb.ChunkSpec) {
-	routing := l.core.machine.routing
-	addFirstChunk := func(dataset string, from, to int64) {
-		for chunk := range routing.Chunks(dataset, from, to) {
-			references = appendReference(references, version, l.state.Version(chunk.Version))
-			break
-		}
+	addChunk := func(chunk catalog.Version) {
+		references = appendReference(references, version, l.state.Version(chunk.ID()))
 	}
-	name := version.Dataset().Name()
-	addFirstChunk(name, version.Start(), version.End())
-	if dataset := routing.Dataset(name); dataset != nil {
-		start, end, _ := dataset.Bounds()
+	if dataset := l.state.Dataset(version.Dataset().Name()); !dataset.IsZero() && dataset.VisibleChunks() > 0 {
+		addFirstChunk := func(from, to int64) {
+			for chunk := range dataset.IterateVisibleVersions(from, to) {
+				addChunk(chunk)
+				break
+			}
+		}
+		addFirstChunk(version.Start(), version.End())
+		first, last := dataset.FindOuterVersions()
 		for index := range int64(sampleIntervals) {
-			addFirstChunk(name, start+index*(end/sampleIntervals-start/sampleIntervals), end)
+			addFirstChunk(first.Start()+index*(last.End()/sampleIntervals-first.Start()/sampleIntervals), last.End())
 		}
 	}
-	for dataset := range routing.Datasets() {
-		if _, end, hasChunks := dataset.Bounds(); hasChunks {
-			references = appendReference(references, version, l.state.Version(dataset.Lookup(end-1).Version))
+	for dataset := range l.state.Datasets() {
+		if _, last := dataset.FindOuterVersions(); !last.IsZero() {
+			addChunk(last)
 		}
 	}
 	return references

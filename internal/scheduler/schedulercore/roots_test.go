@@ -5,12 +5,14 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
@@ -122,7 +124,9 @@ func TestBackgroundHashReplacesAFalseRoot(t *testing.T) {
 	h.runFor(2 * time.Second)
 	assert.True(t, h.answerCheck(catalog.ObjectVerified, "").IsBackground)
 	h.runFor(5 * time.Second)
-	assert.Equal(t, trueRoot, h.machine.Snapshot().Version(1).Root[:])
+	published, err := snapshot.ApplyPages(h.machine.NewFullSnapshot().Pages(new(sync.Mutex), true))
+	require.NoError(t, err)
+	assert.Equal(t, trueRoot, published.Version(1).Root[:])
 	assert.Equal(t, catalog.ObjectVerified, h.getVersion().Object())
 }
 

@@ -152,7 +152,7 @@ func TestTransferThatAGatewayReportsCanBeContinued(t *testing.T) {
 
 func TestStoredSnapshotNeedsTheChecksumOfItsNumber(t *testing.T) {
 	h := newHarness(t, 0)
-	offer := &pb.SnapshotOffer{Number: h.commitNumber(), Checksum: h.machine.Snapshot().CombinedChecksum()}
+	offer := &pb.SnapshotOffer{Number: h.commitNumber(), Checksum: h.machine.Outline().CombinedChecksum()}
 	for deltaCount := range 3 {
 		h.offerSnapshot(offer)
 		assert.Empty(t, h.fullSnapshots)

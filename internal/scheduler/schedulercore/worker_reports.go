@@ -1,7 +1,6 @@
 package schedulercore
 
 import (
-	"encoding/hex"
 	"iter"
 	"slices"
 	"time"
@@ -186,7 +185,7 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 		}
 	}
 	if len(listed) > 0 {
-		step.Add(&pb.Operation{Kind: placement.OpListInventory, Worker: worker.ID(), Incarnation: report.GetIncarnation(), Applied: applied, Versions: listed})
+		step.Add(&pb.Operation{Kind: placement.OpListInventory, Worker: worker.ID(), Incarnation: report.GetIncarnation(), Applied: applied, VersionDifferences: placement.EncodeInventory(listed)})
 	}
 	for _, id := range report.GetComplete() {
 		if replica := l.findReplica(worker, id); !replica.IsZero() && applied >= replica.Since() {
@@ -215,9 +214,12 @@ func (l *leader) iterateRecordableCopies(worker placement.Worker, copies []*pb.U
 	return func(yield func(*pb.UnknownCopy, placement.Version) bool) {
 		// orphanCount includes the existing records from the first new orphan on.
 		orphanCount := 0
-		for _, unknown := range copies {
-			id := unknown.GetVersion()
-			version := l.state.Version(id)
+		ids := make([]uint64, len(copies))
+		for index, unknown := range copies {
+			ids[index] = unknown.GetVersion()
+		}
+		for index, version := range l.state.LookUpVersions(ids) {
+			id, unknown := ids[index], copies[index]
 			if id == 0 || id > l.state.LastVersion() || !version.IsZero() && (!version.FindReplica(worker).IsZero() || isOtherObject(version, unknown)) {
 				continue
 			}
@@ -264,5 +266,5 @@ func getDrainOperation(worker placement.Worker, report *pb.WorkerReport) pb.Oper
 // whose ID has been issued again. It is never recorded, so its worker stays
 // unreconciled: the copy is neither served as this version nor deleted.
 func isOtherObject(version placement.Version, unknown *pb.UnknownCopy) bool {
-	return !version.Dataset().IsZero() && nodeprotocol.ComputeFingerprint(hex.EncodeToString(version.SHA256Bytes())) != unknown.GetFingerprint()
+	return !version.Dataset().IsZero() && nodeprotocol.ComputeDigestFingerprint(version.SHA256()) != unknown.GetFingerprint()
 }

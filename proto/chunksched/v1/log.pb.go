@@ -813,15 +813,16 @@ type Operation struct {
 	Message      string                 `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	Registration *Registration          `protobuf:"bytes,11,opt,name=registration,proto3" json:"registration,omitempty"`
 	// The peer to download from. Zero selects the origin.
-	SourceWorker  uint32        `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
-	Root          []byte        `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
-	Format        ChunkFormat   `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
-	ObjectState   ObjectState   `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
-	Schema        *AcceptSchema `protobuf:"bytes,170,opt,name=schema,proto3" json:"schema,omitempty"`
-	Versions      []uint64      `protobuf:"varint,150,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	Route         *WorkerRoute  `protobuf:"bytes,210,opt,name=route,proto3" json:"route,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SourceWorker uint32        `protobuf:"varint,12,opt,name=source_worker,json=sourceWorker,proto3" json:"source_worker,omitempty"`
+	Root         []byte        `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
+	Format       ChunkFormat   `protobuf:"varint,14,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
+	ObjectState  ObjectState   `protobuf:"varint,15,opt,name=object_state,json=objectState,proto3,enum=chunksched.v1.ObjectState" json:"object_state,omitempty"`
+	Schema       *AcceptSchema `protobuf:"bytes,170,opt,name=schema,proto3" json:"schema,omitempty"`
+	// The IDs of LIST_INVENTORY, each minus its predecessor modulo 2^64.
+	VersionDifferences []uint64     `protobuf:"varint,151,rep,packed,name=version_differences,json=versionDifferences,proto3" json:"version_differences,omitempty"`
+	Route              *WorkerRoute `protobuf:"bytes,210,opt,name=route,proto3" json:"route,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -966,9 +967,9 @@ func (x *Operation) GetSchema() *AcceptSchema {
 	return nil
 }
 
-func (x *Operation) GetVersions() []uint64 {
+func (x *Operation) GetVersionDifferences() []uint64 {
 	if x != nil {
-		return x.Versions
+		return x.VersionDifferences
 	}
 	return nil
 }
@@ -1213,7 +1214,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0eexpired_number\x18\x03 \x01(\x04R\rexpiredNumber\x128\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x18.chunksched.v1.OperationR\n" +
-	"operations\"\xd8\x05\n" +
+	"operations\"\xf5\x05\n" +
 	"\tOperation\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.chunksched.v1.OperationKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1231,9 +1232,9 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x04root\x18\r \x01(\fR\x04root\x122\n" +
 	"\x06format\x18\x0e \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12=\n" +
 	"\fobject_state\x18\x0f \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\vobjectState\x124\n" +
-	"\x06schema\x18\xaa\x01 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x06schema\x12\x1b\n" +
-	"\bversions\x18\x96\x01 \x03(\x04R\bversions\x121\n" +
-	"\x05route\x18\xd2\x01 \x01(\v2\x1a.chunksched.v1.WorkerRouteR\x05routeJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1f\"\x87\x01\n" +
+	"\x06schema\x18\xaa\x01 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x06schema\x120\n" +
+	"\x13version_differences\x18\x97\x01 \x03(\x04R\x12versionDifferences\x121\n" +
+	"\x05route\x18\xd2\x01 \x01(\v2\x1a.chunksched.v1.WorkerRouteR\x05routeJ\x04\b\x10\x10\x11J\x04\b\x1e\x10\x1fJ\x06\b\x96\x01\x10\x97\x01\"\x87\x01\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +

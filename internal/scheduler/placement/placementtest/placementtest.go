@@ -265,3 +265,22 @@ func NewSubmitCommand(t require.TestingT, current *placement.State, requests ...
 	}
 	return placement.NewEffectCommand(effects...)
 }
+
+// NewVisibleState returns a state without workers, in which each key below chunkCount is a visible chunk.
+func NewVisibleState(t require.TestingT, chunkCount int64) *placement.State {
+	loader := catalog.NewLoader()
+	header := &pb.CatalogHeader{ClusterId: "cluster", LastNumber: 1, LastVersion: uint64(chunkCount), LastDataset: 1, Settings: settings.Default().ToProto()}
+	require.NoError(t, loader.AddRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Header{Header: header}}))
+	dataset := &pb.CatalogDataset{Id: 1, Definition: &pb.Dataset{Name: DatasetName, Replicas: 3, Format: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES}}
+	require.NoError(t, loader.AddRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Dataset{Dataset: dataset}}))
+	for key := range chunkCount {
+		digest := sha256.Sum256(fmt.Append(nil, key))
+		require.NoError(t, loader.AddRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Version{Version: &pb.CatalogVersion{
+			Id: uint64(key + 1), Dataset: 1, Start: key, End: key + 1, Size: 1, Url: fmt.Sprintf("http://origin.test/%x", digest), Sha256: digest[:], Root: digest[:],
+			Format: dataset.Definition.Format, Phase: uint32(catalog.Visible), VisibleFrom: 1, Stamp: 1,
+		}}}))
+	}
+	stored, err := loader.Finish()
+	require.NoError(t, err)
+	return placement.NewFromCatalog(stored)
+}
