@@ -6,8 +6,11 @@ package idtable
 
 import (
 	"iter"
+	"maps"
 	"math/bits"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/tidwall/btree"
 )
@@ -187,6 +190,38 @@ func (t *Table[T]) IterateShard(shard, shardCount int) iter.Seq[T] {
 			}
 		}
 	}
+}
+
+// ConvertTable returns a table with the IDs and references of source. It calls convert on several cores.
+func ConvertTable[S, T any](source *Table[S], convert func(S, Reference) T) Table[T] {
+	const minPagesPerShard = 16
+	result := Table[T]{pages: make([]*page[T], len(source.pages)), freeIndexes: slices.Clone(source.freeIndexes), indexes: maps.Clone(source.indexes), length: source.length}
+	shardCount := min(runtime.GOMAXPROCS(0), len(source.pages)/minPagesPerShard+1)
+	var group sync.WaitGroup
+	for shard := range shardCount {
+		group.Go(func() {
+			for index := len(source.pages) * shard / shardCount; index < len(source.pages)*(shard+1)/shardCount; index++ {
+				if current := source.pages[index]; current != nil {
+					result.pages[index] = convertPage(current, Reference(index*pageLength), convert)
+				}
+			}
+		})
+	}
+	group.Wait()
+	for number := range source.ordered.Scan {
+		result.ordered.Load(number, result.pages[result.indexes[number]])
+	}
+	return result
+}
+
+func convertPage[S, T any](source *page[S], first Reference, convert func(S, Reference) T) *page[T] {
+	result := &page[T]{bitmap: source.bitmap, values: make([]T, 0, len(source.values))}
+	for wordIndex, word := range source.bitmap {
+		for ; word != 0; word &= word - 1 {
+			result.values = append(result.values, convert(source.values[len(result.values)], first+Reference(wordIndex*wordBits+bits.TrailingZeros64(word))))
+		}
+	}
+	return result
 }
 
 // View yields the values that a table had at one moment, by page and in ID order. It needs no lock.

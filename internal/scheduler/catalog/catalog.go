@@ -127,6 +127,11 @@ func (c *Catalog) Version(id uint64) Version { return c.versions.Get(id) }
 // Versions iterates over the unexpired versions in ID order.
 func (c *Catalog) Versions() iter.Seq[Version] { return c.versions.Values() }
 
+// ConvertVersions returns a table with the result of convert for each version. It calls convert on several cores.
+func ConvertVersions[T any](c *Catalog, convert func(Version, idtable.Reference) T) idtable.Table[T] {
+	return idtable.ConvertTable(&c.versions, convert)
+}
+
 // TakeVersionView needs the same lock as Apply. Without that lock, only the IDs and hashes of its versions may be read.
 func (c *Catalog) TakeVersionView() idtable.View[Version] { return c.versions.TakeView() }
 

@@ -3,30 +3,41 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // CheckInvariants returns the first inconsistency of the catalog. It visits every version.
 func (c *Catalog) CheckInvariants() error {
-	visibleCount := 0
+	var group errgroup.Group
+	var unindexedCount atomic.Int64
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, dataset := range c.datasets.Scan {
-		if err := c.checkDataset(dataset); err != nil {
-			return fmt.Errorf("dataset %d (%q): %w", dataset.id, dataset.name, err)
-		}
-		visibleCount += dataset.visible.Len()
+		unindexedCount.Add(-int64(dataset.visible.Len()))
+		group.Go(func() error {
+			if err := c.checkDataset(dataset); err != nil {
+				return fmt.Errorf("dataset %d (%q): %w", dataset.id, dataset.name, err)
+			}
+			return nil
+		})
 	}
-	for version := range c.Versions() {
-		if version.id == 0 || version.id > c.lastVersion || version.phase == Expired || (version.phase == Pending) != (!version.change.IsZero()) {
-			return fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.phase, version.id, c.lastVersion)
-		}
-		if err := c.checkParts(version); err != nil {
+	const minVersionsPerShard = 1 << 16
+	shardCount := min(runtime.GOMAXPROCS(0), c.versions.Len()/minVersionsPerShard+1)
+	for shard := range shardCount {
+		group.Go(func() error {
+			visibleCount, err := c.checkVersionShard(c.versions.IterateShard(shard, shardCount))
+			unindexedCount.Add(visibleCount)
 			return err
-		}
-		if version.phase == Visible && !version.IsPart() {
-			visibleCount--
-		}
+		})
 	}
-	if visibleCount != 0 {
-		return fmt.Errorf("%d visible versions have the start of another", -visibleCount)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if count := unindexedCount.Load(); count != 0 {
+		return fmt.Errorf("%d visible versions have the start of another", count)
 	}
 	for change := range c.PendingChanges() {
 		if change.id > c.lastChange || change.decidedSequence > c.sequence {
@@ -37,6 +48,21 @@ func (c *Catalog) CheckInvariants() error {
 		}
 	}
 	return nil
+}
+
+func (c *Catalog) checkVersionShard(versions iter.Seq[Version]) (visibleCount int64, err error) {
+	for version := range versions {
+		if version.id == 0 || version.id > c.lastVersion || version.phase == Expired || (version.phase == Pending) != (!version.change.IsZero()) {
+			return 0, fmt.Errorf("the %s version %d is above last_version %d, or its phase contradicts the pending changes", version.phase, version.id, c.lastVersion)
+		}
+		if err := c.checkParts(version); err != nil {
+			return 0, err
+		}
+		if version.phase == Visible && !version.IsPart() {
+			visibleCount++
+		}
+	}
+	return visibleCount, nil
 }
 
 func (c *Catalog) checkDataset(dataset Dataset) error {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -21,16 +22,21 @@ import (
 type Loader struct {
 	catalog   *Catalog
 	hasHeader bool
-	// decoders fill the elements of decodedPages.
-	decoders     errgroup.Group
-	decodedPages []*[]Version
+	// decoders decode pages concurrently, and add their versions in turn. lastPageAdded is closed after the last.
+	decoders      errgroup.Group
+	lastPageAdded chan struct{}
 	// visible is sorted and indexed by Finish.
-	visible map[Dataset][]Version
+	visible map[Dataset]*loadedVersions
+}
+
+type loadedVersions struct {
+	versions   []Version
+	isUnsorted bool
 }
 
 // NewLoader returns a loader that expects a header.
 func NewLoader() *Loader {
-	loader := &Loader{catalog: New(), visible: map[Dataset][]Version{}}
+	loader := &Loader{catalog: New(), visible: map[Dataset]*loadedVersions{}}
 	loader.decoders.SetLimit(runtime.GOMAXPROCS(0))
 	return loader
 }
@@ -45,7 +51,7 @@ func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
 		l.startPage(slices.Clone(record.VersionPage))
 		return nil
 	}
-	if err := l.finishPages(); err != nil {
+	if err := l.decoders.Wait(); err != nil {
 		return err
 	}
 	switch c, record := l.catalog, message.GetRecord(); record := record.(type) {
@@ -84,25 +90,19 @@ func (l *Loader) AddRecord(message *pb.CatalogCheckpointRecord) error {
 }
 
 func (l *Loader) startPage(page []byte) {
-	versions := new([]Version)
-	l.decodedPages = append(l.decodedPages, versions)
-	l.decoders.Go(func() (err error) {
-		*versions, err = l.catalog.decodeVersionPage(page)
-		return err
-	})
-}
-
-func (l *Loader) finishPages() error {
-	if err := l.decoders.Wait(); err != nil {
-		return err
-	}
-	for _, versions := range l.decodedPages {
-		for _, version := range *versions {
+	previousAdded, added := l.lastPageAdded, make(chan struct{})
+	l.lastPageAdded = added
+	l.decoders.Go(func() error {
+		defer close(added)
+		versions, err := l.catalog.decodeVersionPage(page)
+		if previousAdded != nil {
+			<-previousAdded
+		}
+		for _, version := range versions {
 			l.addVersion(version)
 		}
-	}
-	l.decodedPages = nil
-	return nil
+		return err
+	})
 }
 
 // Finish returns the catalog, if it is consistent. The loader must not be used again.
@@ -110,7 +110,7 @@ func (l *Loader) Finish() (*Catalog, error) {
 	if !l.hasHeader {
 		return nil, errors.New("the catalog has no header")
 	}
-	if err := l.finishPages(); err != nil {
+	if err := l.decoders.Wait(); err != nil {
 		return nil, err
 	}
 	c := l.catalog
@@ -118,14 +118,36 @@ func (l *Loader) Finish() (*Catalog, error) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(c.countUploadReferences)
-	for dataset, versions := range l.visible {
-		slices.SortFunc(versions, compareStarts)
-		dataset.visible = sortedlist.NewFromSorted(versions)
+	for dataset, loaded := range l.visible {
+		l.decoders.Go(func() error {
+			if loaded.isUnsorted {
+				sortByStart(loaded.versions)
+			}
+			dataset.visible = sortedlist.NewFromSorted(loaded.versions)
+			return nil
+		})
 	}
+	_ = l.decoders.Wait() // None fails.
 	if err := c.CheckInvariants(); err != nil {
 		return nil, fmt.Errorf("the catalog is inconsistent: %w", err)
 	}
 	return c, nil
+}
+
+// sortByStart sorts copies of the keys, because each comparison of two rows would cost cache misses.
+func sortByStart(versions []Version) {
+	type keyedVersion struct {
+		start   int64
+		version Version
+	}
+	keyed := make([]keyedVersion, len(versions))
+	for index, version := range versions {
+		keyed[index] = keyedVersion{version.start, version}
+	}
+	slices.SortFunc(keyed, func(a, b keyedVersion) int { return cmp.Compare(a.start, b.start) })
+	for index := range keyed {
+		versions[index] = keyed[index].version
+	}
 }
 
 func (c *Catalog) loadHeader(header *pb.CatalogHeader) (err error) {
@@ -174,7 +196,14 @@ func (l *Loader) loadVersion(record *pb.CatalogVersion) error {
 func (l *Loader) addVersion(version Version) {
 	l.catalog.addVersion(version)
 	if dataset := version.dataset; version.phase == Visible && !version.IsPart() {
-		l.visible[dataset] = append(l.visible[dataset], version)
+		loaded := l.visible[dataset]
+		if loaded == nil {
+			loaded = &loadedVersions{}
+			l.visible[dataset] = loaded
+		} else if loaded.versions[len(loaded.versions)-1].start > version.start {
+			loaded.isUnsorted = true
+		}
+		loaded.versions = append(loaded.versions, version)
 		dataset.accountVisible(version, +1)
 	}
 }

@@ -30,11 +30,14 @@ func (u *Usage) ActiveBytes() int64 {
 	return u.Charges[Assigned] + u.Charges[Confirmed] + u.Charges[Listed]
 }
 
-// addRecord omits UsedBytes, and returns the record's charge.
-func (u *Usage) addRecord(version Version, replica Replica, sign int64) int64 {
-	state, charge := replica.State(), version.getCopyCharge(replica)
+// addRecord omits UsedBytes.
+func (u *Usage) addRecord(version Version, replica Replica, sign int64) {
+	u.addCopy(version, replica.State(), version.GetCopySize(replica), version.getCopyCharge(replica), sign)
+}
+
+func (u *Usage) addCopy(version Version, state pb.ReplicaState, size, charge, sign int64) {
 	u.Count[state] += sign
-	u.Bytes[state] += sign * version.GetCopySize(replica)
+	u.Bytes[state] += sign * size
 	u.Charges[state] += sign * charge
 	if version.IsPart() {
 		u.PartBytes[state] += sign * charge
@@ -42,7 +45,6 @@ func (u *Usage) addRecord(version Version, replica Replica, sign int64) int64 {
 			u.RetiredPartSize += sign * version.Size()
 		}
 	}
-	return charge
 }
 
 func (u *Usage) addUsage(other *Usage) {

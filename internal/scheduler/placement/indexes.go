@@ -7,6 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	"github.com/fathom-archive/chunksched/internal/base/sortedlist"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file derives, on several cores, what Apply maintains one record at a time.
@@ -27,6 +28,7 @@ type shardIndex struct {
 type workerIndex struct {
 	references []idtable.Reference
 	checksum   uint64
+	blockSize  uint32
 	usage      Usage
 }
 
@@ -70,16 +72,12 @@ func (s *State) indexShard(shard, shardCount int) shardIndex {
 	}
 	result := shardIndex{workers: make([]workerIndex, len(recordCounts))}
 	for slot, count := range recordCounts {
-		result.workers[slot].references = make([]idtable.Reference, 0, count)
+		if index := &result.workers[slot]; count > 0 {
+			index.references, index.blockSize = make([]idtable.Reference, 0, count), s.context.workers[slot].spec.GetBlockSize()
+		}
 	}
 	for version := range s.versions.IterateShard(shard, shardCount) {
-		for replica := range version.Replicas() {
-			index := &result.workers[replica.getSlot()]
-			index.references = append(index.references, version.reference)
-			index.checksum += version.hashEntry(replica.State())
-			charge := index.usage.addRecord(version, replica, +1)
-			index.usage.UsedBytes += charge
-		}
+		result.addRecords(version)
 		if !version.Dataset().IsZero() {
 			hash := s.contents.hashKey(version.getContentKey())
 			result.contents[hash%contentBucketCount] = append(result.contents[hash%contentBucketCount], contentEntry{hash, version.reference})
@@ -89,6 +87,28 @@ func (s *State) indexShard(shard, shardCount int) shardIndex {
 		}
 	}
 	return result
+}
+
+// addRecords computes a record's terms only if their inputs differ from those of the previous record.
+func (s *shardIndex) addRecords(version Version) {
+	type inputs struct {
+		state     pb.ReplicaState
+		size      int64
+		blockSize uint32
+	}
+	var previous inputs
+	var hash uint64
+	var charge int64
+	for position := range version.replicas {
+		replica := version.ReplicaAt(position)
+		index := &s.workers[replica.getSlot()]
+		if current := (inputs{replica.State(), version.GetCopySize(replica), index.blockSize}); current != previous {
+			previous, hash, charge = current, version.hashEntry(current.state), version.getCopyCharge(replica)
+		}
+		index.references, index.checksum = append(index.references, version.reference), index.checksum+hash
+		index.usage.addCopy(version, previous.state, previous.size, charge, +1)
+		index.usage.UsedBytes += charge
+	}
 }
 
 // fillContentBuckets fills one in len(shards) of the buckets.

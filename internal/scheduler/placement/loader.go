@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 	"unique"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fathom-archive/chunksched/internal/base/idtable"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -31,8 +33,20 @@ func (s *State) loadCatalog(stored *catalog.Catalog) {
 		context: newReplicaContext(stored.Epoch() << nodeprotocol.EpochShift),
 	}
 	stored.SetObserver(catalogObserver{State: s})
-	for version := range stored.Versions() {
-		s.addRow(version)
+	var mutex sync.Mutex
+	var indexed []Version
+	s.versions = catalog.ConvertVersions(stored, func(stored catalog.Version, reference idtable.Reference) Version {
+		version := Version{&versionRow{catalogVersion: stored, links: &s.context.emptyLinks, reference: reference}}
+		if version.needsRowIndexes() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			indexed = append(indexed, version)
+		}
+		return version
+	})
+	slices.SortFunc(indexed, compareIDs)
+	for _, version := range indexed {
+		s.indexRow(version)
 	}
 	for change := range stored.PendingChanges() {
 		s.linkChange(change)

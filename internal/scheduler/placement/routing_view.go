@@ -162,7 +162,7 @@ func (v *RoutingView) listReplacedAndParts(lock sync.Locker) []Version {
 		}
 	}
 	lock.Unlock()
-	slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(a.ID(), b.ID()) })
+	slices.SortFunc(versions, compareIDs)
 	return versions
 }
 

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -60,6 +59,6 @@ func (s *State) UnsettledVersions() iter.Seq[Version] {
 	for _, worker := range workers {
 		versions = slices.AppendSeq(versions, worker.Versions())
 	}
-	slices.SortFunc(versions, func(a, b Version) int { return cmp.Compare(a.ID(), b.ID()) })
+	slices.SortFunc(versions, compareIDs)
 	return slices.Values(slices.Compact(versions))
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"unique"
 
@@ -164,11 +165,20 @@ func (s *State) addVersion(stored catalog.Version) Version {
 func (s *State) addRow(stored catalog.Version) Version {
 	version := Version{&versionRow{catalogVersion: stored, links: &s.context.emptyLinks}}
 	version.reference = s.versions.Set(version.ID(), version)
+	s.indexRow(version)
+	return version
+}
+
+func (s *State) indexRow(version Version) {
 	s.linkPart(version)
 	s.indexSplitVersion(version)
 	s.indexPhase(version)
-	return version
 }
+
+// needsRowIndexes is false if indexRow would do nothing for a new row.
+func (v Version) needsRowIndexes() bool { return !v.IsLive() || v.IsPart() || v.HasParts() }
+
+func compareIDs(a, b Version) int { return cmp.Compare(a.ID(), b.ID()) }
 
 func (s *State) removeVersion(version Version) {
 	s.versions.Delete(version.ID())
