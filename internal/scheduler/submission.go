@@ -145,20 +145,21 @@ func (c *submissionCall) processBatch(ctx context.Context, batch []*submission) 
 
 // resolveBatch answers each submission as a dry run does. Those in proposed need their effects committed.
 func (c *submissionCall) resolveBatch(batch []*submission) (proposed []*submission, effects []*pb.CatalogEffect, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.leadership == nil && !c.isRelayed {
-		return nil, nil, consensus.ErrNotLeader
+	parsed := make([]catalog.ParsedChange, len(batch))
+	for index, s := range batch {
+		parsed[index] = catalog.ParseChange(s.request)
 	}
-	if err := c.getCatalog().CheckClusterID(c.clusterID); err != nil {
+	resolutions, err := c.resolveParsedBatch(batch, parsed)
+	if err != nil || c.isDryRun {
 		return nil, nil, err
 	}
 	textBytes := 0
-	for _, s := range batch {
-		effect := c.resolveSubmission(s)
+	for index, s := range batch {
+		effect := resolutions[index].Effect
 		if effect == nil {
 			continue
 		}
+		resolutions[index].EncodeAdditions()
 		if refusal := effect.GetRecordOutcome(); refusal != nil {
 			if textBytes += len(refusal.Message); textBytes > maxRefusalTextBytes {
 				refusal.Message = ""
@@ -170,20 +171,36 @@ func (c *submissionCall) resolveBatch(batch []*submission) (proposed []*submissi
 	return proposed, effects, nil
 }
 
-// resolveSubmission requires the mutex. It returns nil if the answer needs no commit.
-func (c *submissionCall) resolveSubmission(s *submission) *pb.CatalogEffect {
+// resolveParsedBatch is the part of resolveBatch that holds the mutex.
+func (c *submissionCall) resolveParsedBatch(batch []*submission, parsed []catalog.ParsedChange) ([]catalog.Resolution, error) {
+	resolutions := make([]catalog.Resolution, len(batch))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leadership == nil && !c.isRelayed {
+		return nil, consensus.ErrNotLeader
+	}
+	if err := c.getCatalog().CheckClusterID(c.clusterID); err != nil {
+		return nil, err
+	}
+	for index, s := range batch {
+		resolutions[index] = c.resolveSubmission(s, parsed[index])
+	}
+	return resolutions, nil
+}
+
+// resolveSubmission requires the mutex. The result has no effect if the answer needs no commit.
+func (c *submissionCall) resolveSubmission(s *submission, parsed catalog.ParsedChange) (resolution catalog.Resolution) {
 	current := c.getCatalog()
 	if first, isRepeated := current.FindOutcome(s.call); isRepeated && c.hasCallID {
 		s.change, s.err = first.Change, first.Err
-		return nil
+		return resolution
 	} else if isRepeated && first.Err != nil {
 		s.change, s.err = nil, extendRefusal(first.Err, " (the first outcome of this request; to have it evaluated again, set a new call_id or idempotency key)")
-		return nil
+		return resolution
 	}
-	var resolution catalog.Resolution
 	switch {
 	case s.admissionErr == nil:
-		resolution, s.err = current.ResolveChange(s.request, c.caller.Name, c.machine.State().Number())
+		resolution, s.err = current.ResolveParsedChange(parsed, c.caller.Name, c.machine.State().Number())
 	case c.caller.CanPublish(s.request.GetDataset()):
 		// An earlier attempt may have been admitted.
 		if resolution.Change, s.err = current.FindRepetition(s.request); resolution.Change == nil {
@@ -194,7 +211,7 @@ func (c *submissionCall) resolveSubmission(s *submission) *pb.CatalogEffect {
 	}
 	s.change = resolution.Change
 	if s.err != nil {
-		return buildRefusalEffect(s.call, s.err)
+		return catalog.Resolution{Effect: buildRefusalEffect(s.call, s.err)}
 	}
-	return resolution.Effect
+	return resolution
 }

@@ -45,7 +45,11 @@ func newKeySet(ranges []*pb.KeyRange, versions ...[]Version) keySet {
 		keys = append(keys, keyRange{message.GetStart(), message.GetEnd()})
 	}
 	for _, version := range slices.Concat(versions...) {
-		keys = append(keys, version.getKeys())
+		if last := len(keys) - 1; last >= 0 && keys[last].end == version.start {
+			keys[last].end = version.end
+		} else {
+			keys = append(keys, version.getKeys())
+		}
 	}
 	return joinRanges(keys)
 }

@@ -11,14 +11,27 @@ import (
 
 // This file validates the chunks of a request.
 
-// parseAdditions returns the new versions in key order. They have no IDs.
-func parseAdditions(dataset Dataset, chunks []*pb.ChunkSpec) ([]Version, error) {
+// ParsedChange is a request with its additions, or with their first mistake.
+type ParsedChange struct {
+	request  *pb.ChangeRequest
+	versions []Version
+	err      error
+}
+
+// ParseChange needs no catalog, and so no lock.
+func ParseChange(request *pb.ChangeRequest) ParsedChange {
+	versions, err := parseAdditions(request.GetAdd())
+	return ParsedChange{request, versions, err}
+}
+
+// parseAdditions returns the new versions in key order. They have no ID and no dataset.
+func parseAdditions(chunks []*pb.ChunkSpec) ([]Version, error) {
 	adds := make([]Version, len(chunks))
 	for i, chunk := range chunks {
 		if err := ValidateRange(chunk.GetStart(), chunk.GetEnd()); err != nil {
 			return nil, err
 		}
-		version, err := parseChunk(dataset, chunk)
+		version, err := parseChunk(Dataset{}, chunk)
 		if err != nil {
 			return nil, Errorf(Invalid, "chunk %d:%d: %v", chunk.GetStart(), chunk.GetEnd(), err)
 		}
@@ -82,7 +95,7 @@ func parsePatch(message *pb.Patch) (*Patch, error) {
 }
 
 func parseDigest(target *[32]byte, fieldName, text string) error {
-	digest, err := hex.DecodeString(text)
+	digest, err := hex.AppendDecode(make([]byte, 0, len(target)), []byte(text))
 	if err != nil || len(digest) != len(target) {
 		return Errorf(Invalid, "%s %.100q is not 64 hexadecimal digits", fieldName, text)
 	}

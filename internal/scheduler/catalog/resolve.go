@@ -24,6 +24,17 @@ type Resolution struct {
 	Change *pb.Change
 	// Work counts the chunks and ranges visited. It is set for a refusal too.
 	Work int
+	// unencodedAdds are missing from Effect. The catalog does not have their rows.
+	unencodedAdds []Version
+}
+
+// EncodeAdditions completes Effect. It needs no lock.
+func (r *Resolution) EncodeAdditions() {
+	for _, version := range r.unencodedAdds {
+		effect := r.Effect.GetSubmitChange()
+		effect.Adds = append(effect.Adds, EncodeVersion(version))
+	}
+	r.unencodedAdds = nil
 }
 
 // contents is what a request determines: its additions, and the ranges in which nothing else
@@ -51,6 +62,15 @@ type resolver struct {
 
 // ResolveChange turns a request into an effect. number is the current snapshot number.
 func (c *Catalog) ResolveChange(request *pb.ChangeRequest, author string, number uint64) (Resolution, error) {
+	resolution, err := c.ResolveParsedChange(ParseChange(request), author, number)
+	resolution.EncodeAdditions()
+	return resolution, err
+}
+
+// ResolveParsedChange is the part of ResolveChange that reads the catalog. It takes ownership
+// of parsed. Resolution.EncodeAdditions must precede the use of the effect.
+func (c *Catalog) ResolveParsedChange(parsed ParsedChange, author string, number uint64) (Resolution, error) {
+	request := parsed.request
 	if earlier, err := c.FindRepetition(request); earlier != nil || err != nil {
 		return Resolution{Change: earlier, Work: 1 + len(request.GetAdd())}, err
 	}
@@ -59,7 +79,7 @@ func (c *Catalog) ResolveChange(request *pb.ChangeRequest, author string, number
 		return Resolution{Work: 1}, err
 	}
 	r := &resolver{catalog: c, dataset: dataset, request: request, number: number, work: 1 + len(request.GetAdd()) + len(request.GetReplace())}
-	requested, defaultBase, err := r.parseContents()
+	requested, defaultBase, err := r.parseContents(parsed)
 	if err != nil {
 		return Resolution{Work: r.work}, err
 	}
@@ -80,13 +100,10 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 		Supersede: r.supersededID, Receipt: newIdempotencyReceipt(r.request),
 	}
 	effect.Change.Adds = nil
-	for _, version := range change.adds {
-		effect.Adds = append(effect.Adds, EncodeVersion(version))
-	}
 	change.summarizeVersions()
 	status := cmp.Or(r.catalog.PendingChange(change.id), change).ToProto()
 	status.KeptUrlCount = r.keptURLCount
-	return Resolution{&pb.CatalogEffect{Effect: &pb.CatalogEffect_SubmitChange{SubmitChange: effect}}, status, r.work}, nil
+	return Resolution{&pb.CatalogEffect{Effect: &pb.CatalogEffect_SubmitChange{SubmitChange: effect}}, status, r.work, change.adds}, nil
 }
 
 // resolveContents returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
@@ -130,7 +147,7 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, 
 }
 
 // parseContents also returns the base that a revert has by default.
-func (r *resolver) parseContents() (parsed contents, defaultBase uint64, err error) {
+func (r *resolver) parseContents(additions ParsedChange) (parsed contents, defaultBase uint64, err error) {
 	switch request := r.request; {
 	case request.GetRevertChange() != 0:
 		return r.parseRevert()
@@ -139,7 +156,10 @@ func (r *resolver) parseContents() (parsed contents, defaultBase uint64, err err
 	case request.GetSkipConflicts() && len(request.GetReplace()) > 0:
 		return parsed, 0, Errorf(Invalid, "skip_conflicts is not valid with replace: a skipped chunk would leave its range empty")
 	}
-	if parsed.adds, err = parseAdditions(r.dataset, r.request.GetAdd()); err == nil {
+	for _, version := range additions.versions {
+		version.dataset = r.dataset
+	}
+	if parsed.adds, err = additions.versions, additions.err; err == nil {
 		parsed.replace, err = parseRanges(r.request.GetReplace())
 	}
 	return parsed, 0, err
@@ -261,7 +281,7 @@ func (v Version) repeatsAddition(pending Version) bool {
 func (r *resolver) validateAdditions(change Change) error {
 	request := r.request
 	for _, version := range change.adds {
-		if r.catalog.IsCollected(version.URL()) {
+		if r.catalog.isObjectCollected(version) {
 			return Errorf(Conflict, "chunk %s: `origin gc` has deleted the object %s. Nothing was changed; upload it again", version.getKeys(), version.URL())
 		}
 		if version.size == 0 && change.needsRows {

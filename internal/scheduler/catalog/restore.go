@@ -90,6 +90,7 @@ func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64)
 		if resolution, err = r.resolveEffect(restorable, min(rollback.Base, number), rollback.Author); err != nil {
 			return resolution, err
 		}
+		resolution.EncodeAdditions()
 	}
 	// A later change that is still pending would survive the rollback, although its keys do not differ yet.
 	for pending := range iterateOverlapping(&dataset.pendingRanges, allKeys) {

@@ -126,7 +126,7 @@ func (c *Catalog) decodeVersions(change Change, effect *pb.SubmitChange) (err er
 			return err
 		case expectedFormat != effect.GetResolvedFormat() && version.Format() != expectedFormat:
 			return newStaleError("the format of its dataset has changed")
-		case c.IsCollected(version.URL()):
+		case c.isObjectCollected(version):
 			return newStaleError("an object has been collected")
 		}
 		change.adds = append(change.adds, version)

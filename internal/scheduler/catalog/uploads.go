@@ -33,6 +33,9 @@ type upload struct {
 // URL is spelled, and after its origin has moved.
 func GetObjectName(objectURL string) string {
 	name := objectURL[strings.LastIndexByte(objectURL, '/')+1:]
+	if !strings.Contains(name, "%") {
+		return name
+	}
 	if decoded, err := url.PathUnescape(name); err == nil {
 		return decoded
 	}
@@ -99,6 +102,11 @@ func (c *Catalog) IsCollected(objectURL string) bool {
 	return entry.isCollected || c.collectedUploads.byAge.Len() > 0 && c.collectedUploads.hasElement(hashUploadName(objectURL))
 }
 
+// isObjectCollected builds no URL in a cluster without uploads.
+func (c *Catalog) isObjectCollected(version Version) bool {
+	return c.uploads.Len()+c.collectedUploads.byAge.Len() > 0 && c.IsCollected(version.URL())
+}
+
 func hashUploadName(objectURL string) truncatedHash {
 	return hashText([]byte("upload\x00" + GetObjectName(objectURL)))
 }
@@ -127,6 +135,9 @@ func (c *Catalog) applyAddUpload(effect *pb.AddUpload) {
 }
 
 func (c *Catalog) addUploadReferences(version Version, count int) {
+	if c.uploads.Len() == 0 {
+		return
+	}
 	for _, objectURL := range version.listURLs() {
 		if entry, found := c.getUpload(objectURL); found {
 			entry.referenceCount += count

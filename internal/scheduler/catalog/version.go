@@ -133,8 +133,16 @@ func EncodeVersion(version Version) *pb.CatalogVersion {
 	record := &pb.CatalogVersion{}
 	version.fillRecord(record)
 	record.Sha256, record.Root = slices.Clone(record.GetSha256()), slices.Clone(record.GetRoot())
-	record.Details = proto.CloneOf(record.GetDetails())
+	record.Details = cloneDetails(record.GetDetails())
 	return record
+}
+
+// cloneDetails avoids the reflection of proto.CloneOf for most versions.
+func cloneDetails(details *pb.VersionDetails) *pb.VersionDetails {
+	if details == nil {
+		return nil
+	}
+	return proto.CloneOf(details)
 }
 
 // fillRecord reads only immutable fields of the dataset, so on a copy of a version it needs no lock.
@@ -169,7 +177,7 @@ func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version,
 	version.setURL(record.GetUrl())
 	version.setSchemaHash(record.GetSchemaHash())
 	patch, err := parsePatch(record.GetPatch())
-	version.setRare(rareFields{patch, proto.CloneOf(record.GetDetails()), record.GetReplacedAt()})
+	version.setRare(rareFields{patch, cloneDetails(record.GetDetails()), record.GetReplacedAt()})
 	return version, err
 }
 

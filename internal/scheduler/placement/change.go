@@ -26,8 +26,13 @@ func (c Change) IsDecisionArchived(archivedSequence uint64) bool {
 func (s *State) linkChange(stored catalog.Change) Change {
 	change := Change{&changeRow{catalogChange: stored, adds: s.getVersions(stored.Adds()), removes: s.getVersions(stored.Removes())}}
 	s.pendingChanges.Set(change.ID(), change)
+	sharedLinks := &versionLinks{context: s.context, change: change}
 	for _, version := range change.adds {
-		version.setChange(change)
+		if version.links == &s.context.emptyLinks {
+			version.links = sharedLinks
+		} else {
+			version.setChange(change)
+		}
 		for _, part := range version.Parts() {
 			part.setChange(change)
 		}
