@@ -10,11 +10,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// The history holds a quarter of the bytes of a full snapshot, and at least minHistoryBytes.
-// Beyond that, a gateway applies a full snapshot faster than the deltas.
+// The history holds the deltas of the retention, and older ones up to a quarter of the bytes of a
+// full snapshot. It never exceeds that snapshot, which a gateway would get faster. Neither limit is below minHistoryBytes.
 const (
-	minHistoryBytes        = 4 << 20
-	historyBytesPerVersion = 20
+	minHistoryBytes         = 4 << 20
+	historyBytesPerVersion  = 20
+	snapshotBytesPerVersion = 82
 	// historyEntryBytes stands for the cost of keeping and sending one more message.
 	historyEntryBytes = 128
 )
@@ -34,15 +35,20 @@ func identifySnapshot(s snapshot.Outline) snapshotIdentity {
 }
 
 // addDelta returns the encoded update from base to next, or nil if it is too large to be kept.
-func (h *deltaHistory) addDelta(base, next snapshot.Outline, delta *pb.SnapshotDelta) []byte {
-	update, limit := &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}}, max(minHistoryBytes, historyBytesPerVersion*next.VersionCount())
-	encoded, err := proto.Marshal(update)
-	if err != nil || len(encoded)+historyEntryBytes > limit {
+func (h *deltaHistory) addDelta(base, next snapshot.Outline, delta *pb.SnapshotDelta, expiredNumber uint64) []byte {
+	getLimit := func(baseNumber uint64) int {
+		if baseNumber < expiredNumber {
+			return max(minHistoryBytes, historyBytesPerVersion*next.VersionCount())
+		}
+		return max(minHistoryBytes, snapshotBytesPerVersion*next.VersionCount())
+	}
+	encoded, err := proto.Marshal(&pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: delta}})
+	if err != nil || len(encoded)+historyEntryBytes > getLimit(base.Number()) {
 		*h = deltaHistory{}
 		return nil
 	}
 	h.updates, h.bases = append(h.updates, encoded), append(h.bases, identifySnapshot(base))
-	for h.byteCount += len(encoded) + historyEntryBytes; h.byteCount > limit; h.updates, h.bases = h.updates[1:], h.bases[1:] {
+	for h.byteCount += len(encoded) + historyEntryBytes; h.byteCount > getLimit(h.bases[0].number); h.updates, h.bases = h.updates[1:], h.bases[1:] {
 		h.byteCount -= len(h.updates[0]) + historyEntryBytes
 	}
 	return encoded

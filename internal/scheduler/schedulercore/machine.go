@@ -61,7 +61,7 @@ func (m *Machine) Apply(term uint64, command *pb.Command) *Commit {
 		if m.advance(delta, commit.RoutingChange); m.state.IsRestoring() {
 			m.history = deltaHistory{}
 		} else {
-			commit.encodedDelta = m.history.addDelta(base, m.routing, delta)
+			commit.encodedDelta = m.history.addDelta(base, m.routing, delta, m.state.GetExpiredNumber())
 		}
 	}
 	return commit
