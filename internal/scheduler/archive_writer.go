@@ -209,5 +209,5 @@ func (s *server) beginCatalogSnapshot() catalogSnapshot { return catalogSnapshot
 func (c catalogSnapshot) Sequence() uint64 { return c.view.Sequence() }
 
 func (c catalogSnapshot) Encode(writer io.Writer) error {
-	return checkpoint.EncodeCatalog(writer, c.view, &c.driver.mutex)
+	return checkpoint.EncodeCatalog(writer, c.view, &c.driver.applyMutex)
 }

@@ -22,6 +22,10 @@ import (
 type driver struct {
 	workerQueue, gatewayQueue eventQueue
 
+	// applyMutex is also held during Machine.Apply. It guards the views of the state, whose
+	// readers would otherwise get one batch for each cycle of a busy leader.
+	applyMutex sync.Mutex
+
 	mutex   sync.Mutex
 	machine *schedulercore.Machine
 	core    *schedulercore.Core

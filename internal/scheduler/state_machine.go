@@ -32,7 +32,9 @@ func (m stateMachine) Apply(term uint64, data []byte) any {
 	}
 	var commit *schedulercore.Commit
 	m.runEvent(func(now time.Duration) {
+		m.applyMutex.Lock()
 		commit = m.machine.Apply(term, command)
+		m.applyMutex.Unlock()
 		m.lastCommandAt = committedAt
 		if commit.Delta != nil {
 			m.appliedAt = committedAt
@@ -114,7 +116,7 @@ func (d *driver) beginCheckpoint() stateView {
 }
 
 func (c stateView) Persist(writer io.Writer) error {
-	return checkpoint.Encode(writer, c.view, &c.driver.mutex)
+	return checkpoint.Encode(writer, c.view, &c.driver.applyMutex)
 }
 
 func (c stateView) Release() {

@@ -106,7 +106,7 @@ func (s *server) sendPages(ctx context.Context, key transferKey, firstPage int, 
 	if firstPage == 0 {
 		s.metrics.fullSnapshots.Inc()
 	}
-	shared := s.transfers.acquireTransfer(key, &s.mutex)
+	shared := s.transfers.acquireTransfer(key, &s.applyMutex)
 	defer s.transfers.releaseTransfer(key, shared)
 	for index := firstPage; ; index++ {
 		if err := s.pageSlots.Acquire(ctx, 1); err != nil {

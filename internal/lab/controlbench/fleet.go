@@ -36,6 +36,7 @@ type fleet struct {
 type hostProcess struct {
 	address  string
 	input    io.Closer
+	output   io.Reader
 	commands *gob.Encoder
 }
 
@@ -57,7 +58,7 @@ func (f *fleet) startHosts(ctx context.Context, command []string, pkiDirectory s
 		if err := process.Start(); err != nil {
 			return err
 		}
-		host := &hostProcess{input: input, commands: gob.NewEncoder(input)}
+		host := &hostProcess{input: input, output: output, commands: gob.NewEncoder(input)}
 		f.hosts = append(f.hosts, host)
 		_, err := fmt.Fscanln(output, &host.address)
 		f.running.Go(func() {
@@ -97,6 +98,23 @@ func (f *fleet) sendCommand(index int, action workerAction) error {
 	f.liveCount.Store(int64(len(f.isLive)))
 	defer delete(f.copies, index)
 	return f.getHost(index).commands.Encode(f.buildCommand(index, action))
+}
+
+func (f *fleet) createAll() error {
+	for index := range f.Workers {
+		if err := f.sendCommand(index, actionCreate); err != nil {
+			return err
+		}
+	}
+	for _, host := range f.hosts {
+		if err := host.commands.Encode(workerCommand{Action: actionWait}); err != nil {
+			return err
+		}
+		if _, err := fmt.Fscanln(host.output, new(string)); err != nil {
+			return fmt.Errorf("wait for a worker host: %w", err)
+		}
+	}
+	return nil
 }
 
 func (f *fleet) startAll() error {

@@ -70,7 +70,7 @@ func (r *run) preloadSchedulers(context.Context) error {
 			return fmt.Errorf("write the snapshot of %s: %w", scheduler.Name, err)
 		}
 	}
-	return nil
+	return r.fleet.createAll()
 }
 
 func getCommitNumber(version uint64) uint64 { return preloadIncarnation + 1 + version/chunksPerCommit }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,10 @@ const drainCheckInterval = time.Second
 type workerAction string
 
 const (
+	// actionCreate only prepares a worker, because its copies take longer than a scheduler waits for it.
+	actionCreate workerAction = "create"
+	// actionWait names no worker. The host writes a line once all are created.
+	actionWait workerAction = "wait"
 	// actionStart registers a new session with the command's limits. A known
 	// worker keeps its replicas.
 	actionStart workerAction = "start"
@@ -58,6 +63,10 @@ type workerHost struct {
 	// credentials maps the name of each running worker to its *pki.Credentials.
 	credentials      sync.Map
 	workers, leaving map[string]*worker
+	// created maps the name of each worker that has not started to its *worker, once creators have finished.
+	created  sync.Map
+	creators errgroup.Group
+	output   io.Writer
 }
 
 // RunWorkerHost is the child process of Run. It writes its address to output, and runs the
@@ -71,7 +80,8 @@ func RunWorkerHost(ctx context.Context, pkiDirectory string, input io.Reader, ou
 	if err != nil {
 		return err
 	}
-	host := &workerHost{authority: authority, address: listener.Addr().String(), workers: map[string]*worker{}, leaving: map[string]*worker{}}
+	host := &workerHost{authority: authority, address: listener.Addr().String(), output: output, workers: map[string]*worker{}, leaving: map[string]*worker{}}
+	host.creators.SetLimit(runtime.GOMAXPROCS(0))
 	if _, err := fmt.Fprintln(output, host.address); err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -134,6 +144,18 @@ func (h *workerHost) runCommands(ctx context.Context, input io.Reader) error {
 func (h *workerHost) runCommand(command workerCommand) error {
 	target := h.workers[command.Name]
 	switch {
+	case command.Action == actionCreate:
+		h.creators.Go(func() error {
+			created, err := h.createWorker(command)
+			h.created.Store(command.Name, created)
+			return err
+		})
+	case command.Action == actionWait:
+		if err := h.creators.Wait(); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(h.output, actionWait)
+		return err
 	case command.Action == actionStart:
 		return h.startWorker(command)
 	case target == nil:
@@ -147,22 +169,25 @@ func (h *workerHost) runCommand(command workerCommand) error {
 	return nil
 }
 
-func (h *workerHost) startWorker(command workerCommand) error {
-	spec := command.buildSpec(h.address)
+func (h *workerHost) createWorker(command workerCommand) (*worker, error) {
+	credentials, err := h.authority.Issue(pki.Identity{Role: pki.RoleWorker, Name: command.Name, Operator: command.Operator})
+	if err != nil {
+		return nil, err
+	}
+	return newWorker(credentials, command.buildSpec(h.address), command)
+}
+
+func (h *workerHost) startWorker(command workerCommand) (err error) {
 	target := h.workers[command.Name]
 	if target != nil {
 		target.stopNode()
-		target.logic.SetSpec(spec, time.Since(target.createdAt))
-	} else {
-		credentials, err := h.authority.Issue(pki.Identity{Role: pki.RoleWorker, Name: command.Name, Operator: command.Operator})
-		if err != nil {
-			return err
-		}
-		if target, err = newWorker(credentials, spec, command); err != nil {
-			return err
-		}
-		h.workers[command.Name] = target
+		target.logic.SetSpec(command.buildSpec(h.address), time.Since(target.createdAt))
+	} else if created, isCreated := h.created.LoadAndDelete(command.Name); isCreated {
+		target = created.(*worker)
+	} else if target, err = h.createWorker(command); err != nil {
+		return err
 	}
+	h.workers[command.Name] = target
 	h.credentials.Store(command.Name, target.credentials)
 	target.start()
 	return nil

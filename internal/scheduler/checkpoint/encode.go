@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -43,14 +44,24 @@ func EncodeCatalog(writer io.Writer, view *placement.Checkpoint, lock sync.Locke
 
 // EncodeRecords is Encode for the state that the given records describe.
 func EncodeRecords(writer io.Writer, catalogRecords iter.Seq[*pb.CatalogCheckpointRecord], otherRecords iter.Seq[*pb.CheckpointRecord]) error {
-	pipeReader, pipeWriter := io.Pipe()
-	var group sync.WaitGroup
-	group.Go(func() {
-		pipeWriter.CloseWithError(encodeFormat(pipeWriter, checkpointFormat, joinRecords(catalogRecords, otherRecords)))
-	})
-	state, err := Decode(pipeReader)
-	pipeReader.Close()
-	if group.Wait(); err != nil {
+	catalogLoader := catalog.NewLoader()
+	for record := range catalogRecords {
+		if err := catalogLoader.AddRecord(record); err != nil {
+			return err
+		}
+	}
+	stored, err := catalogLoader.Finish()
+	if err != nil {
+		return err
+	}
+	loader := placement.NewLoader(stored)
+	for record := range otherRecords {
+		if err := loader.Add(record); err != nil {
+			return err
+		}
+	}
+	state, err := loader.Finish()
+	if err != nil {
 		return err
 	}
 	return Encode(writer, state.BeginCheckpoint(), new(sync.Mutex))
