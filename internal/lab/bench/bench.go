@@ -48,8 +48,8 @@ type Result struct {
 	// Verdict has the checker's examples.
 	Verdict   *checker.Result
 	Breakdown *measure.Breakdown
-	// ForgedAnswers counts the answers that forge_answers has altered.
-	ForgedAnswers map[intercept.Forgery]int
+	// ForgedAnswers counts the answers that forge_answers has altered. ForgedFrames is the part that was no HTTP response.
+	ForgedAnswers, ForgedFrames map[intercept.Forgery]int
 }
 
 // CheckFlawless returns an error unless the run had no violation, no wrong
@@ -89,10 +89,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 		result.Breakdown = r.tracer.Load().Finish(r.changes)
 	}
 	if r.interceptor != nil {
-		result.ForgedAnswers = r.interceptor.GetForgedCounts()
+		result.ForgedAnswers, result.ForgedFrames = r.interceptor.GetForgedCounts(), r.interceptor.GetForgedFrameCounts()
 	}
 	for _, forgery := range slices.Sorted(maps.Keys(result.ForgedAnswers)) {
-		r.printProgress("forged %d answers by %s", result.ForgedAnswers[forgery], forgery)
+		r.printProgress("forged %d answers by %s, %d of them in frames", result.ForgedAnswers[forgery], forgery, result.ForgedFrames[forgery])
 	}
 	return result, nil
 }

@@ -65,6 +65,23 @@ queries: {rate: 200/s}`)
 }
 
 func TestForgersAndDeniedWorkersCauseNoWrongOrFailedAnswer(t *testing.T) {
+	t.Run("frames", func(t *testing.T) {
+		t.Parallel()
+		result := runWithForgers(t, "50kB", "4kB")
+		for _, forgery := range intercept.Forgeries {
+			assert.Positive(t, result.ForgedFrames[forgery], forgery)
+		}
+	})
+	t.Run("HTTP", func(t *testing.T) {
+		t.Parallel()
+		result := runWithForgers(t, "100kB", "80kB")
+		for _, forgery := range intercept.Forgeries {
+			assert.Greater(t, result.ForgedAnswers[forgery], result.ForgedFrames[forgery], forgery)
+		}
+	})
+}
+
+func runWithForgers(t *testing.T, chunkSize, responseSize string) *bench.Result {
 	// Each chunk has at most one replica on a forger, because they share an operator.
 	result := runFlawlessly(t, newOptions(t), `
 warmup: 1s
@@ -74,18 +91,18 @@ gateways: 1
 workers:
   - {name: forging, count: 9, capacity: 10MB, download_budget: 2MB/s, operators: 1}
   - {name: honest, count: 4, capacity: 20MB, download_budget: 2MB/s}
-datasets: [{name: d, chunks: 60, chunk_size: 50kB}]
-queries: {rate: 300/s, zipf: 0, long_fraction: 0.01, long_chunks: 10, long_duration: 1s}
+datasets: [{name: d, chunks: 60, chunk_size: `+chunkSize+`}]
+queries: {rate: 300/s, response_size: `+responseSize+`, zipf: 0, long_fraction: 0.01, long_chunks: 10, long_duration: 1s}
 events:
   - {at: 0s, action: deny_origin, count: 13, duration: 1m}
-  - {at: 0s, action: forge_answers, class: forging, count: 9, duration: 5s}
+  # Otherwise the gateway would prefer them to the forgers, which are behind a proxy.
+  - {at: 0s, action: slow_workers, class: honest, count: 4, factor: 0.05, duration: 2s}
+  - {at: 500ms, action: forge_answers, class: forging, count: 9, duration: 5s}
   - {at: 1s, action: drain_workers, class: honest, count: 1}`)
 	assert.NotNil(t, result.Report.Violations["P10"])
-	for _, forgery := range intercept.Forgeries {
-		assert.Positive(t, result.ForgedAnswers[forgery], forgery)
-	}
 	assert.Positive(t, result.Report.BytesMoved)
 	assert.Zero(t, result.Report.OriginBytes)
+	return result
 }
 
 func TestPartsKeepEveryPromise(t *testing.T) {

@@ -63,7 +63,7 @@ func (p *connectionPool) sendRequest(request *httpcodec.Request, deadline time.T
 func (c *clientConnection) sendRequest(request *httpcodec.Request, deadline time.Time) error {
 	c.codec.Reset(c.Conn)
 	_ = c.SetDeadline(deadline) // The write reports a closed socket.
-	_, err := c.Write(c.codec.EncodeHeader("frontend", request))
+	_, err := c.Write(append(c.codec.EncodeHeader("frontend", request), request.Body...))
 	if err == nil {
 		err = c.codec.AwaitHeader()
 	}

@@ -4,9 +4,10 @@
 //	go run ./internal/lab/proxies cost   --binary ./chunksched
 //	go run ./internal/lab/proxies faults --binary ./chunksched
 //
-// Its third mode measures gateways alone, above their capacity:
+// Two modes measure gateways alone, above their capacity and with distant workers:
 //
 //	go run ./internal/lab/proxies overload --binary ./chunksched --duration 12s
+//	go run ./internal/lab/proxies distance --binary ./chunksched --workers 6 --worker-delay 50ms
 //
 // docs/performance-queries.md has the results.
 package main
@@ -34,7 +35,7 @@ type options struct {
 	workloadNames          []string
 	skipNginx, skipHAProxy bool
 	clientTimeout          time.Duration
-	// The remaining fields are for the fault comparison.
+	// The remaining fields are for faults and distance.
 	workerCount                int
 	rate                       float64
 	workerDelay                time.Duration
@@ -42,12 +43,12 @@ type options struct {
 	faultNames, nginxUpstreams []string
 }
 
-func (o options) validate() error {
+func (o options) validate(mode string) error {
 	if o.roundCount < 1 || o.duration <= 0 || !(o.rate > 0) {
 		return fmt.Errorf("invalid --rounds %d, --duration %s or --rate %g: expected positive values", o.roundCount, o.duration, o.rate)
 	}
-	if o.workerCount < workersPerFault {
-		return fmt.Errorf("invalid --workers %d: expected at least %d", o.workerCount, workersPerFault)
+	if minCount := map[string]int{"faults": workersPerFault, "distance": replicaCount}[mode]; o.workerCount < minCount {
+		return fmt.Errorf("invalid --workers %d: expected at least %d", o.workerCount, minCount)
 	}
 	if slices.Min(o.tryTimeouts) < time.Millisecond {
 		return fmt.Errorf("invalid --try-timeout %s: expected at least 1ms", o.tryTimeouts)
@@ -75,19 +76,19 @@ func main() {
 	pflag.StringSliceVar(&o.workloadNames, "workloads", listWorkloadNames(), "cost: the answer sizes to measure")
 	pflag.IntVar(&o.zipfWorkerCount, "zipf-workers", 0, "cost: measure 4KiB with this many workers under Zipf load, instead of six under uniform load")
 	pflag.DurationVar(&o.clientTimeout, "client-timeout", 2*time.Second, "overload: the time after which a client closes its connection")
-	pflag.IntVar(&o.workerCount, "workers", 40, "faults: the number of workers, of which 5% are faulty")
+	pflag.IntVar(&o.workerCount, "workers", 40, "faults, distance: the number of workers; faults makes 5% of them faulty")
 	pflag.StringSliceVar(&o.faultNames, "faults", faultNames, "faults: the cases to measure")
 	pflag.StringSliceVar(&o.nginxUpstreams, "nginx-upstreams", []string{upstreamPerWorker}, "faults: whether nginx has an upstream for each worker or each chunk; a list starts one nginx for each value")
 	pflag.Float64Var(&o.rate, "rate", 500, "faults: requests per second to each frontend")
-	pflag.DurationVar(&o.workerDelay, "worker-delay", 5*time.Millisecond, "faults: the response delay of a healthy worker")
+	pflag.DurationVar(&o.workerDelay, "worker-delay", 5*time.Millisecond, "faults: the response delay of a healthy worker; distance: the round trip")
 	pflag.DurationSliceVar(&o.tryTimeouts, "try-timeout", []time.Duration{100 * time.Millisecond}, "faults: the time after which nginx and HAProxy try another worker; a list starts them once for each value")
 	pflag.Parse()
-	compare := map[string]func(context.Context, options) error{"cost": compareCost, "faults": compareFaults, "overload": compareOverload}[pflag.Arg(0)]
+	compare := map[string]func(context.Context, options) error{"cost": compareCost, "faults": compareFaults, "overload": compareOverload, "distance": measureDistance}[pflag.Arg(0)]
 	if compare == nil || pflag.NArg() != 1 {
-		fmt.Fprintf(os.Stderr, "invalid arguments %q: expected cost, faults or overload\n", pflag.Args())
+		fmt.Fprintf(os.Stderr, "invalid arguments %q: expected cost, faults, overload or distance\n", pflag.Args())
 		os.Exit(2)
 	}
-	if err := o.validate(); err != nil {
+	if err := o.validate(pflag.Arg(0)); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ import (
 const (
 	datasetName  = "rows"
 	rowSize      = 128
+	replicaCount = 3
 	setupTimeout = 10 * time.Minute
 )
 
@@ -30,6 +32,10 @@ type layout struct {
 	hasLinks bool
 	// isZipf makes the popularity of a chunk inversely proportional to its rank.
 	isZipf bool
+	// isDistant makes the workers advertise distantHost.
+	isDistant bool
+	// engineURL may be empty.
+	engineURL string
 }
 
 // testbed is a cluster with one dataset, and the frontends that serve it.
@@ -93,6 +99,9 @@ func (t *testbed) startCluster(ctx context.Context, o options) (err error) {
 	specs := make([]localcluster.NodeSpec, t.workerCount)
 	for index := range specs {
 		specs[index] = localcluster.NodeSpec{Role: localcluster.RoleWorker, Capacity: 1 << 40, DownloadBudget: 100 << 20}
+		if t.engineURL != "" {
+			specs[index].Arguments = []string{"--engine-url", t.engineURL}
+		}
 	}
 	if t.workers, err = t.cluster.AddNodes(specs...); err != nil {
 		return err
@@ -107,6 +116,9 @@ func (t *testbed) startCluster(ctx context.Context, o options) (err error) {
 
 func (t *testbed) advertiseWorker(worker *localcluster.Node) (string, error) {
 	t.addresses[worker.Name] = worker.Address
+	if t.isDistant {
+		t.addresses[worker.Name] = strings.Replace(worker.Address, "127.0.0.1", distantHost, 1)
+	}
 	if t.hasLinks {
 		link, err := proxy.Start(worker.Address)
 		if err != nil {
@@ -124,7 +136,7 @@ func (t *testbed) loadDataset(ctx context.Context) error {
 		return err
 	}
 	defer administrator.Close()
-	if _, err := administrator.CreateDataset(ctx, &pb.Dataset{Name: datasetName, Replicas: 3}); err != nil {
+	if _, err := administrator.CreateDataset(ctx, &pb.Dataset{Name: datasetName, Replicas: replicaCount}); err != nil {
 		return err
 	}
 	for key := range t.chunkCount * t.rowCount {

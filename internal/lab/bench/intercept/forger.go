@@ -89,7 +89,7 @@ func (f *Forger) answerRequest(_ pki.Identity, request *http.Request, forward fo
 	if forgery == "" || version == 0 || request.Method != http.MethodGet {
 		return forward(request)
 	}
-	ordinal := f.interceptor.countForgery(forgery)
+	ordinal := f.interceptor.countForgery(forgery, isFrame(request))
 	switch forgery {
 	case Refuse:
 		return &http.Response{StatusCode: refusalStatuses[ordinal%len(refusalStatuses)], ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody}, nil
@@ -109,9 +109,12 @@ func (f *Forger) answerRequest(_ pki.Identity, request *http.Request, forward fo
 }
 
 // countForgery returns the number of earlier answers with the forgery, of all workers.
-func (i *Interceptor) countForgery(forgery Forgery) int {
+func (i *Interceptor) countForgery(forgery Forgery, isFrame bool) int {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	if isFrame {
+		i.forgedFrameCounts[forgery]++
+	}
 	i.forgedCounts[forgery]++
 	return i.forgedCounts[forgery] - 1
 }
@@ -121,6 +124,13 @@ func (i *Interceptor) GetForgedCounts() map[Forgery]int {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return maps.Clone(i.forgedCounts)
+}
+
+// GetForgedFrameCounts returns the part of GetForgedCounts that was requested in package frames.
+func (i *Interceptor) GetForgedFrameCounts() map[Forgery]int {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return maps.Clone(i.forgedFrameCounts)
 }
 
 // narrowRange returns false for a request whose range is not in its query.

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/fathom-archive/chunksched/internal/transport/frames"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -29,13 +30,14 @@ type Interceptor struct {
 	// credentials maps a node's name to its *pki.Credentials.
 	credentials sync.Map
 
-	mutex        sync.Mutex
-	forgedCounts map[Forgery]int
+	mutex sync.Mutex
+	// forgedCounts includes forgedFrameCounts.
+	forgedCounts, forgedFrameCounts map[Forgery]int
 }
 
 // New returns an interceptor whose connections end with ctx.
 func New(ctx context.Context, authority *pki.Authority) *Interceptor {
-	return &Interceptor{authority: authority, ctx: ctx, forgedCounts: map[Forgery]int{}}
+	return &Interceptor{authority: authority, ctx: ctx, forgedCounts: map[Forgery]int{}, forgedFrameCounts: map[Forgery]int{}}
 }
 
 func (i *Interceptor) getCredentials(identity pki.Identity) (*pki.Credentials, error) {
@@ -59,7 +61,10 @@ func (i *Interceptor) serveConnection(callerSocket, workerSocket net.Conn, worke
 	if err != nil {
 		return err
 	}
-	downstream := tls.Server(callerSocket, workerCredentials.ServerTLS())
+	server := &http.Server{TLSConfig: workerCredentials.ServerTLS()}
+	server.TLSConfig.NextProtos = []string{"http/1.1"}
+	frames.Register(server, nil)
+	downstream := tls.Server(callerSocket, server.TLSConfig)
 	if err := downstream.HandshakeContext(ctx); err != nil {
 		return err
 	}
@@ -78,6 +83,10 @@ func (i *Interceptor) serveConnection(callerSocket, workerSocket net.Conn, worke
 			return nil, err
 		}
 		return http.ReadResponse(responses, request)
+	}
+	if downstream.ConnectionState().NegotiatedProtocol == frames.Protocol {
+		server.TLSNextProto[frames.Protocol](server, downstream, &frameHandler{caller: caller, answer: answer, forward: forward, closeConnections: cancel})
+		return nil
 	}
 	for {
 		request, err := http.ReadRequest(requests)
