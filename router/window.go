@@ -77,6 +77,8 @@ func (c *windowController) stayBelow(size int) {
 const (
 	// maxReadAheadBytes limits the memory of all windows' chunks beyond their first minWindowSize.
 	maxReadAheadBytes = 128 << 20
+	// maxHeldPerFree gives one window two thirds of that, and two windows 40% each.
+	maxHeldPerFree = 2
 	// streamOverheadBytes covers the goroutines, the state and the connection of one stream.
 	streamOverheadBytes = 64 << 10
 	// unreadStreamBytes is how much of its answer a stream or its socket buffers before its first Read.
@@ -87,9 +89,9 @@ const (
 // caller's memorybudget.Account, so that an optional read never takes the memory that a long row needs.
 var readAheadBytes atomic.Int64
 
-// tryReserveReadAhead lets a window that has heldBytes take no more than it leaves to the others.
+// tryReserveReadAhead lets a window that has heldBytes take at most maxHeldPerFree times what it leaves to the others.
 func tryReserveReadAhead(byteCount, heldBytes int64) bool {
-	if heldBytes+byteCount > maxReadAheadBytes-readAheadBytes.Add(byteCount) {
+	if heldBytes+byteCount > maxHeldPerFree*(maxReadAheadBytes-readAheadBytes.Add(byteCount)) {
 		readAheadBytes.Add(-byteCount)
 		return false
 	}

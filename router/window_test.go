@@ -57,7 +57,7 @@ func TestWindowGrowsWithTheDistance(t *testing.T) {
 		limit time.Duration
 	}{
 		"rows":   {sequenceModel{openChunk: openDistantChunk}, 500 * time.Millisecond},
-		"engine": {sequenceModel{openChunk: openDistantChunk, isEngine: true}, 600 * time.Millisecond},
+		"engine": {sequenceModel{openChunk: openDistantChunk, isEngine: true}, 500 * time.Millisecond},
 		"three sites": {sequenceModel{openChunk: func(index int) error {
 			time.Sleep([]time.Duration{5, 90, 180}[rand.New(rand.NewPCG(uint64(index), 1)).IntN(3)] * time.Millisecond)
 			return nil

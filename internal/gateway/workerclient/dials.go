@@ -9,7 +9,7 @@ import (
 // A handshake costs the CPU time of several reads, so a dial for each waiting read
 // prolongs the overload that made it wait (journal/worker-connections.md).
 const (
-	// maxDialsPerAddress limits the concurrent dials to one address.
+	// maxDialsPerAddress limits the concurrent dials to one address, unless a distant worker there has more connections.
 	maxDialsPerAddress = 4
 	// redialInterval separates the dials to a worker whose last dial failed.
 	redialInterval = 50 * time.Millisecond
@@ -21,6 +21,9 @@ const (
 	// maxNetworkWait is the time that round trips alone may keep a worker's waiters
 	// queued. A longer queue lacks connections, not CPU time, and ignores the budget.
 	maxNetworkWait = 150 * time.Millisecond
+	// From minDistantRoundTrip on, a handshake's CPU time is under a fortieth of a round trip,
+	// so the waiters may queue for only half a round trip.
+	minDistantRoundTrip = 20 * time.Millisecond
 	// initialHandshakeDuration is assumed until a handshake has completed.
 	initialHandshakeDuration = time.Second
 )
@@ -47,7 +50,7 @@ type dialState struct {
 
 // startDials dials at most once for each waiter, as far as the limits allow.
 func (p *Pool) startDials(worker *workerPool) {
-	for worker.dialCount < min(len(worker.waiters), maxDialsPerAddress) {
+	for worker.dialCount < min(len(worker.waiters), worker.getMaxDialCount()) {
 		now := time.Now()
 		if !p.mayDial(worker, now) {
 			p.scheduleDials(worker)
@@ -70,7 +73,7 @@ func (p *Pool) startDials(worker *workerPool) {
 
 func (p *Pool) mayDial(worker *workerPool, now time.Time) bool {
 	switch {
-	case worker.shared != nil, p.dialCounts[worker.target.Address] == maxDialsPerAddress:
+	case worker.shared != nil, p.dialCounts[worker.target.Address] >= worker.getMaxDialCount():
 		return false
 	case worker.isUnreachable:
 		return now.Sub(worker.dialedAt) >= redialInterval
@@ -79,11 +82,26 @@ func (p *Pool) mayDial(worker *workerPool, now time.Time) bool {
 	case worker.target.IsShort && !worker.lacksFrames:
 		// One connection will serve all waiters, unless its dial is stalled.
 		return now.Sub(worker.dialedAt) >= initialHandshakeDuration
-	case time.Duration(len(worker.waiters))*worker.roundTrip > time.Duration(worker.busyCount+worker.dialCount)*maxNetworkWait:
+	case time.Duration(len(worker.waiters))*worker.roundTrip > time.Duration(worker.busyCount+worker.dialCount)*worker.getMaxNetworkWait():
 		return true
 	}
 	expectedWait := max(worker.exchangeDuration, now.Sub(worker.progressAt))
 	return expectedWait >= p.getLongExchange(worker) || p.hasStalledConnection(worker, now) || p.budget.hasToken(now)
+}
+
+// getMaxDialCount lets the connections to a distant worker double with each handshake.
+func (w *workerPool) getMaxDialCount() int {
+	if w.roundTrip >= minDistantRoundTrip && !w.isUnreachable {
+		return max(maxDialsPerAddress, w.busyCount)
+	}
+	return maxDialsPerAddress
+}
+
+func (w *workerPool) getMaxNetworkWait() time.Duration {
+	if w.roundTrip >= minDistantRoundTrip {
+		return min(w.roundTrip/2, maxNetworkWait)
+	}
+	return maxNetworkWait
 }
 
 func (p *Pool) getLongExchange(worker *workerPool) time.Duration {

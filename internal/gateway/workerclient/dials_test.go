@@ -114,6 +114,29 @@ func TestDistantWorkersAreNotLimitedByTheBudget(t *testing.T) {
 	})
 }
 
+func TestConnectionsToADistantWorkerFollowItsLoad(t *testing.T) {
+	runSimulatedPool(t, func(t *testing.T, p *simulatedPool) {
+		const callerCount, workerCount, exchangeCount = 300, 6, 7
+		p.roundTrip = 50 * time.Millisecond
+		var callers sync.WaitGroup
+		startedAt := time.Now()
+		for index := range callerCount {
+			callers.Go(func() {
+				for range exchangeCount {
+					connection, err := p.Acquire(t.Context(), newTarget(index%workerCount), time.Since(startedAt))
+					if assert.NoError(t, err) {
+						time.Sleep(p.roundTrip)
+						p.releaseConnection(connection, true)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		assert.Less(t, time.Since(startedAt), time.Second)
+		assert.LessOrEqual(t, p.dialCount.Load(), int64(callerCount))
+	})
+}
+
 func TestWaitersShareAFailedDial(t *testing.T) {
 	runSimulatedPool(t, func(t *testing.T, p *simulatedPool) {
 		p.isDown.Store(true)
