@@ -40,6 +40,8 @@ var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, large
 // because the most queries depend on them, then the oldest, and spares last.
 type demandQueue struct {
 	demands []demand
+	// The last insertedCount demands are out of order until the step's reviews end.
+	insertedCount int
 	// counts holds the number of demands of each dataset that has any.
 	counts map[placement.Dataset]int
 	// resumeIndex is where the next step continues behind the blocked demands, because
@@ -63,10 +65,27 @@ func compareDemands(a, b demand) int {
 	return cmp.Or(cmp.Compare(b.readRate, a.readRate), cmp.Compare(a.batch, b.batch), cmp.Compare(a.rank, b.rank))
 }
 
-// insert moves few demands in most cases, because the newest batch is the last.
+// mergeInserted moves each demand at most once, and few in most steps, because the newest batch is the last.
+func (q *demandQueue) mergeInserted() {
+	end := len(q.demands) - q.insertedCount
+	inserted := slices.Clone(q.demands[end:])
+	slices.SortStableFunc(inserted, compareDemands)
+	for precedingCount, added := range slices.Backward(inserted) {
+		index := sort.Search(end, func(i int) bool { return compareDemands(q.demands[i], added) > 0 })
+		copy(q.demands[index+precedingCount+1:], q.demands[index:end])
+		q.demands[index+precedingCount], end = added, index
+	}
+	q.insertedCount = 0
+}
+
+func (p *Planner) sortDemands() {
+	for _, reason := range servingOrder {
+		p.queues[reason].mergeInserted()
+	}
+}
+
 func (q *demandQueue) insert(added demand) {
-	index := sort.Search(len(q.demands), func(i int) bool { return compareDemands(q.demands[i], added) > 0 })
-	q.demands = slices.Insert(q.demands, index, added)
+	q.demands, q.insertedCount = append(q.demands, added), q.insertedCount+1
 	if q.counts == nil {
 		q.counts = map[placement.Dataset]int{}
 	}

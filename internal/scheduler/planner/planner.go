@@ -341,6 +341,7 @@ func (p *Planner) collectConfirmations() {
 }
 
 func (p *Planner) reviewVersions() {
+	defer p.sortDemands()
 	for task := range p.timers.popDue(p.now) {
 		if p.tasks[task.version] == task {
 			p.markDirty(task)
