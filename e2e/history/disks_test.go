@@ -45,10 +45,15 @@ func (c *cluster) scanDisk(worker *node) map[string]fs.FileInfo {
 	return files
 }
 
-func (c *cluster) getDownloadedBytes(worker *node) (total int) {
-	_, body, err := c.fetchURL("http://" + worker.metricsAddress + "/metrics")
+func (c *cluster) getDownloadedBytes(worker *node) int {
+	return c.sumMetric(worker, "chunksched_worker_downloaded_bytes_total")
+}
+
+// sumMetric adds the series of n whose names and labels start with prefix.
+func (c *cluster) sumMetric(n *node, prefix string) (total int) {
+	_, body, err := c.fetchURL("http://" + n.metricsAddress + "/metrics")
 	c.checkError(err)
-	for _, match := range regexp.MustCompile(`(?m)^chunksched_worker_downloaded_bytes_total\S* (\S+)$`).FindAllSubmatch(body, -1) {
+	for _, match := range regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(prefix)+`\S* (\S+)$`).FindAllSubmatch(body, -1) {
 		value, err := strconv.ParseFloat(string(match[1]), 64)
 		c.checkError(err)
 		total += int(value)

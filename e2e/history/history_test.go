@@ -137,7 +137,9 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	}
 	publishers := []func(context.Context, *rand.Rand){c.runPublisher, c.runPublisher, c.runPublisher}
 	if c.hasRewrites {
-		publishers = append(publishers[:0], c.runRewriter, c.runFileRewriter)
+		publishers = append(publishers[:0], c.runRewriter,
+			func(ctx context.Context, random *rand.Rand) { c.runFileRewriter(ctx, random, fileDatasets...) },
+			func(ctx context.Context, random *rand.Rand) { c.runFileRewriter(ctx, random, editedDataset) })
 		startTask(&readers, func(random *rand.Rand) { c.runParquetReader(readContext, random) })
 		startTask(&readers, func(random *rand.Rand) { c.runTableReader(readContext, random) })
 		for _, gateway := range c.gateways {
@@ -166,6 +168,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	c.waitForGateways()
 	if c.hasRewrites {
 		c.recordRemainingParts()
+		c.logPatchedCopies()
 	}
 	stopReaders()
 	readers.Wait()

@@ -36,7 +36,7 @@ type listedVersion struct {
 
 // listVersions returns the chunks of every dataset. isComplete is false if a listing failed.
 func (c *cluster) listVersions(gateway *node, allowStale bool) (versions []listedVersion, isComplete bool) {
-	names := []string{"events", "pinned"}
+	names := []string{"events", "pinned", editedDataset.name}
 	for _, dataset := range fileDatasets {
 		names = append(names, dataset.name)
 	}

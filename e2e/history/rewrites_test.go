@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -69,13 +70,22 @@ var fileDatasets = []fileDataset{
 	{"columns", "parquet", func(c *cluster, revision int) []byte { return c.encodeParquet(buildTableRows("", revision, 2000)) }},
 }
 
-// runFileRewriter rewrites one of fileDatasets at a time, and often corrects or reverts it before its whole copies exist.
-func (c *cluster) runFileRewriter(ctx context.Context, random *rand.Rand) {
-	for _, dataset := range fileDatasets {
+// editedDataset changes only its second key, so its holders build each revision from a patch that takes several cycles.
+var editedDataset = fileDataset{"edits", "opaque", func(_ *cluster, revision int) []byte {
+	unchanged, edited := chunk{Slots: slotRange{0, 1}, PaddingBytes: 100_000}, chunk{Job: -revision, Slots: slotRange{0, 1}, PaddingBytes: 90_000}
+	return slices.Concat(unchanged.buildKeyRows(0, 1), edited.buildKeyRows(1, 2), unchanged.buildKeyRows(2, slotKeys))
+}}
+
+// runFileRewriter rewrites one of datasets at a time, and often corrects or reverts it before its whole copies exist.
+func (c *cluster) runFileRewriter(ctx context.Context, random *rand.Rand, datasets ...fileDataset) {
+	for _, dataset := range datasets {
 		c.requireCommand("dataset create %s --format %s", dataset.name, dataset.format)
+		if dataset.name == editedDataset.name {
+			c.requireCommand("dataset set %s --parts=false", dataset.name)
+		}
 	}
 	for round, revision := 0, 1; sleepFor(ctx, chooseElement(random, []time.Duration{time.Second, 4 * time.Second})); round++ {
-		dataset := fileDatasets[round%len(fileDatasets)]
+		dataset := datasets[round%len(datasets)]
 		outcome := c.putRevision(dataset, revision)
 		revision++
 		switch reports := c.parseChanges(outcome); random.IntN(3) {
@@ -94,6 +104,16 @@ func (c *cluster) putRevision(dataset fileDataset, revision int) result {
 	content := dataset.buildFile(c, revision)
 	c.contents.Store(hashBytes(content), content)
 	c.revisions.Store(hashBytes(content), revision)
-	c.checkError(os.WriteFile(filepath.Join(c.directory, "revision"), content, 0o600))
-	return c.runProgram(c.directory, 8*time.Second, fmt.Sprintf("chunk put %s revision --range 0:%d --force --wait --json", dataset.name, tableKeyCount))
+	c.checkError(os.WriteFile(filepath.Join(c.directory, dataset.name), content, 0o600))
+	return c.runProgram(c.directory, 8*time.Second, fmt.Sprintf("chunk put %s %[1]s --range 0:%d --force --wait --json", dataset.name, tableKeyCount))
+}
+
+// logPatchedCopies omits the copies from before each worker's last restart.
+func (c *cluster) logPatchedCopies() {
+	var createdCount, failedCount int
+	for _, worker := range c.workers {
+		createdCount += c.sumMetric(worker, `chunksched_worker_created_copies_total{method="patch"`)
+		failedCount += c.sumMetric(worker, `chunksched_worker_failed_copies_total{method="patch"`)
+	}
+	c.t.Logf("built %d copies from patches; %d builds failed", createdCount, failedCount)
 }
