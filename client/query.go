@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"net/url"
@@ -21,6 +23,8 @@ import (
 
 const (
 	maxProblemBytes = 64 << 10
+	// problemSeparator precedes the problem document that ends an aborted answer. No row contains it.
+	problemSeparator = 0x1e
 	// stallTimeoutFactor, times Config.AttemptTimeout, limits one Read of an answer. It
 	// lets a gateway try several replicas of a chunk.
 	stallTimeoutFactor = 10
@@ -59,6 +63,38 @@ type Query struct {
 	// Snapshot, if not zero, selects exactly that snapshot, within the retention. It resumes
 	// an incomplete answer, or reads several tables or datasets at one moment.
 	Snapshot uint64
+	// Table selects one table of chunks in the format zip.
+	Table string
+	// Where has conditions that must all hold, of the form FIELD:VALUE[,VALUE...]; see FormatCondition.
+	Where []string
+	// Fields, if not empty, selects top-level fields.
+	Fields []string
+
+	// metadata, if not nil, replaces the request for rows.
+	metadata *metadataRequest
+}
+
+// FormatCondition returns the element of Query.Where for a top-level field that equals one of values. Each
+// is converted to the field's type, and may have any characters.
+func FormatCondition(field string, values ...string) string {
+	return quoteItems([]string{field}) + ":" + quoteItems(values)
+}
+
+func quoteItems(items []string) string {
+	var quoted []string
+	for _, item := range items {
+		encoded, _ := json.Marshal(item) // It cannot fail for a string.
+		quoted = append(quoted, string(encoded))
+	}
+	return strings.Join(quoted, ",")
+}
+
+// getTimeoutFactor allows for a filter that finds no row for a long time.
+func (q Query) getTimeoutFactor() time.Duration {
+	if q.Table != "" || len(q.Where) > 0 || len(q.Fields) > 0 {
+		return stallTimeoutFactor
+	}
+	return 1
 }
 
 // QueryError is a gateway's refusal, an RFC 9457 problem document.
@@ -74,7 +110,8 @@ type QueryError struct {
 func (e *QueryError) Error() string { return e.Detail }
 
 // Answer streams JSON Lines from one snapshot. Read returns io.EOF only after the
-// complete answer, and otherwise an error that matches ErrIncomplete.
+// complete answer, and otherwise an error that matches ErrIncomplete. That also
+// wraps a *QueryError if a repetition would fail too.
 type Answer struct {
 	Snapshot uint64
 	// Stale means that the gateway is out of contact with the schedulers, and that the
@@ -86,11 +123,25 @@ type Answer struct {
 	stallTimeout time.Duration
 	// isInsideRow means that the last byte read is no line feed.
 	isInsideRow bool
+	// err is returned by every further Read.
+	err error
 }
 
 func (a *Answer) Read(buffer []byte) (int, error) {
+	if a.err != nil {
+		return 0, a.err
+	}
 	stallTimer := time.AfterFunc(a.stallTimeout, a.cancel)
 	length, err := a.body.Read(buffer)
+	if index := bytes.IndexByte(buffer[:length], problemSeparator); index >= 0 {
+		defer stallTimer.Stop()
+		a.err = ErrIncomplete
+		var problem QueryError
+		if json.NewDecoder(io.MultiReader(bytes.NewReader(buffer[index+1:length]), io.LimitReader(a.body, maxProblemBytes))).Decode(&problem) == nil {
+			a.err = fmt.Errorf("%w: %w", ErrIncomplete, &problem)
+		}
+		return index, a.err
+	}
 	if !stallTimer.Stop() {
 		err = fmt.Errorf("the gateway has sent nothing for %s", a.stallTimeout)
 	}
@@ -130,7 +181,9 @@ func (c *Client) ReadRows(ctx context.Context, query Query) (rows []byte, snapsh
 	err = c.retryGateway(ctx, query, func(answer *Answer) error {
 		defer answer.Close()
 		body, err := io.ReadAll(answer)
-		if err != nil {
+		if _, isRefusal := errors.AsType[*QueryError](err); isRefusal {
+			return err
+		} else if err != nil {
 			return transientError{error: err}
 		}
 		rows, snapshot = body, answer.Snapshot
@@ -183,9 +236,17 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 	if err != nil {
 		return gatewayResponse{err: err}
 	}
+	request.Header.Set("Accept-Encoding", chooseEncoding(request.URL))
+	timeout *= query.getTimeoutFactor()
+	if query.metadata != nil {
+		timeout += query.metadata.wait
+	}
 	headerTimer := time.AfterFunc(timeout, cancel)
 	defer headerTimer.Stop()
 	response, err := c.gatewayHTTP.Do(request)
+	if err == nil {
+		err = decompressBody(response)
+	}
 	var problem *QueryError
 	if err == nil && response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
@@ -211,7 +272,8 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 		return gatewayResponse{err: transientError{error: fmt.Errorf("header Chunksched-Snapshot is %q: expected at least %d", header, query.MinSnapshot)}}
 	}
 	if problem == nil {
-		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeoutFactor * c.config.AttemptTimeout}
+		stallTimeout := query.getTimeoutFactor() * stallTimeoutFactor * c.config.AttemptTimeout
+		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeout}
 		return result
 	}
 	problem.Stale, result.err, result.needsAllowStale = result.isStale, problem, problem.Code == "stale_snapshot"
@@ -252,7 +314,19 @@ func (q Query) buildURL(gateway string) string {
 	if q.MinSnapshot > q.Snapshot {
 		parameters.Set("min_snapshot", strconv.FormatUint(q.MinSnapshot, 10))
 	}
-	return strings.TrimRight(gateway, "/") + "/v1/datasets/" + url.PathEscape(q.Dataset) + "/rows?" + parameters.Encode()
+	if q.Table != "" {
+		parameters.Set("table", q.Table)
+	}
+	if len(q.Fields) > 0 {
+		parameters.Set("fields", quoteItems(q.Fields))
+	}
+	parameters["where"] = q.Where
+	suffix := "/rows"
+	if q.metadata != nil {
+		suffix = q.metadata.suffix
+		maps.Copy(parameters, q.metadata.parameters)
+	}
+	return strings.TrimRight(gateway, "/") + "/v1/datasets/" + url.PathEscape(q.Dataset) + suffix + "?" + parameters.Encode()
 }
 
 func readProblem(response *http.Response) *QueryError {

@@ -5,6 +5,7 @@ info:
   description: >-
     Each answer is complete and from one snapshot, or an explicit error. A failure after the
     first byte aborts the response. Unknown and repeated query parameters are refused.
+    Accept-Encoding selects zstd or gzip for all large answers but the bytes of a version.
     gateway-api.md is the full reference.
 servers:
   - url: http://127.0.0.1:8080
@@ -26,6 +27,26 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/DatasetList"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/datasets/{dataset}:
+    get:
+      operationId: getDataset
+      summary: Get the head of a dataset, and the schema of its last chunk
+      parameters:
+        - $ref: "#/components/parameters/Dataset"
+        - $ref: "#/components/parameters/MinSnapshot"
+        - $ref: "#/components/parameters/AllowStale"
+      responses:
+        "200":
+          description: The dataset. Without a chunk, it has no format.
+          headers: *snapshotHeaders
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - {$ref: "#/components/schemas/Dataset"}
+                  - {$ref: "#/components/schemas/Schema"}
+                  - {type: object, required: [snapshot], properties: {snapshot: {$ref: "#/components/schemas/Number"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/datasets/{dataset}/chunks:
     get:
@@ -64,6 +85,7 @@ paths:
         - $ref: "#/components/parameters/AllowStale"
         - {name: since, in: query, schema: {$ref: "#/components/schemas/Number"}}
         - {name: cursor, in: query, description: The next_cursor of the previous answer., schema: {type: string}}
+        - {name: wait, in: query, description: "Delay an empty answer until the dataset changes, for at most this duration, up to 5m.", schema: {type: string}, example: 30s}
       responses:
         "200":
           description: The changed ranges, merged and in key order.
@@ -156,6 +178,13 @@ paths:
         - $ref: "#/components/parameters/MinSnapshot"
         - $ref: "#/components/parameters/AllowStale"
         - $ref: "#/components/parameters/Snapshot"
+        - $ref: "#/components/parameters/Table"
+        - name: where
+          in: query
+          description: Conditions of the form FIELD:VALUE[,VALUE...], which must all hold; see filters.md.
+          explode: true
+          schema: {type: array, maxItems: 16, items: {type: string}}
+        - {name: fields, in: query, description: "Top-level fields, separated by commas.", schema: {type: string}}
       responses:
         "200":
           description: JSON Lines in key order.
@@ -270,7 +299,7 @@ components:
       description: Whether every byte, and the end of the answer, is verified. Always false for an engine's answer.
       schema: {type: boolean}
     Worker:
-      description: The worker that sent the first bytes.
+      description: The worker that sent the first bytes. Absent if the gateway has computed the rows.
       schema: {type: string}
   responses:
     Problem:
@@ -307,6 +336,12 @@ components:
         end: {type: [integer, "null"], format: int64}
         ranges: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/KeyRange"}}
         ranges_truncated: {type: boolean}
+    Schema:
+      type: object
+      properties:
+        format: {type: string, enum: [jsonl, parquet, zip, opaque]}
+        columns: {type: object, description: The type of each column of Parquet., additionalProperties: {type: string}}
+        tables: {type: object, description: The tables of the format zip., additionalProperties: {$ref: "#/components/schemas/Schema"}}
     ChunkPage:
       type: object
       required: [snapshot, chunks]
@@ -351,6 +386,8 @@ components:
             - invalid_parameter
             - invalid_cursor
             - invalid_body
+            - unknown_field
+            - wrong_type
             - query_rejected
             - unknown_route
             - unknown_dataset
@@ -367,6 +404,7 @@ components:
             - range_not_satisfiable
             - not_rows
             - unsupported_data
+            - scan_limit
             - too_many_queries
             - gateway_overloaded
             - internal

@@ -248,7 +248,7 @@ func (w workspace) putRows(end, revision int) uint64 {
 	return runJSONCommand[struct{ Snapshot uint64 }](w, "chunk put events rows.jsonl --range 0:%d --force --wait", end).Snapshot
 }
 
-var httpClient = &http.Client{Transport: &http.Transport{}, Timeout: testTimeout}
+var httpClient = &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: testTimeout}
 
 // fetchRows queries the keys [0, to) of "events" as curl would. Any status but 200 is an error.
 func fetchRows(gateway node, to int) (rows string, snapshot uint64, err error) {

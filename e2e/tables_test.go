@@ -1,8 +1,12 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -52,4 +56,32 @@ func TestPutPublishesADirectoryAsTables(t *testing.T) {
 
 	w.runCommand("dataset create files --replicas 1 --format opaque")
 	assert.Contains(t, w.runFailingCommand("chunk put files new --range 0:2000"), "has the format opaque")
+}
+
+func TestExampleIndexerFollowsAReorganization(t *testing.T) {
+	w := newWorkspace(t)
+	w.startDev("--workers", "3", "--gateways", "2")
+	binary := w.getPath("example-indexer")
+	output, err := exec.Command("go", "build", "-o", binary, "../examples/indexer").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	output, err = w.newCommand(ctx, binary, "--config", w.getPath("cluster", "client.yaml")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	logs := map[int]string{}
+	for line := range strings.Lines(string(output)) {
+		var from, to, height int
+		if _, err := fmt.Sscanf(line, "replace %d:%d", &from, &to); err == nil {
+			maps.DeleteFunc(logs, func(height int, _ string) bool { return height >= from && height < to })
+			continue
+		}
+		_, err := fmt.Sscanf(line, "log %d", &height)
+		require.NoError(t, err, line)
+		logs[height] += line
+	}
+	assert.Equal(t, map[int]string{7: "log 7 a7 700\n", 17: "log 17 b17 1700\n", 27: "log 27 b27 2700\n"}, logs)
+
+	const query = "query chain --table logs --where address:0x07,0x08 --where amount:700,1800 --fields block_hash"
+	assert.Equal(t, "{\"block_hash\":\"a7\"}\n{\"block_hash\":\"b18\"}\n", w.runCommand(query))
+	assert.Contains(t, w.runFailingCommand(query+",hash"), `unknown field: "hash" is none of "height", "block_hash"`)
 }

@@ -105,7 +105,7 @@ func startCluster(t *testing.T, flags string) *cluster {
 	}
 	c.schedulers, c.workers, c.gateways, c.origin = byRole["scheduler"], byRole["worker"], byRole["gateway"], byRole["origin"][0]
 
-	c.client = &http.Client{Transport: &http.Transport{TLSClientConfig: c.loadIdentity(filepath.Join(c.directory, "pki", "admin")), MaxIdleConnsPerHost: 16}}
+	c.client = &http.Client{Transport: &http.Transport{DisableCompression: true, TLSClientConfig: c.loadIdentity(filepath.Join(c.directory, "pki", "admin")), MaxIdleConnsPerHost: 16}}
 	t.Cleanup(c.client.CloseIdleConnections)
 	return c
 }

@@ -57,7 +57,7 @@ func deferPortSelection(_, _ string, socket syscall.RawConn) error {
 // runOpenLoop starts queries at Poisson times, however many are unanswered. It returns when all have ended.
 func (c *cluster) runOpenLoop(ctx context.Context, random *rand.Rand, queriesPerSecond float64, isFlood bool) {
 	var dialer net.Dialer
-	transport := &http.Transport{DialContext: limitSockets(&dialer), MaxIdleConnsPerHost: 4096, MaxConnsPerHost: maxConnectionsPerGateway}
+	transport := &http.Transport{DisableCompression: true, DialContext: limitSockets(&dialer), MaxIdleConnsPerHost: 4096, MaxConnsPerHost: maxConnectionsPerGateway}
 	if isFlood {
 		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, deferPortSelection
 	}

@@ -21,7 +21,8 @@ import (
 
 // slowClient has a small receive buffer, so that its pauses reach the gateway.
 var slowClient = &http.Client{Transport: &http.Transport{
-	DisableKeepAlives: true,
+	DisableCompression: true,
+	DisableKeepAlives:  true,
 	DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err == nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/client"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+	"github.com/fathom-archive/chunksched/internal/chunk/scan"
 )
 
 const (
@@ -28,6 +29,7 @@ default to those of the dataset. If the answer is incomplete, the exit status is
 the last line is not valid JSON. With --json, print one object with the fields
 snapshot, stale and rows.`,
 		Example: `  chunksched query blocks --from 7000 --to 7010
+  chunksched query chain --table logs --where address:0x1f98,0xa0b8 --fields block_number,data
   chunksched query blocks --from 0 --to 100 --gateway https://gateway.example.org`,
 		Args: requireArguments("DATASET"),
 	}
@@ -40,6 +42,9 @@ snapshot, stale and rows.`,
 	addParsedFlag(command.Flags(), &query.MinSnapshot, parseID, "min-snapshot", "", "read snapshot `N` or a newer one")
 	addParsedFlag(command.Flags(), &query.Snapshot, parseID, "snapshot", "", "read exactly snapshot `N`, within the retention")
 	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
+	command.Flags().StringVar(&query.Table, "table", "", "`NAME` of a table, for chunks in the format zip")
+	command.Flags().StringArrayVar(&query.Where, "where", nil, "select rows by `FIELD:VALUE[,VALUE...]`; all of several conditions must hold")
+	addParsedFlag(command.Flags(), &query.Fields, scan.ParseFields, "fields", "", "print only the fields `NAME[,NAME...]`")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query.Dataset = arguments[0]

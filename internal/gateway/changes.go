@@ -48,6 +48,10 @@ func serveChanges(e *exchange) error {
 	if err != nil {
 		return err
 	}
+	wait, err := e.parseWait()
+	if err != nil {
+		return err
+	}
 	dataset, err := e.pinDataset(since.snapshot)
 	if err != nil {
 		return err
@@ -55,15 +59,35 @@ func serveChanges(e *exchange) error {
 	if err := e.admitQuery(admission.ClassSmall); err != nil {
 		return err
 	}
+	feed, err := e.buildFeed(dataset, since)
+	if err == nil && len(feed.Ranges) == 0 && wait > 0 {
+		feed, err = e.awaitChanges(since, wait)
+	}
+	if err != nil {
+		return err
+	}
+	return e.writeJSON(feed)
+}
+
+// buildNewestFeed pins the newest snapshot first.
+func (e *exchange) buildNewestFeed(since feedCursor) (changeFeed, error) {
+	dataset, err := e.pinDataset(since.snapshot)
+	if err != nil {
+		return changeFeed{}, err
+	}
+	return e.buildFeed(dataset, since)
+}
+
+func (e *exchange) buildFeed(dataset *router.Dataset, since feedCursor) (changeFeed, error) {
 	pinned := e.query.Snapshot()
 	if !pinned.HasHistory(since.snapshot) {
-		return newHistoryProblem("snapshot %d is not in the history, which starts at snapshot %d", since.snapshot, pinned.HistoryStart())
+		return changeFeed{}, newHistoryProblem("snapshot %d is not in the history, which starts at snapshot %d", since.snapshot, pinned.HistoryStart())
 	}
 	if e.parameters.Has(cursorParameter) && since.fingerprint != formatFingerprint(dataset, since.snapshot) {
-		return newHistoryProblem("the cursor does not describe dataset %q in snapshot %d of this cluster", dataset.Name, since.snapshot)
+		return changeFeed{}, newHistoryProblem("the cursor does not describe dataset %q in snapshot %d of this cluster", dataset.Name, since.snapshot)
 	}
 	next := feedCursor{e.server.router.ClusterID(), pinned.Number(), formatFingerprint(dataset, pinned.Number())}
-	return e.writeJSON(changeFeed{Snapshot: pinned.Number(), Since: since.snapshot, Ranges: dataset.ListChangedRanges(since.snapshot), NextCursor: next.encode()})
+	return changeFeed{Snapshot: pinned.Number(), Since: since.snapshot, Ranges: dataset.ListChangedRanges(since.snapshot), NextCursor: next.encode()}, nil
 }
 
 // parseFeedStart sets only the snapshot for the parameter since.

@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/fathom-archive/chunksched/internal/gateway/admission"
+import (
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/router"
+)
 
 // maxListedRanges bounds the ranges of one dataset in the list of datasets.
 const maxListedRanges = 1000
@@ -35,21 +38,25 @@ func serveDatasets(e *exchange) error {
 		if dataset.Deleted {
 			continue
 		}
-		entry := datasetEntry{
-			Name: dataset.Name, KeyField: dataset.KeyField, Replicas: dataset.Replicas,
-			ChunkCount: dataset.ChunkCount(), Size: dataset.Size(), Ranges: []keyRange{},
-		}
-		if start, end, ok := dataset.Bounds(); ok {
-			entry.Start, entry.End = &start, &end
-		}
-		for start, end := range dataset.Ranges() {
-			if len(entry.Ranges) == maxListedRanges {
-				entry.RangesTruncated = true
-				break
-			}
-			entry.Ranges = append(entry.Ranges, keyRange{Start: start, End: end})
-		}
-		list.Datasets = append(list.Datasets, entry)
+		list.Datasets = append(list.Datasets, newDatasetEntry(dataset))
 	}
 	return e.writeJSON(list)
+}
+
+func newDatasetEntry(dataset *router.Dataset) datasetEntry {
+	entry := datasetEntry{
+		Name: dataset.Name, KeyField: dataset.KeyField, Replicas: dataset.Replicas,
+		ChunkCount: dataset.ChunkCount(), Size: dataset.Size(), Ranges: []keyRange{},
+	}
+	if start, end, ok := dataset.Bounds(); ok {
+		entry.Start, entry.End = &start, &end
+	}
+	for start, end := range dataset.Ranges() {
+		if len(entry.Ranges) == maxListedRanges {
+			entry.RangesTruncated = true
+			break
+		}
+		entry.Ranges = append(entry.Ranges, keyRange{Start: start, End: end})
+	}
+	return entry
 }

@@ -65,6 +65,9 @@ type exchange struct {
 	headerSent bool
 	sentBytes  int64
 	isMetadata bool
+	// compressor is set with headerSent, and only if isCompressible.
+	isCompressible bool
+	compressor     *compressor
 	// writeDeadline is set with headerSent.
 	writeDeadline time.Time
 }
@@ -99,7 +102,15 @@ func (e *exchange) releaseSlots() {
 	if e.bufferBytes > 0 {
 		e.server.memory.RemoveBytes(listScopes(bufferScope, e.client), e.bufferBytes)
 	}
+	if e.compressor != nil {
+		e.releaseCompressor()
+	}
+	e.releaseAdmission()
+}
+
+func (e *exchange) releaseAdmission() {
 	if e.isAdmitted {
+		e.isAdmitted = false
 		e.server.querySlots.Release(e.client)
 		e.slot.Release()
 	}
@@ -159,7 +170,7 @@ func (e *exchange) setSnapshotHeader(number uint64) {
 func (e *exchange) findDataset() (*router.Dataset, error) {
 	name := e.request.PathValue("dataset")
 	dataset := e.query.Snapshot().Dataset(name)
-	if dataset == nil || dataset.Deleted {
+	if dataset == nil || dataset.Deleted && !e.precedesDeletion(dataset) {
 		return nil, newProblem(codeUnknownDataset, "dataset %q does not exist in snapshot %d", name, e.query.Snapshot().Number())
 	}
 	if e.exactSnapshot != 0 && e.exactSnapshot < dataset.CreatedAt {
@@ -199,7 +210,20 @@ func (e *exchange) Write(data []byte) (int, error) {
 }
 
 // sendBody sends a short prefix and data at once, and before the first bytes the header.
-func (e *exchange) sendBody(prefix, data []byte) error {
+func (e *exchange) sendBody(prefix, data []byte) (err error) {
+	if !e.headerSent {
+		e.startCompression()
+	}
+	if e.compressor != nil {
+		if data, err = e.compressor.compress(prefix, data); err != nil {
+			return err
+		}
+		prefix = nil
+	}
+	return e.sendEncoded(prefix, data)
+}
+
+func (e *exchange) sendEncoded(prefix, data []byte) error {
 	if e.isAdmitted {
 		e.slot.StartWrite()
 		defer func() { e.slot.RecordWrite(e.sentBytes) }()

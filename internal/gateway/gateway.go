@@ -28,6 +28,7 @@ import (
 const (
 	DefaultMaxConcurrentQueries = 4096
 	DefaultMaxQueryBodySize     = 1 << 20
+	DefaultMaxScanTime          = 5 * time.Minute
 	DefaultClientHeader         = "X-Forwarded-For"
 	DefaultQueueTimeout         = 15 * time.Second
 	// DefaultIdleTimeout exceeds the 600 s for which Google Cloud's load balancer reuses a connection.
@@ -83,6 +84,8 @@ type Config struct {
 	MaxConcurrentQueries int
 	// QueueTimeout limits the wait of a query for its start. Zero selects DefaultQueueTimeout.
 	QueueTimeout time.Duration
+	// MaxScanTime limits the CPU time of one filtered query. Zero selects DefaultMaxScanTime.
+	MaxScanTime time.Duration
 	// MaxQueryBodySize limits the body of a POST query, in bytes. Zero selects DefaultMaxQueryBodySize.
 	MaxQueryBodySize int64
 	// MaxIdleConnections limits the pool of connections to workers. Zero selects
@@ -103,6 +106,7 @@ func (c *Config) applyDefaults() error {
 	c.CORSOrigin = strings.TrimRight(c.CORSOrigin, "/")
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, DefaultIdleTimeout)
 	c.QueueTimeout = cmp.Or(c.QueueTimeout, DefaultQueueTimeout)
+	c.MaxScanTime = cmp.Or(c.MaxScanTime, DefaultMaxScanTime)
 	if c.ClientHeader != "" && len(c.TrustedProxies) == 0 {
 		return fmt.Errorf("the client header %q has no effect without a trusted proxy: set --trusted-proxy", c.ClientHeader)
 	}
@@ -110,6 +114,8 @@ func (c *Config) applyDefaults() error {
 	switch {
 	case !httpguts.ValidHeaderFieldName(c.ClientHeader):
 		return fmt.Errorf("invalid client header %q: expected the name of an HTTP header, such as %s", c.ClientHeader, DefaultClientHeader)
+	case c.MaxScanTime < 0:
+		return fmt.Errorf("invalid scan time limit %s: expected a positive duration", c.MaxScanTime)
 	case c.QueueTimeout < 0:
 		return fmt.Errorf("invalid queue timeout %s: expected a positive duration", c.QueueTimeout)
 	case c.ListenAddress == "" && c.Listener == nil:

@@ -48,7 +48,7 @@ func launchGatewayWith(t testing.TB, cluster *fakecluster.Cluster, config gatewa
 	stopped := make(chan error, 1)
 	go func() { stopped <- gateway.Run(ctx, config) }()
 	address := listener.Addr().String()
-	started := &testGateway{t, cluster, address, "http://" + address, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}, cancel}
+	started := &testGateway{t, cluster, address, "http://" + address, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}}, cancel}
 	t.Cleanup(func() {
 		started.client.CloseIdleConnections()
 		cancel()

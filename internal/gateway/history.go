@@ -85,3 +85,9 @@ func (e *exchange) findGap(dataset *router.Dataset, keys keyRange) (start, end i
 	}
 	return start, keys.End, start < keys.End
 }
+
+// precedesDeletion reports whether the request selects a snapshot in which a deleted dataset still had chunks.
+func (e *exchange) precedesDeletion(dataset *router.Dataset) bool {
+	_, _, hasChunks := e.findBounds(dataset)
+	return e.exactSnapshot != 0 && hasChunks
+}

@@ -87,6 +87,10 @@ func TestExactSnapshotExcludesAnEarlierDatasetOfTheSameName(t *testing.T) {
 	cluster := fakecluster.New(t, nil)
 	old := cluster.PutChunks(0, 10)
 	deleted := cluster.DeleteChunks(0, 10)
-	cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: fakecluster.Dataset, Replicas: 3, KeyField: "version", CreatedAt: deleted + 1}}})
-	requireProblem(t, startGateway(t, cluster).get(fmt.Sprint(datasetPath, "/rows?snapshot=", old)), http.StatusNotFound, "unknown_dataset")
+	cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: fakecluster.Dataset, Replicas: 3, KeyField: "key", Deleted: true}}})
+	g := startGateway(t, cluster)
+	requireBody(t, g.get(fmt.Sprint(datasetPath, "/rows?snapshot=", old)), http.StatusOK, fakecluster.FormatRows(1, 0, 10))
+	requireProblem(t, g.get(fmt.Sprint(datasetPath, "/rows?snapshot=", deleted)), http.StatusNotFound, "unknown_dataset")
+	cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: fakecluster.Dataset, Replicas: 3, KeyField: "version", CreatedAt: deleted + 2}}})
+	requireProblem(t, g.waitUntilCurrent().get(fmt.Sprint(datasetPath, "/rows?snapshot=", old)), http.StatusNotFound, "unknown_dataset")
 }

@@ -198,6 +198,9 @@ func (e *exchange) writeListing(position cursor, entries iter.Seq2[chunkEntry, e
 		chunkCount++
 	}
 	fmt.Fprintf(output, "]%s}\n", cursorField)
+	if !e.headerSent {
+		e.setContentLength(int64(output.Buffered()))
+	}
 	return output.Flush()
 }
 

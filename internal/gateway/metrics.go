@@ -16,12 +16,14 @@ type metrics struct {
 	sentBytes *prometheus.CounterVec
 }
 
-func newMetrics(registry prometheus.Registerer, queryCount *atomic.Int64, gate *admission.Gate) *metrics {
+func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomic.Int64, gate *admission.Gate) *metrics {
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunksched_gateway_queries_queued", Help: "API requests that wait for admission."},
 		func() float64 { return float64(gate.QueueLength()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunksched_gateway_queries_in_flight", Help: "API requests being served."},
 		func() float64 { return float64(queryCount.Load()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunksched_gateway_followers", Help: "API requests that wait for a change of their dataset."},
+		func() float64 { return float64(followerCount.Load()) })
 	return &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "chunksched_gateway_requests_total", Help: "API requests by result: ok, client_closed, or the code of the problem.",

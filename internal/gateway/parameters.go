@@ -18,6 +18,9 @@ const (
 	minSnapshotParameter      = "min_snapshot"
 	snapshotParameter         = "snapshot"
 	tableParameter            = "table"
+	whereParameter            = "where"
+	fieldsParameter           = "fields"
+	waitParameter             = "wait"
 	cursorParameter           = "cursor"
 	limitParameter            = "limit"
 	sinceParameter            = "since"
@@ -39,7 +42,7 @@ func (e *exchange) parseParameters(accepted []string) (err error) {
 		if !slices.Contains(commonParameters, name) && !slices.Contains(accepted, name) {
 			return newProblem(codeInvalidParameter, "unknown parameter %q: expected %s", name, strings.Join(slices.Concat(accepted, commonParameters), ", "))
 		}
-		if len(values) > 1 {
+		if len(values) > 1 && name != whereParameter {
 			return newProblem(codeInvalidParameter, "parameter %s has the values %q: expected one", name, values)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/scan"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -22,6 +23,8 @@ const (
 	codeInvalidParameter    code = "invalid_parameter"
 	codeInvalidCursor       code = "invalid_cursor"
 	codeInvalidBody         code = "invalid_body"
+	codeUnknownField        code = "unknown_field"
+	codeWrongType           code = "wrong_type"
 	codeQueryRejected       code = "query_rejected"
 	codeUnknownRoute        code = "unknown_route"
 	codeUnknownDataset      code = "unknown_dataset"
@@ -38,6 +41,7 @@ const (
 	codeRangeNotSatisfiable code = "range_not_satisfiable"
 	codeNotRows             code = "not_rows"
 	codeUnsupportedData     code = "unsupported_data"
+	codeScanLimit           code = "scan_limit"
 	codeTooManyQueries      code = "too_many_queries"
 	codeInternal            code = "internal"
 	codeNoEngine            code = "no_engine"
@@ -62,6 +66,8 @@ var statusByCode = map[code]int{
 	codeInvalidParameter:    http.StatusBadRequest,
 	codeInvalidCursor:       http.StatusBadRequest,
 	codeInvalidBody:         http.StatusBadRequest,
+	codeUnknownField:        http.StatusBadRequest,
+	codeWrongType:           http.StatusBadRequest,
 	codeQueryRejected:       http.StatusBadRequest,
 	codeUnknownRoute:        http.StatusNotFound,
 	codeUnknownDataset:      http.StatusNotFound,
@@ -78,6 +84,7 @@ var statusByCode = map[code]int{
 	codeRangeNotSatisfiable: http.StatusRequestedRangeNotSatisfiable,
 	codeNotRows:             http.StatusUnprocessableEntity,
 	codeUnsupportedData:     http.StatusUnprocessableEntity,
+	codeScanLimit:           http.StatusUnprocessableEntity,
 	codeTooManyQueries:      http.StatusTooManyRequests,
 	codeInternal:            http.StatusInternalServerError,
 	codeNoEngine:            http.StatusNotImplemented,
@@ -106,6 +113,12 @@ var codeByError = map[error]code{
 	router.ErrNoAgreement:    codeNoAgreement,
 	router.ErrRejected:       codeQueryRejected,
 	router.ErrQueryTimeout:   codeQueryTimeout,
+	scan.ErrSyntax:           codeInvalidParameter,
+	scan.ErrUnknownField:     codeUnknownField,
+	scan.ErrWrongType:        codeWrongType,
+	scan.ErrUnsupported:      codeUnsupportedData,
+	scan.ErrLimit:            codeScanLimit,
+	scan.ErrNoMemory:         codeTooManyQueries,
 	format.ErrInvalidZip:     codeUnsupportedData,
 	format.ErrInvalidParquet: codeUnsupportedData,
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/router"
 )
@@ -19,15 +20,20 @@ func serveRows(e *exchange) error {
 }
 
 func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
+	if e.needsScan() {
+		return e.scanRows(dataset, keys)
+	}
 	var estimatedSize int64
 	for chunk := range e.listChunks(dataset, keys) {
+		if format.HasSchema(chunk.Format) {
+			return e.scanRows(dataset, keys)
+		}
 		if err := cmp.Or(router.CheckRowFormat(chunk), router.CheckRoot(chunk)); err != nil {
 			return err
 		}
 		estimatedSize += estimateRowsSize(chunk, keys)
 	}
-	e.writer.Header()["Content-Type"] = rowsContentType
-	e.writer.Header()[provenHeader] = trueValue
+	e.describeRows()
 	if e.request.Method == http.MethodHead {
 		return nil
 	}
@@ -37,6 +43,11 @@ func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {
 	return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
 		return e.query.OpenRows(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End))
 	})
+}
+
+func (e *exchange) describeRows() {
+	e.writer.Header()["Content-Type"] = rowsContentType
+	e.writer.Header()[provenHeader] = trueValue
 }
 
 // estimateRowsSize assumes that the chunk's bytes are spread evenly over its keys.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
+	"github.com/fathom-archive/chunksched/internal/chunk/scan"
 	"github.com/fathom-archive/chunksched/internal/gateway/admission"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -30,24 +32,28 @@ func listEndpoints() []endpoint {
 	selection := append([]string{snapshotParameter, tableParameter}, keyRange...)
 	return []endpoint{
 		{"datasets", http.MethodGet, "/v1/datasets", nil, serveDatasets},
+		{"dataset", http.MethodGet, dataset, nil, serveDataset},
 		{"chunks", http.MethodGet, dataset + "/chunks", append([]string{cursorParameter, limitParameter}, selection...), serveChunks},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}", nil, serveVersion},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}", nil, serveVersion},
 		{"bytes", http.MethodGet, dataset + "/snapshots/{snapshot}/versions/{version}/{sha256}/{file}", nil, serveVersion},
-		{"changes", http.MethodGet, dataset + "/changes", []string{sinceParameter, cursorParameter}, serveChanges},
-		{"rows", http.MethodGet, dataset + "/rows", append([]string{snapshotParameter}, keyRange...), serveRows},
+		{"changes", http.MethodGet, dataset + "/changes", []string{sinceParameter, cursorParameter, waitParameter}, serveChanges},
+		{"rows", http.MethodGet, dataset + "/rows", append([]string{whereParameter, fieldsParameter}, selection...), serveRows},
 		{"query", http.MethodPost, dataset + "/query", append([]string{requireAgreementParameter}, keyRange...), serveEngineQuery},
 	}
 }
 
 type server struct {
-	config      Config
-	router      *router.Router
-	metrics     *metrics
-	queryCount  atomic.Int64
-	querySlots  *httpserver.ClientLimit
-	memory      memorybudget.Budget
-	directories *directoryCache
+	config         Config
+	router         *router.Router
+	metrics        *metrics
+	queryCount     atomic.Int64
+	querySlots     *httpserver.ClientLimit
+	memory         memorybudget.Budget
+	directories    *directoryCache
+	schemas        *schemaCache
+	followers      *followers
+	scanProcessors *scan.Processors
 	// delayedBufferCount counts the reservations in bufferScope that have succeeded after a wait.
 	delayedBufferCount atomic.Int64
 	gate               *admission.Gate
@@ -60,8 +66,9 @@ type server struct {
 
 func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
 	s := &server{config: config, router: chunkRouter, gate: gate, directories: newDirectoryCache(), failureLog: rate.Sometimes{Interval: time.Second}}
+	s.schemas, s.followers, s.scanProcessors = newSchemaCache(), newFollowers(chunkRouter), scan.NewProcessors(runtime.GOMAXPROCS(0))
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
-	s.metrics = newMetrics(registry, &s.queryCount, gate)
+	s.metrics = newMetrics(registry, &s.queryCount, &s.followers.count, gate)
 	return s
 }
 
@@ -161,8 +168,13 @@ func (s *server) serveExchange(route endpoint, current *exchange) error {
 	if err := current.parseParameters(route.parameters); err != nil {
 		return err
 	}
+	// The bytes of a version keep their ETag and their offsets.
+	current.isCompressible = route.name != "bytes"
 	if err := route.serve(current); err != nil {
 		return err
+	}
+	if current.compressor != nil {
+		return current.finishCompression()
 	}
 	current.sendHeader()
 	return nil

@@ -33,6 +33,7 @@ func (s *server) getQueryTimeout() time.Duration {
 // are running now. New ones are answered meanwhile, because a load balancer reacts late.
 func (s *server) drainQueries(ctx context.Context) {
 	s.isDraining.Store(true)
+	s.followers.drain()
 	s.config.Logger.Info("shutting down after the running queries; a second signal aborts them", "queries", s.drainCount.Load())
 	ctx, cancel := context.WithTimeout(ctx, max(s.getQueryTimeout(), s.config.ShutdownDelay))
 	defer cancel()

@@ -1,13 +1,13 @@
 package format
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"golang.org/x/sync/semaphore"
 
@@ -105,8 +105,7 @@ func readFooter(file *io.SectionReader) (footer []byte, release func(), _ error)
 }
 
 func readFooterSize(file *io.SectionReader) (int64, error) {
-	availableSize := file.Size() - parquetTrailerSize - int64(len(parquetMagic))
-	if availableSize <= 0 {
+	if file.Size() <= parquetTrailerSize+int64(len(parquetMagic)) {
 		return 0, newParquetError("it has only %d bytes", file.Size())
 	}
 	var header [len(parquetMagic)]byte
@@ -114,16 +113,23 @@ func readFooterSize(file *io.SectionReader) (int64, error) {
 	if err := errors.Join(readSection(file, header[:], 0), readSection(file, trailer[:], file.Size()-parquetTrailerSize)); err != nil {
 		return 0, err
 	}
-	footerSize := int64(binary.LittleEndian.Uint32(trailer[:]))
-	switch {
-	case string(header[:]) != parquetMagic:
+	if string(header[:]) != parquetMagic {
 		return 0, newParquetError("it starts with %q, expected %q", header, parquetMagic)
-	case !strings.HasSuffix(string(trailer[:]), parquetMagic):
-		return 0, newParquetError("it does not end with %q: it is truncated, or its writer was not closed", parquetMagic)
-	case footerSize > min(availableSize, maxFooterSize):
-		return 0, newParquetError("its footer has %d bytes, expected at most %d", footerSize, min(availableSize, maxFooterSize))
 	}
-	return footerSize, nil
+	_, footerSize, err := LocateFooter(trailer[:], file.Size())
+	return footerSize, err
+}
+
+// LocateFooter takes the last bytes of a Parquet file. It fails with ErrInvalidParquet.
+func LocateFooter(tail []byte, fileSize int64) (offset, size int64, _ error) {
+	if len(tail) < parquetTrailerSize || !bytes.HasSuffix(tail, []byte(parquetMagic)) {
+		return 0, 0, newParquetError("it does not end with %q: it is truncated, or its writer was not closed", parquetMagic)
+	}
+	size = int64(binary.LittleEndian.Uint32(tail[len(tail)-parquetTrailerSize:]))
+	if maxSize := min(fileSize-parquetTrailerSize-int64(len(parquetMagic)), maxFooterSize); size > maxSize {
+		return 0, 0, newParquetError("its footer has %d bytes, expected at most %d", size, maxSize)
+	}
+	return fileSize - parquetTrailerSize - size, size, nil
 }
 
 func readSection(file io.ReaderAt, buffer []byte, offset int64) error {
@@ -131,7 +137,8 @@ func readSection(file io.ReaderAt, buffer []byte, offset int64) error {
 	return err
 }
 
-func getColumnStart(column *columnMetadata) int64 {
+// GetColumnStart returns the offset of the first page.
+func GetColumnStart(column *ColumnMetadata) int64 {
 	if column.DictionaryPageOffset > 0 {
 		return min(column.DataPageOffset, column.DictionaryPageOffset)
 	}
@@ -139,8 +146,8 @@ func getColumnStart(column *columnMetadata) int64 {
 }
 
 // checkColumnExtent detects a file that has lost bytes before its footer.
-func checkColumnExtent(column *columnMetadata, dataEnd int64) error {
-	start := getColumnStart(column)
+func checkColumnExtent(column *ColumnMetadata, dataEnd int64) error {
+	start := GetColumnStart(column)
 	if start < 0 || column.TotalCompressedSize < 0 || column.TotalCompressedSize > dataEnd-start {
 		return fmt.Errorf("%d bytes at offset %d exceed the data, which ends at offset %d", column.TotalCompressedSize, start, dataEnd)
 	}

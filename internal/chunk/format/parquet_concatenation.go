@@ -24,15 +24,15 @@ var pageHeaderPrefixes = []string{"\x15\x00\x15", "\x15\x04\x15", "\x15\x06\x15"
 
 // checkSingleFile detects concatenated files. Their last footer has the rows of the last
 // file only, and offsets that point into the first.
-func checkSingleFile(file io.ReaderAt, groups []rowGroup, dataEnd int64) error {
+func checkSingleFile(file io.ReaderAt, groups []RowGroup, dataEnd int64) error {
 	describedEnd, columns := int64(len(parquetMagic)), columnMatcher{file: file}
 	for _, group := range groups {
 		for _, column := range group.Columns {
-			if start := getColumnStart(&column.MetaData); group.NumRows > 0 && checkColumnExtent(&column.MetaData, dataEnd) == nil {
+			if start := GetColumnStart(&column.MetaData); group.NumRows > 0 && checkColumnExtent(&column.MetaData, dataEnd) == nil {
 				columns.lastColumnStart = max(columns.lastColumnStart, start)
 			}
 			describedEnd = max(describedEnd,
-				getColumnStart(&column.MetaData)+column.MetaData.TotalCompressedSize,
+				GetColumnStart(&column.MetaData)+column.MetaData.TotalCompressedSize,
 				column.MetaData.BloomFilterOffset+int64(column.MetaData.BloomFilterLength),
 				column.ColumnIndexOffset+int64(column.ColumnIndexLength),
 				column.OffsetIndexOffset+int64(column.OffsetIndexLength))

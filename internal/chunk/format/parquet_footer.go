@@ -16,11 +16,30 @@ const (
 	maxFooterStructCount = 1 << 20
 )
 
-// fileMetadata and its parts have only the fields of parquet.FileMetaData that the checks
+// Footer and its parts have only the fields of parquet.FileMetaData that checks and scans
 // need. A whole column chunk takes about 600 bytes, which three bytes of a footer can demand.
-type fileMetadata struct {
-	Schema    []schemaElement `thrift:"2,required"`
-	RowGroups []rowGroup      `thrift:"4,required"`
+type Footer struct {
+	Schema       []schemaElement       `thrift:"2,required"`
+	RowGroups    []RowGroup            `thrift:"4,required"`
+	ColumnOrders []parquet.ColumnOrder `thrift:"7,optional"`
+}
+
+// HasTypeDefinedOrder reports whether the writer states that a column's bounds follow the order of its type.
+func (f *Footer) HasTypeDefinedOrder(columnIndex int) bool {
+	if columnIndex >= len(f.ColumnOrders) {
+		return false
+	}
+	_, isTypeDefined := f.ColumnOrders[columnIndex].Value.(*parquet.TypeDefinedOrder)
+	return isTypeDefined
+}
+
+// FindKeyColumn returns the index of the column that ValidateParquet checks, or -1.
+func (f *Footer) FindKeyColumn(keyField string) int {
+	column, index, _ := findKeyColumn(f.Schema, keyField) // An error comes with no column.
+	if column == nil {
+		return -1
+	}
+	return index
 }
 
 type schemaElement struct {
@@ -33,27 +52,32 @@ type schemaElement struct {
 	Scale          thrift.Null[int32]                       `thrift:"7,optional"`
 }
 
-type rowGroup struct {
-	Columns []*columnChunk `thrift:"1,required"`
+// RowGroup has its columns in the order of the schema.
+type RowGroup struct {
+	Columns []*ColumnChunk `thrift:"1,required"`
 	NumRows int64          `thrift:"3,required"`
 }
 
-type columnChunk struct {
-	MetaData          columnMetadata `thrift:"3,required"`
+// ColumnChunk is one column of a row group.
+type ColumnChunk struct {
+	FilePath          string         `thrift:"1,optional"`
+	MetaData          ColumnMetadata `thrift:"3,required"`
 	OffsetIndexOffset int64          `thrift:"4,optional"`
 	OffsetIndexLength int32          `thrift:"5,optional"`
 	ColumnIndexOffset int64          `thrift:"6,optional"`
 	ColumnIndexLength int32          `thrift:"7,optional"`
 }
 
-type columnMetadata struct {
-	Codec                parquet.CompressionCodec `thrift:"4,required"`
-	TotalCompressedSize  int64                    `thrift:"7,required"`
-	DataPageOffset       int64                    `thrift:"9,required"`
-	DictionaryPageOffset int64                    `thrift:"11,optional"`
-	Statistics           columnStatistics         `thrift:"12,optional"`
-	BloomFilterOffset    int64                    `thrift:"14,optional"`
-	BloomFilterLength    int32                    `thrift:"15,optional"`
+// ColumnMetadata locates the pages of a ColumnChunk.
+type ColumnMetadata struct {
+	Codec                 parquet.CompressionCodec `thrift:"4,required"`
+	TotalUncompressedSize int64                    `thrift:"6,optional"`
+	TotalCompressedSize   int64                    `thrift:"7,required"`
+	DataPageOffset        int64                    `thrift:"9,required"`
+	DictionaryPageOffset  int64                    `thrift:"11,optional"`
+	Statistics            columnStatistics         `thrift:"12,optional"`
+	BloomFilterOffset     int64                    `thrift:"14,optional"`
+	BloomFilterLength     int32                    `thrift:"15,optional"`
 }
 
 type columnStatistics struct {
@@ -64,9 +88,9 @@ type columnStatistics struct {
 	MinValue  string             `thrift:"6,optional"`
 }
 
-// decodeStruct decodes the start of data, and returns its size. It first checks the limits that the
+// DecodeThrift decodes the start of data, and returns its size. It first checks the limits that the
 // library lacks. Its decoder recurses without a bound, and a stack overflow would end the process.
-func decodeStruct(data []byte, target any) (int, error) {
+func DecodeThrift(data []byte, target any) (int, error) {
 	var protocol thrift.CompactProtocol
 	checker := limitChecker{reader: protocol.NewReaderFromBytes(data)}
 	if err := checker.skipStruct(0); err != nil {
@@ -75,15 +99,25 @@ func decodeStruct(data []byte, target any) (int, error) {
 	return checker.reader.BytesRead(), thrift.NewDecoder(protocol.NewReaderFromBytes(data)).Decode(target)
 }
 
-func decodeFooter(footer []byte) (*fileMetadata, error) {
-	metadata := &fileMetadata{}
-	if _, err := decodeStruct(footer, metadata); err != nil {
+func decodeFooter(footer []byte) (*Footer, error) {
+	metadata := &Footer{}
+	if _, err := DecodeThrift(footer, metadata); err != nil {
 		return nil, err
 	}
 	if len(metadata.Schema) == 0 {
 		return nil, errors.New("the schema is empty")
 	}
 	return metadata, nil
+}
+
+// DecodeFooterAndSchema fails with ErrInvalidParquet.
+func DecodeFooterAndSchema(footer []byte) (*Footer, SchemaNode, error) {
+	metadata, err := decodeFooter(footer)
+	if err != nil {
+		return nil, SchemaNode{}, newParquetError("its footer cannot be decoded: %.200v", err)
+	}
+	schema, err := decodeSchemaTree(footer)
+	return metadata, schema, err
 }
 
 // limitChecker traverses Thrift values without storing them.

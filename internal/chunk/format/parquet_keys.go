@@ -85,7 +85,7 @@ type keyChecker struct {
 }
 
 // findDefect checks one row group. err is a failure to read the file.
-func (k *keyChecker) findDefect(metadata *columnMetadata, rowCount int64) (defect, err error) {
+func (k *keyChecker) findDefect(metadata *ColumnMetadata, rowCount int64) (defect, err error) {
 	statistics := &metadata.Statistics
 	// Min and Max are the fields of older writers. They are values of the column too.
 	defect = k.checkKeys(statistics.NullCount.V, statistics.MinValue, statistics.MaxValue, statistics.Min, statistics.Max)
@@ -167,10 +167,14 @@ func decodeUnscaledKey(encoded []byte, column *schemaElement) *big.Rat {
 	case column.Type.V == parquet.Double:
 		return key.SetFloat64(math.Float64frombits(bits))
 	}
-	// A decimal in a byte array is big-endian, in two's complement.
+	return key.SetInt(DecodeBigEndian(encoded))
+}
+
+// DecodeBigEndian decodes the two's complement of a decimal in a byte array, which must not be empty.
+func DecodeBigEndian(encoded []byte) *big.Int {
 	unscaled := new(big.Int).SetBytes(encoded)
 	if int8(encoded[0]) < 0 {
 		unscaled.Sub(unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
 	}
-	return key.SetInt(unscaled)
+	return unscaled
 }

@@ -5,14 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 
-	"github.com/andybalholm/brotli"
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/snappy"
-	"github.com/klauspost/compress/zstd"
 	parquet "github.com/parquet-go/parquet-go/format"
-	"github.com/pierrec/lz4/v4"
 )
 
 // Limits on the memory and the time that reading a key column takes. A few bytes can
@@ -40,7 +34,7 @@ func (k *keyChecker) checkPageLimits(pages []byte, codec parquet.CompressionCode
 	}
 	for len(pages) > 0 {
 		var header parquet.PageHeader
-		headerSize, err := decodeStruct(pages, &header)
+		headerSize, err := DecodeThrift(pages, &header)
 		if err != nil {
 			return fmt.Errorf("a page header cannot be decoded: %w", err)
 		}
@@ -48,7 +42,7 @@ func (k *keyChecker) checkPageLimits(pages []byte, codec parquet.CompressionCode
 		if pageEnd < headerSize || pageEnd > len(pages) || header.UncompressedPageSize < 0 {
 			return errors.New("a page header has an invalid size")
 		}
-		encoding, valueCount := getPageEncoding(&header)
+		encoding, valueCount := GetPageEncoding(&header)
 		decodedSize := max(int64(pageEnd), int64(header.UncompressedPageSize), int64(valueCount)*valueSize, minDecodedPageSize)
 		k.decodedBytes += decodedSize
 		if decodedSize > maxDecodedPageSize || k.decodedBytes > maxDecodedKeyBytes {
@@ -69,7 +63,8 @@ func (k *keyChecker) checkPageLimits(pages []byte, codec parquet.CompressionCode
 	return nil
 }
 
-func getPageEncoding(header *parquet.PageHeader) (encoding parquet.Encoding, valueCount int32) {
+// GetPageEncoding takes the header of a dictionary or data page.
+func GetPageEncoding(header *parquet.PageHeader) (encoding parquet.Encoding, valueCount int32) {
 	switch header.Type {
 	case parquet.DictionaryPage:
 		return header.DictionaryPageHeader.V.Encoding, header.DictionaryPageHeader.V.NumValues
@@ -89,8 +84,10 @@ func (k *keyChecker) checkDeltaValueCount(header *parquet.PageHeader, data []byt
 			codec = parquet.Uncompressed
 		}
 	}
-	data, err := decompressPage(data, codec, int(header.UncompressedPageSize))
-	if err != nil {
+	data, err := DecompressPage(make([]byte, header.UncompressedPageSize), data, codec)
+	if errors.Is(err, errUnsupportedCodec) {
+		return newLimitError("it has the codec %s", codec)
+	} else if err != nil {
 		return err
 	}
 	if header.Type == parquet.DataPage && k.column.RepetitionType.V == parquet.Optional && len(data) >= 4 {
@@ -103,44 +100,10 @@ func (k *keyChecker) checkDeltaValueCount(header *parquet.PageHeader, data []byt
 			return fmt.Errorf("a page cannot be decoded: %w", err)
 		}
 	}
-	if _, expected := getPageEncoding(header); count > uint64(max(0, expected)) {
+	if _, expected := GetPageEncoding(header); count > uint64(max(0, expected)) {
 		return fmt.Errorf("a page has %d values, expected %d", count, expected)
 	}
 	return nil
 }
 
 func skipBytes(data []byte, count uint32) []byte { return data[min(int64(count), int64(len(data))):] }
-
-// decompressPage returns at most maxSize bytes. The library exports only unlimited decoders.
-func decompressPage(data []byte, codec parquet.CompressionCodec, maxSize int) ([]byte, error) {
-	switch codec {
-	case parquet.Uncompressed:
-		return data, nil
-	case parquet.Snappy:
-		if size, _ := snappy.DecodedLen(data); size > maxSize { // Decode repeats the error.
-			return nil, snappy.ErrTooLarge
-		}
-		return snappy.Decode(nil, data)
-	case parquet.Gzip:
-		reader, err := gzip.NewReader(bytes.NewReader(data))
-		if err != nil {
-			return nil, err
-		}
-		return io.ReadAll(io.LimitReader(reader, int64(maxSize)))
-	case parquet.Brotli:
-		return io.ReadAll(io.LimitReader(brotli.NewReader(bytes.NewReader(data)), int64(maxSize)))
-	case parquet.Lz4Raw:
-		page := make([]byte, maxSize)
-		size, err := lz4.UncompressBlock(data, page)
-		return page[:size], err
-	case parquet.Zstd:
-		decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
-		if err != nil {
-			return nil, err
-		}
-		defer decoder.Close()
-		return decoder.DecodeAll(data, make([]byte, 0, maxSize))
-	default:
-		return nil, newLimitError("it has the codec %s", codec)
-	}
-}

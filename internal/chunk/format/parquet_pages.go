@@ -21,7 +21,7 @@ var keyColumnMutex sync.Mutex
 
 // findDefectInPages is findDefect without statistics. The library gets a file of the key
 // column alone, so that it decodes only what has passed the limits.
-func (k *keyChecker) findDefectInPages(metadata *columnMetadata, rowCount int64) (defect, err error) {
+func (k *keyChecker) findDefectInPages(metadata *ColumnMetadata, rowCount int64) (defect, err error) {
 	if metadata.TotalCompressedSize > maxKeyColumnSize {
 		return newLimitError("it has %d bytes, expected at most %d", metadata.TotalCompressedSize, maxKeyColumnSize), nil
 	}
@@ -34,7 +34,7 @@ func (k *keyChecker) findDefectInPages(metadata *columnMetadata, rowCount int64)
 	dataEnd := len(parquetMagic) + int(metadata.TotalCompressedSize)
 	file := append(make([]byte, dataEnd, dataEnd+len(trailer)), trailer...)
 	pages := file[copy(file, parquetMagic):dataEnd]
-	if err := readSection(k.file, pages, getColumnStart(metadata)); err != nil {
+	if err := readSection(k.file, pages, GetColumnStart(metadata)); err != nil {
 		return nil, err
 	}
 	if defect = k.checkPageLimits(pages, metadata.Codec); defect == nil {
@@ -44,7 +44,7 @@ func (k *keyChecker) findDefectInPages(metadata *columnMetadata, rowCount int64)
 }
 
 // encodeTrailer returns what follows the pages in a file of the key column.
-func (k *keyChecker) encodeTrailer(metadata *columnMetadata, rowCount int64) ([]byte, error) {
+func (k *keyChecker) encodeTrailer(metadata *ColumnMetadata, rowCount int64) ([]byte, error) {
 	element := parquet.SchemaElement{Name: k.column.Name, Type: k.column.Type, TypeLength: k.column.TypeLength, RepetitionType: k.column.RepetitionType}
 	column := parquet.ColumnChunk{MetaData: parquet.ColumnMetaData{
 		Type: element.Type.V, PathInSchema: []string{element.Name}, Codec: metadata.Codec, NumValues: rowCount,

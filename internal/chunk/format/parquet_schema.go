@@ -49,17 +49,22 @@ func ReadSchema(file *io.SectionReader, format pb.ChunkFormat) (Schema, error) {
 		return nil, err
 	}
 	defer release()
-	var metadata struct {
-		Schema []parquet.SchemaElement `thrift:"2,required"`
-	}
-	if _, err := decodeStruct(footer, &metadata); err != nil || len(metadata.Schema) == 0 {
-		return nil, newParquetError("its schema is empty or cannot be decoded: %.200v", err)
-	}
-	root, _, err := parseSchemaTree(metadata.Schema, 0)
+	root, err := decodeSchemaTree(footer)
 	if err != nil {
 		return nil, err
 	}
 	return root.describeChildren(), nil
+}
+
+func decodeSchemaTree(footer []byte) (SchemaNode, error) {
+	var metadata struct {
+		Schema []parquet.SchemaElement `thrift:"2,required"`
+	}
+	if _, err := DecodeThrift(footer, &metadata); err != nil || len(metadata.Schema) == 0 {
+		return SchemaNode{}, newParquetError("its schema is empty or cannot be decoded: %.200v", err)
+	}
+	root, _, err := parseSchemaTree(metadata.Schema, 0)
+	return root, err
 }
 
 // DescribeDifference names a column in which s differs from expected, or returns "".
@@ -85,36 +90,37 @@ func (s Schema) ComputeHash() uint64 {
 	return max(1, xxhash.Sum64String(fmt.Sprintf("%q", map[string]string(s))))
 }
 
-type schemaNode struct {
+// SchemaNode is a column of a Parquet file, or a group of them.
+type SchemaNode struct {
 	*parquet.SchemaElement
-	children []schemaNode
+	Children []SchemaNode
 }
 
 // parseSchemaTree takes the subtree at the start of elements, which are in depth-first order.
-func parseSchemaTree(elements []parquet.SchemaElement, depth int) (node schemaNode, remaining []parquet.SchemaElement, err error) {
+func parseSchemaTree(elements []parquet.SchemaElement, depth int) (node SchemaNode, remaining []parquet.SchemaElement, err error) {
 	if len(elements) == 0 || depth > maxSchemaDepth {
 		return node, nil, newParquetError("its schema is incomplete, or nested more than %d levels deep", maxSchemaDepth)
 	}
 	node.SchemaElement, remaining = &elements[0], elements[1:]
 	for range node.NumChildren.V {
-		var child schemaNode
+		var child SchemaNode
 		if child, remaining, err = parseSchemaTree(remaining, depth+1); err != nil {
 			return node, nil, err
 		}
-		node.children = append(node.children, child)
+		node.Children = append(node.Children, child)
 	}
 	return node, remaining, nil
 }
 
-func (n schemaNode) describeChildren() Schema {
+func (n SchemaNode) describeChildren() Schema {
 	types := Schema{}
-	for _, child := range n.children {
+	for _, child := range n.Children {
 		types[strings.ToValidUTF8(child.Name, "?")] = child.describeField()
 	}
 	return types
 }
 
-func (n schemaNode) describeField() string {
+func (n SchemaNode) describeField() string {
 	if n.RepetitionType.V == parquet.Repeated {
 		return "LIST<" + n.describeValue() + ">"
 	}
@@ -122,19 +128,19 @@ func (n schemaNode) describeField() string {
 }
 
 // describeValue follows the backward-compatibility rules of Parquet's LogicalTypes.md.
-func (n schemaNode) describeValue() string {
-	annotation := n.getAnnotation()
+func (n SchemaNode) describeValue() string {
+	annotation := n.GetAnnotation()
 	switch {
-	case annotation == "LIST" && len(n.children) == 1:
-		repeated := n.children[0]
-		if len(repeated.children) == 1 && repeated.Name != "array" && repeated.Name != n.Name+"_tuple" {
-			return "LIST<" + repeated.children[0].describeField() + ">"
+	case annotation == "LIST" && len(n.Children) == 1:
+		repeated := n.Children[0]
+		if n.HasListWrapper() {
+			return "LIST<" + repeated.Children[0].describeField() + ">"
 		}
 		return repeated.describeField()
-	case annotation == "MAP" && len(n.children) == 1 && len(n.children[0].children) == 2:
-		pair := n.children[0].children
+	case annotation == "MAP" && len(n.Children) == 1 && len(n.Children[0].Children) == 2:
+		pair := n.Children[0].Children
 		return "MAP<" + pair[0].describeField() + ", " + pair[1].describeField() + ">"
-	case len(n.children) > 0:
+	case len(n.Children) > 0:
 		var fields []string
 		for name, fieldType := range n.describeChildren() {
 			fields = append(fields, fmt.Sprintf("%q %s", name, fieldType))
@@ -151,7 +157,14 @@ func (n schemaNode) describeValue() string {
 	return n.Type.V.String()
 }
 
-func (n schemaNode) getAnnotation() string {
+// HasListWrapper reports whether the only child of a list contains the element, instead of being it.
+func (n SchemaNode) HasListWrapper() bool {
+	repeated := n.Children[0]
+	return len(repeated.Children) == 1 && repeated.Children[0].RepetitionType.V != parquet.Repeated && repeated.Name != "array" && repeated.Name != n.Name+"_tuple"
+}
+
+// GetAnnotation returns the logical type as its String method does, also for a deprecated annotation, or "".
+func (n SchemaNode) GetAnnotation() string {
 	switch {
 	case n.LogicalType.Value != nil || !n.ConvertedType.Valid:
 		return n.LogicalType.String()

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// metadataRequest asks a gateway for a JSON document about a dataset.
+type metadataRequest struct {
+	// suffix follows the dataset in the path.
+	suffix     string
+	parameters url.Values
+	// wait is how long the gateway may hold the request.
+	wait time.Duration
+}
+
+// FeedQuery selects the changes of a dataset after a snapshot.
+type FeedQuery struct {
+	Dataset string
+	// Cursor is the NextCursor of the previous Feed. If it is empty, Since names the snapshot.
+	Cursor string
+	Since  uint64
+	// Wait, of at most 5 minutes, delays the answer for as long as it would have no change.
+	Wait time.Duration
+}
+
+// Feed has the key ranges [Start, End) in which chunks were added, replaced or removed up to Snapshot.
+type Feed struct {
+	Snapshot   uint64
+	Ranges     []struct{ Start, End int64 }
+	NextCursor string `json:"next_cursor"`
+}
+
+// ReadFeed asks the gateways for changes. A *QueryError with the code history_expired means that any key may have changed.
+func (c *Client) ReadFeed(ctx context.Context, query FeedQuery) (feed Feed, err error) {
+	request := &metadataRequest{suffix: "/changes", parameters: url.Values{"cursor": {query.Cursor}}, wait: query.Wait}
+	if query.Cursor == "" {
+		request.parameters = url.Values{"since": {strconv.FormatUint(query.Since, 10)}}
+	}
+	if query.Wait != 0 {
+		request.parameters.Set("wait", query.Wait.String())
+	}
+	err = c.readMetadata(ctx, query.Dataset, request, &feed)
+	return feed, err
+}
+
+// Head describes a dataset in one snapshot.
+type Head struct {
+	Snapshot uint64
+	KeyField string `json:"key_field"`
+	// Start and End bound the keys of the chunks. They are nil if there is none.
+	Start, End *int64
+	// Schema is that of the last chunk.
+	Schema
+}
+
+// Schema describes a chunk or a table.
+type Schema struct {
+	Format string
+	// Columns has the type of each column of Parquet.
+	Columns map[string]string
+	// Tables belongs to the format zip.
+	Tables map[string]Schema
+}
+
+// ReadHead asks the gateways for the newest state of a dataset.
+func (c *Client) ReadHead(ctx context.Context, dataset string) (head Head, err error) {
+	err = c.readMetadata(ctx, dataset, &metadataRequest{}, &head)
+	return head, err
+}
+
+func (c *Client) readMetadata(ctx context.Context, dataset string, request *metadataRequest, document any) error {
+	body, _, err := c.ReadRows(ctx, Query{Dataset: dataset, metadata: request})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, document)
+}

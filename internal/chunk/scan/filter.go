@@ -1,0 +1,113 @@
+package scan
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// MaxConditionCount limits the conditions of a Filter.
+const MaxConditionCount = 16
+
+// Filter selects rows and their fields. The zero value selects everything.
+type Filter struct {
+	// Conditions must all hold.
+	Conditions []Condition
+	// Fields are distinct top-level names, in the order of the output. Empty selects all.
+	Fields []string
+}
+
+// Condition holds if a field equals one of the values.
+type Condition struct {
+	// Path has the name of a top-level field, and then those of nested ones.
+	Path []string
+	// Values are converted to the type of the field.
+	Values      []string
+	MatchesNull bool
+}
+
+func (c *Condition) getName() string { return strings.Join(c.Path, ".") }
+
+// ParseConditions parses texts of the form NAME[.NAME...]:VALUE[,VALUE...]. A name
+// or value is either a JSON string or plain text. The plain value null is the null value.
+func ParseConditions(texts []string) (conditions []Condition, _ error) {
+	if len(texts) > MaxConditionCount {
+		return nil, newError(ErrSyntax, "it has %d conditions, expected at most %d", len(texts), MaxConditionCount)
+	}
+	for _, text := range texts {
+		path, rest, defect := splitTokens(text, '.', ".:")
+		var values []token
+		if defect == "" && rest == "" {
+			defect = "has no colon"
+		} else if defect == "" {
+			values, _, defect = splitTokens(rest[1:], ',', ",")
+		}
+		if defect != "" {
+			return nil, newError(ErrSyntax, "where %.200q %s: expected FIELD:VALUE[,VALUE...]", text, defect)
+		}
+		var condition Condition
+		for _, name := range path {
+			condition.Path = append(condition.Path, name.text)
+		}
+		for _, value := range values {
+			if value == (token{text: "null"}) {
+				condition.MatchesNull = true
+			} else {
+				condition.Values = append(condition.Values, value.text)
+			}
+		}
+		conditions = append(conditions, condition)
+	}
+	return conditions, nil
+}
+
+// ParseFields parses NAME[,NAME...], with names as in ParseConditions.
+func ParseFields(text string) (fields []string, _ error) {
+	names, _, defect := splitTokens(text, ',', ",")
+	if defect != "" {
+		return nil, newError(ErrSyntax, "fields %.200q %s: expected NAME[,NAME...]", text, defect)
+	}
+	for _, name := range names {
+		fields = append(fields, name.text)
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(fields)))) < len(fields) {
+		return nil, newError(ErrSyntax, "fields %.200q repeats a name", text)
+	}
+	return fields, nil
+}
+
+type token struct {
+	text     string
+	isQuoted bool
+}
+
+// splitTokens reads tokens for as long as separator follows them. rest is empty, or starts with another of terminators.
+func splitTokens(text string, separator byte, terminators string) (tokens []token, rest, defect string) {
+	if !utf8.ValidString(text) {
+		return nil, "", "is not UTF-8"
+	}
+	for {
+		next := token{isQuoted: strings.HasPrefix(text, `"`)}
+		if next.isQuoted {
+			decoder := json.NewDecoder(strings.NewReader(text))
+			if decoder.Decode(&next.text) != nil {
+				return nil, "", "has an invalid JSON string"
+			}
+			if rest = text[decoder.InputOffset():]; rest != "" && strings.IndexAny(rest, terminators) != 0 {
+				return nil, "", "has text after a closing quote"
+			}
+		} else {
+			length := strings.IndexAny(text+terminators, terminators)
+			next.text, rest = text[:length], text[length:]
+			if next.text == "" || next.text != strings.TrimSpace(next.text) {
+				return nil, "", "has an item that is empty or has white space around it, which needs double quotes"
+			}
+		}
+		tokens = append(tokens, next)
+		if rest == "" || rest[0] != separator {
+			return tokens, rest, ""
+		}
+		text = rest[1:]
+	}
+}

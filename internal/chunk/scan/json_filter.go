@@ -1,0 +1,248 @@
+package scan
+
+import (
+	"bytes"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+)
+
+// jsonFilter is a Filter for JSON Lines, where a missing field is null. It is safe for concurrent use.
+type jsonFilter struct {
+	root jsonField
+	// fields has all descendants of root, by their index.
+	fields     []*jsonField
+	key        *jsonField
+	conditions []jsonCondition
+	outputs    []*jsonField
+	// hasRows is set once a row of the key range has been read, after that row's hasOccurred.
+	hasRows atomic.Bool
+}
+
+// jsonField is a field that the filter reads, or one that contains it.
+type jsonField struct {
+	index int
+	path  string
+	// prefix is the name in JSON, and a colon.
+	prefix      []byte
+	children    map[string]*jsonField
+	hasOccurred atomic.Bool
+}
+
+// jsonCondition has the values of a Condition for each type that a field may have.
+type jsonCondition struct {
+	*Condition
+	field          *jsonField
+	texts, numbers map[string]bool
+	// nonNumber and nonBoolean point to a value that does not have that type, or are nil.
+	nonNumber, nonBoolean *string
+}
+
+func newJSONFilter(filter Filter, keyField string) *jsonFilter {
+	f := &jsonFilter{}
+	f.key = f.addField(keyField)
+	for _, name := range filter.Fields {
+		f.outputs = append(f.outputs, f.addField(name))
+	}
+	for _, condition := range filter.Conditions {
+		added := jsonCondition{Condition: &condition, field: f.addField(condition.Path...), texts: map[string]bool{}, numbers: map[string]bool{}}
+		for _, value := range condition.Values {
+			added.texts[value] = true
+			if numberPattern.MatchString(value) {
+				added.numbers[string(appendCanonicalNumber(nil, value))] = true
+			} else {
+				added.nonNumber = &value
+			}
+			if value != "true" && value != "false" {
+				added.nonBoolean = &value
+			}
+		}
+		f.conditions = append(f.conditions, added)
+	}
+	return f
+}
+
+func (f *jsonFilter) addField(path ...string) *jsonField {
+	field := &f.root
+	for depth, name := range path {
+		if field.children == nil {
+			field.children = map[string]*jsonField{}
+		}
+		if field.children[name] == nil {
+			child := &jsonField{index: len(f.fields), path: strings.Join(path[:depth+1], "."), prefix: append(appendString(nil, []byte(name)), ':')}
+			field.children[name], f.fields = child, append(f.fields, child)
+		}
+		field = field.children[name]
+	}
+	return field
+}
+
+// findUnknownField returns the path of a field that none of the rows so far has had, or nil.
+func (f *jsonFilter) findUnknownField() *string {
+	if !f.hasRows.Load() {
+		return nil
+	}
+	for _, field := range f.fields {
+		if !field.hasOccurred.Load() {
+			return &field.path
+		}
+	}
+	return nil
+}
+
+// recordAllFields is for a Parquet file that has them.
+func (f *jsonFilter) recordAllFields() {
+	for _, field := range f.fields {
+		field.hasOccurred.Store(true)
+	}
+}
+
+// jsonMatcher applies a jsonFilter in one goroutine.
+type jsonMatcher struct {
+	*jsonFilter
+	from, to int64
+	// values has those of the current row by field. Raw is empty for a missing one.
+	values []gjson.Result
+	// defect is that of the current row.
+	defect error
+}
+
+func (f *jsonFilter) newMatcher(from, to int64) *jsonMatcher {
+	return &jsonMatcher{jsonFilter: f, from: from, to: to, values: make([]gjson.Result, len(f.fields))}
+}
+
+// addRow appends a validated row to output, if it is selected.
+func (m *jsonMatcher) addRow(output *batch, row []byte) error {
+	clear(m.values)
+	m.defect = nil
+	// No reference to the aliased string is used after this call.
+	m.readFields(&m.root, gjson.Parse(unsafe.String(unsafe.SliceData(row), len(row))))
+	key, err := strconv.ParseInt(m.values[m.key.index].Raw, 10, 64)
+	switch {
+	case err != nil:
+		return newInvalidRowError(row)
+	case key < m.from || key >= m.to:
+		return nil
+	}
+	for index, field := range m.fields {
+		if m.values[index].Raw != "" && !field.hasOccurred.Load() {
+			field.hasOccurred.Store(true)
+		}
+	}
+	if !m.hasRows.Load() {
+		m.hasRows.Store(true)
+	}
+	// Every condition is evaluated, so that their order does not decide about an error.
+	isSelected := true
+	for index := range m.conditions {
+		isSelected = m.matchCondition(&m.conditions[index]) && isSelected
+	}
+	if m.defect != nil {
+		return &rowError{m.defect, key}
+	}
+	if isSelected {
+		m.appendRow(output, row)
+		output.endRow(key)
+	}
+	return nil
+}
+
+type rowError struct {
+	error
+	key int64
+}
+
+func (e *rowError) Error() string {
+	return e.error.Error() + ", in a row with the key " + strconv.FormatInt(e.key, 10)
+}
+
+func (e *rowError) Unwrap() error { return e.error }
+
+func (m *jsonMatcher) readFields(parent *jsonField, object gjson.Result) {
+	if !object.IsObject() {
+		if object.Type != gjson.Null {
+			m.defect = newError(ErrWrongType, "field %.80q is %.60s, expected an object", parent.path, object.Raw)
+		}
+		return
+	}
+	object.ForEach(func(name, value gjson.Result) bool {
+		field := parent.children[name.Str]
+		switch {
+		case field == nil:
+		case m.values[field.index].Raw != "":
+			m.defect = newError(ErrUnsupported, "field %.80q occurs twice", field.path)
+		default:
+			if m.values[field.index] = value; field.children != nil {
+				m.readFields(field, value)
+			}
+		}
+		return true
+	})
+}
+
+func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
+	value := &m.values[condition.field.index]
+	var mismatch *string
+	switch value.Type {
+	case gjson.Null:
+		return condition.MatchesNull
+	case gjson.String:
+		return condition.texts[value.Str]
+	case gjson.Number:
+		if mismatch = condition.nonNumber; mismatch == nil {
+			var buffer [32]byte
+			return condition.numbers[string(appendCanonicalNumber(buffer[:0], value.Raw))]
+		}
+	case gjson.True, gjson.False:
+		if mismatch = condition.nonBoolean; mismatch == nil {
+			return condition.texts[value.Raw]
+		}
+	case gjson.JSON:
+		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.field.path, value.Raw)
+		return false
+	}
+	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.field.path, value.Raw, *mismatch)
+	return false
+}
+
+func (m *jsonMatcher) appendRow(output *batch, row []byte) {
+	if len(m.outputs) == 0 {
+		output.data = append(output.data, row...)
+		return
+	}
+	separator := byte('{')
+	for _, field := range m.outputs {
+		value := m.values[field.index].Raw
+		if value == "" {
+			value = "null"
+		}
+		output.data = append(append(append(output.data, separator), field.prefix...), value...)
+		separator = ','
+	}
+	output.data = append(output.data, '}')
+}
+
+// appendCanonicalNumber appends a text that is equal for equal numbers: the significant digits and an exponent.
+func appendCanonicalNumber(output []byte, number string) []byte {
+	exponent := 0
+	if index := strings.IndexAny(number, "eE"); index >= 0 {
+		// An exponent that overflows is clamped, far beyond those of numberPattern.
+		parsed, _ := strconv.ParseInt(number[index+1:], 10, 32)
+		number, exponent = number[:index], int(parsed)
+	}
+	digits, isNegative := strings.CutPrefix(number, "-")
+	whole, fraction, _ := strings.Cut(digits, ".")
+	output = append(append(output, whole...), fraction...)
+	significant := bytes.TrimRight(output, "0")
+	exponent += len(output) - len(significant) - len(fraction)
+	if significant = bytes.TrimLeft(significant, "0"); len(significant) == 0 {
+		return nil
+	}
+	if isNegative {
+		significant = append(significant, '-')
+	}
+	return strconv.AppendInt(append(significant, 'e'), int64(exponent), 10)
+}

@@ -1,0 +1,287 @@
+package scan
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"sort"
+
+	parquet "github.com/parquet-go/parquet-go/format"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+)
+
+// cursor moves forward over the entries of a column, each of which is a value, a null or an empty list.
+type cursor struct {
+	column *columnReader
+	// offset is that of the next page.
+	offset int64
+	// nextRow is the number of rows whose first entry has been passed.
+	nextRow int64
+
+	dictionary      values
+	dictionaryBytes []byte
+	hasDictionary   bool
+
+	// The current page has entryCount entries. position entries and valueIndex values have been passed.
+	entryCount, position, valueIndex int
+	// definitions is used only if hasNulls, and repetitions only in a list.
+	definitions, repetitions []uint8
+	hasNulls                 bool
+	// indexes replaces values if usesDictionary.
+	usesDictionary bool
+	indexes        []uint32
+	values         values
+	pageBytes      []byte
+}
+
+func (c *columnReader) newCursor() *cursor { return &cursor{column: c, offset: c.extent.start} }
+
+func (c *cursor) freeBuffers() {
+	buffers := [][]byte{c.dictionaryBytes, c.definitions, c.repetitions, castSlice[byte](c.indexes), c.pageBytes}
+	for _, v := range []*values{&c.dictionary, &c.values} {
+		buffers = append(buffers, v.decoded, castSlice[byte](v.offsets), castSlice[byte](v.prefixes), castSlice[byte](v.suffixes), castSlice[byte](v.integers))
+	}
+	for _, buffer := range buffers {
+		c.column.job.freeBytes(buffer)
+	}
+	*c = cursor{}
+}
+
+func (c *cursor) getDefinitionLevel() uint8 {
+	if c.hasNulls {
+		return c.definitions[c.position]
+	}
+	return c.column.definitionLevel
+}
+
+func (c *cursor) isNull() bool { return c.getDefinitionLevel() != c.column.definitionLevel }
+
+// getValue requires an entry that is not null.
+func (c *cursor) getValue() []byte {
+	if c.usesDictionary {
+		return c.dictionary.getValue(int(c.indexes[c.valueIndex]))
+	}
+	return c.values.getValue(c.valueIndex)
+}
+
+func (c *cursor) advance() {
+	if c.column.repetitionLevel == 0 || c.repetitions[c.position] == 0 {
+		c.nextRow++
+	}
+	if !c.isNull() {
+		c.valueIndex++
+	}
+	c.position++
+}
+
+// findEntry loads pages until one has an entry, and reports whether the column has any left.
+func (c *cursor) findEntry() (bool, error) {
+	for c.position == c.entryCount && c.offset < c.column.extent.end {
+		if err := c.loadPage(c.nextRow); err != nil {
+			return false, err
+		}
+	}
+	return c.position < c.entryCount, nil
+}
+
+func (c *cursor) requireEntry() error {
+	if c.position < c.entryCount {
+		return nil
+	}
+	hasEntry, err := c.findEntry()
+	if err == nil && !hasEntry {
+		return c.newEndError()
+	}
+	return err
+}
+
+func (c *cursor) newEndError() error {
+	return c.column.newDefect("it ends after %d of %d rows", c.nextRow, c.column.rowCount)
+}
+
+// seekRow moves to the first entry of a row that is not before nextRow.
+func (c *cursor) seekRow(row int64) error {
+	if c.nextRow > row {
+		return c.column.newDefect("its rows do not align with those of the other columns")
+	}
+	for {
+		if c.column.repetitionLevel > 0 {
+			for c.position < c.entryCount && (c.nextRow < row || c.repetitions[c.position] != 0) {
+				c.advance()
+			}
+		} else if count := int(min(row-c.nextRow, int64(c.entryCount-c.position))); count > 0 {
+			c.valueIndex += c.countValues(c.position, count)
+			c.position, c.nextRow = c.position+count, c.nextRow+int64(count)
+		}
+		if c.position < c.entryCount {
+			return nil
+		}
+		if c.offset >= c.column.extent.end {
+			return c.newEndError()
+		}
+		if err := c.loadPage(row); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *cursor) countValues(position, entryCount int) int {
+	if !c.hasNulls {
+		return entryCount
+	}
+	return bytes.Count(c.definitions[position:][:entryCount], []byte{c.column.definitionLevel})
+}
+
+// loadPage follows the end of the current page. It skips a page that ends before row, and so may load no entry.
+func (c *cursor) loadPage(row int64) error {
+	column := c.column
+	if err := column.job.yieldProcessor(); err != nil {
+		return err
+	}
+	if pages := column.pages; len(pages) > 0 && c.offset >= pages[0].Offset {
+		page := pages[sort.Search(len(pages), func(index int) bool { return pages[index].FirstRowIndex > row })-1]
+		if page.Offset < c.offset || page.Offset == c.offset && page.FirstRowIndex != c.nextRow {
+			return column.newDefect("its offset index contradicts its pages")
+		}
+		c.offset, c.nextRow = page.Offset, page.FirstRowIndex
+	}
+	header, dataOffset, err := column.readPageHeader(c.offset)
+	if err != nil {
+		return err
+	}
+	c.offset = dataOffset + int64(header.CompressedPageSize)
+	encoding, count := format.GetPageEncoding(&header)
+	switch {
+	case header.Type == parquet.IndexPage:
+		return nil
+	case count < 0:
+		return column.newDefect("a page has %d values", count)
+	case header.Type == parquet.DictionaryPage && header.DictionaryPageHeader.Valid && !c.hasDictionary:
+	case header.Type == parquet.DataPage && header.DataPageHeader.Valid, header.Type == parquet.DataPageV2 && header.DataPageHeaderV2.Valid:
+		if count == 0 || column.repetitionLevel == 0 && c.nextRow+int64(count) <= row {
+			c.nextRow += int64(count)
+			return nil
+		}
+	default:
+		return column.newDefect("a page of type %d is unexpected", header.Type)
+	}
+	data, err := column.readAt(dataOffset, int64(header.CompressedPageSize))
+	if err != nil {
+		return err
+	}
+	if data = data[:header.CompressedPageSize]; header.Type == parquet.DictionaryPage {
+		return column.convertDecodingError(c.decodeDictionary(&header, data, encoding, int(count)))
+	}
+	return column.convertDecodingError(c.decodeDataPage(&header, data, encoding, int(count)))
+}
+
+// decompress sets *buffer to size bytes.
+func (c *cursor) decompress(buffer *[]byte, data []byte, size int, codec parquet.CompressionCodec) error {
+	if err := resizeSlice(c.column.job, buffer, size); err != nil || size == 0 {
+		return err
+	}
+	page, err := format.DecompressPage(*buffer, data, codec)
+	if err == nil && len(page) != size {
+		return fmt.Errorf("a page has %d bytes, expected %d", len(page), size)
+	}
+	return err
+}
+
+func (c *cursor) decodeDictionary(header *parquet.PageHeader, data []byte, encoding parquet.Encoding, count int) error {
+	if err := c.decompress(&c.dictionaryBytes, data, int(header.UncompressedPageSize), c.column.metadata.MetaData.Codec); err != nil {
+		return err
+	}
+	if isDictionaryEncoding(encoding) {
+		encoding = parquet.Plain
+	}
+	c.hasDictionary = true
+	return c.dictionary.decode(c.column.job, c.column.valueType, encoding, c.dictionaryBytes, count)
+}
+
+func isDictionaryEncoding(encoding parquet.Encoding) bool {
+	return encoding == parquet.RLEDictionary || encoding == parquet.PlainDictionary //nolint:staticcheck // Writers still use PlainDictionary.
+}
+
+func (c *cursor) decodeDataPage(header *parquet.PageHeader, data []byte, encoding parquet.Encoding, entryCount int) error {
+	column := c.column
+	repetitions, definitions, data, err := c.splitPage(header, data)
+	if err == nil {
+		err = decodeLevels(column.job, &c.repetitions, repetitions, column.repetitionLevel, entryCount)
+	}
+	if err == nil {
+		err = decodeLevels(column.job, &c.definitions, definitions, column.definitionLevel, entryCount)
+	}
+	if err != nil {
+		return err
+	}
+	c.entryCount, c.position, c.valueIndex, c.hasNulls = entryCount, 0, 0, column.definitionLevel > 0
+	valueCount := c.countValues(0, entryCount)
+	c.hasNulls, c.usesDictionary = valueCount < entryCount, isDictionaryEncoding(encoding) && valueCount > 0
+	if !c.usesDictionary {
+		return c.values.decode(column.job, column.valueType, encoding, data, valueCount)
+	}
+	const maxBitWidth = 32
+	if len(data) == 0 || data[0] > maxBitWidth {
+		return errors.New("the width of the dictionary indexes is invalid")
+	}
+	if err := resizeSlice(column.job, &c.indexes, valueCount); err != nil {
+		return err
+	}
+	if err := decodeRuns(c.indexes, data[1:], int(data[0])); err != nil {
+		return err
+	}
+	if int64(slices.Max(c.indexes)) >= int64(c.dictionary.count) {
+		return errors.New("an index exceeds the dictionary")
+	}
+	return nil
+}
+
+// splitPage returns the decompressed sections of a data page.
+func (c *cursor) splitPage(header *parquet.PageHeader, data []byte) (repetitions, definitions, content []byte, err error) {
+	codec, size := c.column.metadata.MetaData.Codec, int(header.UncompressedPageSize)
+	if header.Type == parquet.DataPageV2 {
+		details := &header.DataPageHeaderV2.V
+		repetitionSize, definitionSize := int(details.RepetitionLevelsByteLength), int(details.DefinitionLevelsByteLength)
+		levelSize := repetitionSize + definitionSize
+		if repetitionSize < 0 || definitionSize < 0 || levelSize > min(len(data), size) {
+			return nil, nil, nil, errTruncatedPage
+		}
+		if details.IsCompressed.Valid && !details.IsCompressed.V {
+			codec = parquet.Uncompressed
+		}
+		err = c.decompress(&c.pageBytes, data[levelSize:], size-levelSize, codec)
+		return data[:repetitionSize], data[repetitionSize:levelSize], c.pageBytes, err
+	}
+	err = c.decompress(&c.pageBytes, data, size, codec)
+	content = c.pageBytes
+	cutLevels := func(maxLevel uint8, encoding parquet.Encoding) (levels []byte) {
+		if maxLevel > 0 && err == nil && encoding != parquet.RLE {
+			err = fmt.Errorf("the encoding %s is not supported for levels", encoding)
+		} else if maxLevel > 0 && err == nil {
+			levels, content, err = cutLengthPrefixed(content)
+		}
+		return levels
+	}
+	repetitions = cutLevels(c.column.repetitionLevel, header.DataPageHeader.V.RepetitionLevelEncoding)
+	definitions = cutLevels(c.column.definitionLevel, header.DataPageHeader.V.DefinitionLevelEncoding)
+	return repetitions, definitions, content, err
+}
+
+func decodeLevels(j *job, levels *[]uint8, data []byte, maxLevel uint8, count int) error {
+	if maxLevel == 0 {
+		return nil
+	}
+	if err := resizeSlice(j, levels, count); err != nil {
+		return err
+	}
+	if err := decodeRuns(*levels, data, bits.Len8(maxLevel)); err != nil {
+		return err
+	}
+	if bytes.Count(*levels, []byte{maxLevel}) < count && slices.Max(*levels) > maxLevel {
+		return fmt.Errorf("a level exceeds %d", maxLevel)
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package scan
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	parquet "github.com/parquet-go/parquet-go/format"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
+)
+
+// This file turns a Parquet schema into fields, and assembles their JSON from definition and repetition levels.
+
+// field is a column, a struct or a list. A map is a list of structs with a key and a value.
+type field struct {
+	name string
+	// prefix is the name in JSON, and a colon.
+	prefix []byte
+	// The field is null below definitionLevel.
+	definitionLevel uint8
+	// repetitionLevel is that of the innermost list that is or contains the field.
+	repetitionLevel uint8
+	// The field consists of the columns [firstColumn, endColumn).
+	firstColumn, endColumn int
+	// One of these is set, unless the field has a defect.
+	valueType *valueType
+	children  []*field
+	element   *field
+	// defect says why the field cannot be read.
+	defect error
+}
+
+// fieldBuilder collects the columns of a schema.
+type fieldBuilder struct{ columns []*field }
+
+// buildField takes the levels of the parent.
+func (b *fieldBuilder) buildField(node format.SchemaNode, definition, repetition uint8) (built *field) {
+	switch node.RepetitionType.V {
+	case parquet.Repeated:
+		built = newList(definition, b.buildValue(node, definition+1, repetition+1), repetition)
+	case parquet.Optional:
+		built = b.buildValue(node, definition+1, repetition)
+	default:
+		built = b.buildValue(node, definition, repetition)
+	}
+	built.setName(node.Name)
+	return built
+}
+
+func (f *field) setName(name string) {
+	if !utf8.ValidString(name) {
+		f.defect = fmt.Errorf("the name %.80q is not UTF-8", name)
+	}
+	f.name, f.prefix = name, append(appendString(nil, []byte(name)), ':')
+}
+
+func newList(definition uint8, element *field, parentRepetition uint8) *field {
+	return &field{
+		definitionLevel: definition, repetitionLevel: parentRepetition + 1, element: element,
+		firstColumn: element.firstColumn, endColumn: element.endColumn, defect: element.defect,
+	}
+}
+
+// buildValue takes the levels at which node is present.
+func (b *fieldBuilder) buildValue(node format.SchemaNode, definition, repetition uint8) *field {
+	annotation := node.GetAnnotation()
+	if len(node.Children) == 0 && node.Type.Valid {
+		column := &field{definitionLevel: definition, repetitionLevel: repetition, firstColumn: len(b.columns), endColumn: len(b.columns) + 1}
+		if column.valueType = newValueType(node); column.valueType == nil {
+			column.defect = fmt.Errorf("the type %.80s on %s is not supported", annotation, node.Type.V)
+		}
+		b.columns = append(b.columns, column)
+		return column
+	}
+	hasRepeatedChild := len(node.Children) == 1 && node.Children[0].RepetitionType.V == parquet.Repeated
+	switch {
+	case annotation == "LIST" && hasRepeatedChild && node.HasListWrapper():
+		return newList(definition, b.buildField(node.Children[0].Children[0], definition+1, repetition+1), repetition)
+	case annotation == "LIST" && hasRepeatedChild:
+		return newList(definition, b.buildValue(node.Children[0], definition+1, repetition+1), repetition)
+	case annotation == "MAP" && hasRepeatedChild && len(node.Children[0].Children) == 2:
+		pair := b.buildStruct(node.Children[0], definition+1, repetition+1)
+		pair.children[0].setName("key")
+		pair.children[1].setName("value")
+		return newList(definition, pair, repetition)
+	}
+	built := b.buildStruct(node, definition, repetition)
+	if annotation != "" {
+		built.defect = fmt.Errorf("the type %.80s is not supported in this form", annotation)
+	}
+	return built
+}
+
+func (b *fieldBuilder) buildStruct(node format.SchemaNode, definition, repetition uint8) *field {
+	built, names := &field{definitionLevel: definition, repetitionLevel: repetition, firstColumn: len(b.columns)}, map[string]bool{}
+	for _, childNode := range node.Children {
+		child := b.buildField(childNode, definition, repetition)
+		if names[child.name] {
+			built.defect = fmt.Errorf("two fields have the name %.80q", child.name)
+		}
+		names[child.name], built.children, built.defect = true, append(built.children, child), cmp.Or(built.defect, child.defect)
+	}
+	if built.endColumn = len(b.columns); len(built.children) == 0 {
+		built.defect = fmt.Errorf("the struct %.80q has no field", node.Name)
+	}
+	return built
+}
+
+// findField follows path through structs.
+func (f *field) findField(path ...string) (*field, error) {
+	for depth, name := range path {
+		if f.children == nil {
+			return nil, newError(ErrWrongType, "field %.80q is no struct, so it has no field %.80q", strings.Join(path[:depth], "."), name)
+		}
+		var found *field
+		for _, child := range f.children {
+			if child.name == name && found != nil {
+				return nil, newError(ErrUnsupported, "two fields have the name %.80q", name)
+			} else if child.name == name {
+				found = child
+			}
+		}
+		if found == nil {
+			return nil, newError(ErrUnknownField, "%.80q is none of %.1000s", strings.Join(path[:depth+1], "."), f.formatChildNames())
+		}
+		f = found
+	}
+	if f.defect != nil {
+		return nil, newError(ErrUnsupported, "field %.80q: %v", strings.Join(path, "."), f.defect)
+	}
+	return f, nil
+}
+
+func (f *field) formatChildNames() string {
+	var names []string
+	for _, child := range f.children {
+		names = append(names, fmt.Sprintf("%q", child.name))
+	}
+	return strings.Join(names, ", ")
+}
+
+// assembler writes rows from the cursors of their columns, which it has by column index.
+type assembler struct {
+	cursors []*cursor
+	output  []byte
+	// rowStart is the offset of the current row in output.
+	rowStart int
+}
+
+func (a *assembler) appendStruct(fields []*field) error {
+	separator := byte('{')
+	for _, child := range fields {
+		a.output = append(append(a.output, separator), child.prefix...)
+		if err := a.appendField(child); err != nil {
+			return err
+		}
+		separator = ','
+	}
+	a.output = append(a.output, '}')
+	return nil
+}
+
+// appendField consumes one value of f from each of its columns.
+func (a *assembler) appendField(f *field) (err error) {
+	first := a.cursors[f.firstColumn]
+	if err := first.requireEntry(); err != nil {
+		return err
+	}
+	switch definition := first.getDefinitionLevel(); {
+	case definition < f.definitionLevel:
+		err = a.appendEmpty(f, "null")
+	case f.valueType != nil:
+		value := first.getValue()
+		if len(value) > rows.MaxLineSize {
+			return errLongRow
+		}
+		if a.output, err = f.valueType.appendJSON(a.output, value); err != nil {
+			return first.column.newDefect("%v", err)
+		}
+		first.advance()
+	case f.element == nil:
+		err = a.appendStruct(f.children)
+	case definition == f.definitionLevel:
+		err = a.appendEmpty(f, "[]")
+	default:
+		err = a.appendList(f, first)
+	}
+	if err == nil && len(a.output)-a.rowStart >= rows.MaxLineSize-1 {
+		return errLongRow
+	}
+	return err
+}
+
+var errLongRow = newError(ErrLimit, "a row exceeds %d MiB as JSON; request fewer fields", rows.MaxLineSize>>20)
+
+func (a *assembler) appendList(f *field, first *cursor) error {
+	for separator := byte('['); ; separator = ',' {
+		a.output = append(a.output, separator)
+		if err := a.appendField(f.element); err != nil {
+			return err
+		}
+		if hasEntry, err := first.findEntry(); err != nil {
+			return err
+		} else if !hasEntry || first.repetitions[first.position] < f.repetitionLevel {
+			a.output = append(a.output, ']')
+			return nil
+		}
+	}
+}
+
+// appendEmpty consumes the one entry that each column has for a null or an empty list.
+func (a *assembler) appendEmpty(f *field, text string) error {
+	a.output = append(a.output, text...)
+	for _, column := range a.cursors[f.firstColumn:f.endColumn] {
+		if err := column.requireEntry(); err != nil {
+			return err
+		}
+		column.advance()
+	}
+	return nil
+}

@@ -1,0 +1,239 @@
+package scan
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+)
+
+const (
+	// typicalPageSize is that of pyarrow and polars.
+	typicalPageSize = 1 << 20
+	// yieldRowCount is the number of rows between two checks of the time slice.
+	yieldRowCount = 1 << 14
+)
+
+// groupScan scans one row group. It reads the columns of the conditions, then the keys of
+// the rows that match, and then only those pages of the output columns that have such a row.
+type groupScan struct {
+	*parquetFile
+	job   *job
+	index int
+	group *format.RowGroup
+	// watermark is at most any selected key of a later row group.
+	watermark int64
+	// isKeyRangePartial means that the row group may have keys that are not requested.
+	isKeyRangePartial bool
+
+	// readers has the columns in use, by index.
+	readers []*columnReader
+	// selection has the rows that no step has excluded so far.
+	selection []span
+	// keys are those of the selected rows.
+	keys []int64
+	// listBytes is the memory of selection and keys.
+	listBytes int
+}
+
+func (g *groupScan) scanGroup() error {
+	g.selection = []span{{0, g.group.NumRows}}
+	var outputColumns []*field
+	for _, output := range g.outputs {
+		outputColumns = append(outputColumns, g.columns[output.firstColumn:output.endColumn]...)
+	}
+	usedColumns := append([]*field{g.key}, outputColumns...)
+	for _, condition := range g.conditions {
+		usedColumns = append(usedColumns, condition.column)
+	}
+	steps := []func() error{func() error { return g.openColumns(usedColumns) }, g.pruneRows}
+	for _, condition := range g.conditions {
+		steps = append(steps, func() error { return g.applyCondition(condition) })
+	}
+	var output batch
+	steps = append(steps,
+		func() error { return g.prefetchColumns(usedColumns[:1+len(outputColumns)]...) },
+		g.readKeys,
+		func() error { return g.writeRows(&output, outputColumns) })
+	for _, step := range steps {
+		if len(g.selection) == 0 {
+			break
+		}
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	g.job.usedBytes -= g.listBytes
+	return g.job.sendBatch(&output, g.watermark)
+}
+
+func (g *groupScan) openColumns(columns []*field) error {
+	g.readers = make([]*columnReader, len(g.columns))
+	windowSize, expectedMemory := min(max(windowBudget/int64(len(columns)), minWindowSize), maxWindowSize), int64(0)
+	for _, column := range columns {
+		if g.readers[column.firstColumn] != nil {
+			continue
+		}
+		metadata := g.group.Columns[column.firstColumn]
+		start, size := format.GetColumnStart(&metadata.MetaData), metadata.MetaData.TotalCompressedSize
+		reader := &columnReader{
+			field: column, job: g.job, file: g.file, metadata: metadata, extent: span{start, start + size}, rowCount: g.group.NumRows, windowSize: windowSize,
+			description: func() string {
+				return fmt.Sprintf("row group %d, column %d (%.80q)", g.index, column.firstColumn, column.name)
+			},
+		}
+		if metadata.FilePath != "" || start <= 0 || size <= 0 || size > g.file.Size()-start {
+			return reader.newDefect("its %d bytes at offset %d are not in this file", size, start)
+		}
+		g.readers[column.firstColumn] = reader
+		// Buffers are rounded up to a power of two.
+		expectedMemory += 2 * (min(size, windowSize) + min(max(metadata.MetaData.TotalUncompressedSize, 0), typicalPageSize))
+	}
+	return g.job.reserveMemory(int(min(expectedMemory, MaxJobMemory/4)))
+}
+
+// prefetchColumns reads the first window of each column for the selection, all at once.
+func (g *groupScan) prefetchColumns(columns ...*field) error {
+	var indexes []indexRead
+	isPartial := g.selection[0] != span{0, g.group.NumRows}
+	for _, column := range columns {
+		if reader := g.readers[column.firstColumn]; isPartial && reader.pages == nil && reader.isIndexUseful() {
+			indexes = append(indexes, reader.newOffsetIndexRead())
+		}
+	}
+	if err := g.readIndexes(indexes); err != nil {
+		return err
+	}
+	var reads []byteRead
+	for _, column := range columns {
+		reader := g.readers[column.firstColumn]
+		reader.selectRows(g.selection)
+		added, err := reader.moveWindow(reader.needed[0].start, 1)
+		if err != nil {
+			return err
+		}
+		reads = append(reads, added...)
+	}
+	return g.job.readRanges(g.file, reads...)
+}
+
+// narrowSelection keeps the selected rows for which isKept holds, with the cursor at that row of a column outside any list.
+func (g *groupScan) narrowSelection(column *field, isKept func(*cursor) (bool, error)) error {
+	entries := g.readers[column.firstColumn].newCursor()
+	defer entries.freeBuffers()
+	var kept []span
+	visitedCount := 0
+	for _, rows := range g.selection {
+		for row := rows.start; row < rows.end; row++ {
+			if row != entries.nextRow || entries.position == entries.entryCount {
+				if err := entries.seekRow(row); err != nil {
+					return err
+				}
+			}
+			if isMatch, err := isKept(entries); err != nil {
+				return err
+			} else if isMatch {
+				kept = appendSpan(kept, span{row, row + 1}, 0)
+			}
+			entries.advance()
+			if visitedCount++; visitedCount%yieldRowCount == 0 {
+				if err := g.chargeLists(cap(kept)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	g.selection = kept
+	return g.chargeLists(0)
+}
+
+// chargeLists records the memory of selection, keys and further spans, and yields.
+func (g *groupScan) chargeLists(spanCount int) error {
+	previous := g.listBytes
+	g.listBytes = (cap(g.selection)+spanCount)*int(unsafe.Sizeof(span{})) + cap(g.keys)*int(unsafe.Sizeof(int64(0)))
+	if err := g.job.addMemory(g.listBytes - previous); err != nil {
+		return err
+	}
+	return g.job.yieldProcessor()
+}
+
+func (g *groupScan) applyCondition(condition *columnCondition) error {
+	if err := g.prefetchColumns(condition.column); err != nil {
+		return err
+	}
+	// dictionaryMatches has the result for each value of the dictionary.
+	var dictionaryMatches []bool
+	return g.narrowSelection(condition.column, func(entries *cursor) (bool, error) {
+		switch {
+		case entries.isNull():
+			return condition.matchesNull, nil
+		case !entries.usesDictionary:
+			return condition.values[string(entries.getValue())], nil
+		case dictionaryMatches == nil:
+			if err := resizeSlice(g.job, &dictionaryMatches, entries.dictionary.count); err != nil {
+				return false, err
+			}
+			for index := range dictionaryMatches {
+				dictionaryMatches[index] = condition.values[string(entries.dictionary.getValue(index))]
+			}
+		}
+		return dictionaryMatches[entries.indexes[entries.valueIndex]], nil
+	})
+}
+
+func (g *groupScan) readKeys() error {
+	return g.narrowSelection(g.key, func(entries *cursor) (bool, error) {
+		if entries.isNull() {
+			return false, entries.column.newDefect("a key is null")
+		}
+		key, isInteger := g.key.valueType.decodeKey(entries.getValue())
+		if !isInteger {
+			return false, entries.column.newDefect("a key is no 64-bit integer")
+		}
+		if key < g.keyRange.start || key >= g.keyRange.end {
+			return false, nil
+		}
+		g.keys = append(g.keys, key)
+		return true, nil
+	})
+}
+
+// writeRows sends each full batch, and leaves the last rows in output.
+func (g *groupScan) writeRows(output *batch, columns []*field) error {
+	writer := assembler{cursors: make([]*cursor, len(g.columns))}
+	for _, column := range columns {
+		reader := g.readers[column.firstColumn]
+		reader.selectRows(g.selection)
+		writer.cursors[column.firstColumn] = reader.newCursor()
+	}
+	keys, isSorted, lowestKey := g.keys, slices.IsSorted(g.keys), slices.Min(g.keys)
+	for _, rows := range g.selection {
+		for row := rows.start; row < rows.end; row++ {
+			for _, column := range columns {
+				if err := writer.cursors[column.firstColumn].seekRow(row); err != nil {
+					return err
+				}
+			}
+			writer.output, writer.rowStart = output.data, len(output.data)
+			if err := writer.appendStruct(g.outputs); err != nil {
+				return err
+			}
+			output.data = writer.output
+			output.endRow(keys[0])
+			if isSorted {
+				lowestKey = keys[0]
+			}
+			if keys = keys[1:]; len(output.data) < batchSize {
+				continue
+			}
+			if err := g.job.sendBatch(output, min(lowestKey, g.watermark)); err != nil {
+				return err
+			}
+			if err := g.job.yieldProcessor(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

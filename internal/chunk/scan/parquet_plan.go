@@ -1,0 +1,181 @@
+package scan
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+)
+
+// This file reads a Parquet footer, checks the filter against its schema, and selects the row groups.
+
+// footerExpansion bounds the memory of a decoded footer, relative to its size, for the files of real writers.
+const footerExpansion = 8
+
+// tailSize is the first read. It has the footers of most files, and all of a small one. Tests lower it.
+var tailSize int64 = 64 << 10
+
+// parquetFile is shared by the tasks of one chunk.
+type parquetFile struct {
+	file    *io.SectionReader
+	footer  *format.Footer
+	columns []*field
+	key     *field
+	// keyRange has the requested keys.
+	keyRange   span
+	conditions []*columnCondition
+	outputs    []*field
+}
+
+// columnCondition is a Condition in the encoding of its column.
+type columnCondition struct {
+	column                  *field
+	values                  map[string]bool
+	matchesNull, isTopLevel bool
+	// sorted has the values in the column's order, if it has one.
+	sorted [][]byte
+}
+
+// tailReader answers the reads of a file's end from memory.
+type tailReader struct {
+	file       io.ReaderAt
+	tail       []byte
+	tailOffset int64
+}
+
+func (r tailReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < r.tailOffset {
+		return r.file.ReadAt(buffer, offset)
+	}
+	return bytes.NewReader(r.tail).ReadAt(buffer, offset-r.tailOffset)
+}
+
+func planParquet(j *job, file *io.SectionReader) ([]task, error) {
+	p, schema, err := openParquet(j, file)
+	if err != nil {
+		return nil, err
+	}
+	// A file without rows need not have any column.
+	if !slices.ContainsFunc(p.footer.RowGroups, func(group format.RowGroup) bool { return group.NumRows != 0 }) {
+		return nil, nil
+	}
+	if err := p.resolveFilter(schema, j.scan.Filter, j.scan.KeyField); err != nil {
+		return nil, err
+	}
+	j.scan.jsonFilter.recordAllFields()
+	p.keyRange.start, p.keyRange.end = j.getKeyRange()
+	var tasks []task
+	lowestLaterKey := int64(math.MaxInt64)
+	for index := range slices.Backward(p.footer.RowGroups) {
+		group := &p.footer.RowGroups[index]
+		if group.NumRows == 0 {
+			continue
+		}
+		if group.NumRows < 0 || group.NumRows > math.MaxInt32 || len(group.Columns) != len(p.columns) {
+			return nil, newError(ErrUnsupported, "row group %d has %d rows and %d of %d columns", index, group.NumRows, len(group.Columns), len(p.columns))
+		}
+		lowestKey, highestKey := p.findKeyBounds(group)
+		if highestKey < p.keyRange.start || lowestKey >= p.keyRange.end || p.isExcludedByStatistics(group) {
+			continue
+		}
+		watermark, isKeyRangePartial := lowestLaterKey, lowestKey < p.keyRange.start || highestKey >= p.keyRange.end
+		tasks = append(tasks, func(j *job) error {
+			return (&groupScan{parquetFile: p, job: j, index: index, group: group, watermark: watermark, isKeyRangePartial: isKeyRangePartial}).scanGroup()
+		})
+		lowestLaterKey = min(lowestLaterKey, max(lowestKey, p.keyRange.start))
+	}
+	slices.Reverse(tasks)
+	return tasks, nil
+}
+
+func openParquet(j *job, file *io.SectionReader) (*parquetFile, format.SchemaNode, error) {
+	tailOffset := max(file.Size()-tailSize, 0)
+	// Unlike a result of allocateBytes, the tail outlasts the job.
+	err := j.addMemory(int(file.Size() - tailOffset))
+	if err != nil {
+		return nil, format.SchemaNode{}, err
+	}
+	tail := make([]byte, file.Size()-tailOffset)
+	if err := j.readRanges(file, byteRead{tail, tailOffset}); err != nil {
+		return nil, format.SchemaNode{}, err
+	}
+	p := &parquetFile{file: io.NewSectionReader(tailReader{file, tail, tailOffset}, 0, file.Size())}
+	offset, size, err := format.LocateFooter(tail, file.Size())
+	if err == nil {
+		err = j.addMemory(footerExpansion * int(size))
+	}
+	var schema format.SchemaNode
+	if err == nil {
+		footer := make([]byte, size)
+		if err = j.readRanges(p.file, byteRead{footer, offset}); err == nil {
+			p.footer, schema, err = format.DecodeFooterAndSchema(footer)
+		}
+	}
+	if errors.Is(err, format.ErrInvalidParquet) {
+		err = newError(ErrUnsupported, "%v", err)
+	}
+	return p, schema, err
+}
+
+func (p *parquetFile) resolveFilter(schema format.SchemaNode, filter Filter, keyField string) error {
+	var builder fieldBuilder
+	root := builder.buildStruct(schema, 0, 0)
+	p.columns = builder.columns
+	keyIndex := p.footer.FindKeyColumn(keyField)
+	if keyIndex < 0 || keyIndex >= len(p.columns) || p.columns[keyIndex].defect != nil {
+		return newError(ErrUnsupported, "it has no single numeric column %q", keyField)
+	}
+	p.key = p.columns[keyIndex]
+	names := filter.Fields
+	if len(names) == 0 {
+		for _, child := range root.children {
+			names = append(names, child.name)
+		}
+	}
+	for _, name := range names {
+		output, err := root.findField(name)
+		if err != nil {
+			return err
+		}
+		p.outputs = append(p.outputs, output)
+	}
+	for _, condition := range filter.Conditions {
+		column, err := root.findField(condition.Path...)
+		if err != nil {
+			return err
+		}
+		converted, err := convertCondition(&condition, column)
+		if err != nil {
+			return err
+		}
+		p.conditions = append(p.conditions, converted)
+	}
+	return nil
+}
+
+func convertCondition(condition *Condition, column *field) (*columnCondition, error) {
+	t := column.valueType
+	if t == nil {
+		return nil, newError(ErrWrongType, "field %.80q is a list, map or struct, which where does not compare", condition.getName())
+	}
+	converted := &columnCondition{column: column, values: map[string]bool{}, matchesNull: condition.MatchesNull, isTopLevel: len(condition.Path) == 1}
+	for _, text := range condition.Values {
+		if t.parse == nil {
+			return nil, newError(ErrWrongType, "field %.80q has the type %s, which where does not compare", condition.getName(), t.name)
+		}
+		values, isValid := t.parse(text)
+		if !isValid {
+			return nil, newError(ErrWrongType, "field %.80q has the type %s, which cannot hold %.80q: expected a value such as %s", condition.getName(), t.name, text, t.example)
+		}
+		for _, value := range values {
+			converted.values[string(value)], converted.sorted = true, append(converted.sorted, value)
+		}
+	}
+	if t.compare != nil {
+		slices.SortFunc(converted.sorted, t.compare)
+	}
+	return converted, nil
+}

@@ -1,0 +1,183 @@
+package scan
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/parquet-go/parquet-go/bloom"
+	parquet "github.com/parquet-go/parquet-go/format"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+)
+
+// This file excludes rows by statistics, Bloom filters and page indexes. It excludes nothing when in doubt.
+
+// maxIndexSize limits a Bloom filter or page index that is worth its memory.
+const maxIndexSize = 4 << 20
+
+// isValidBound reports whether compare accepts a minimum or maximum. An empty one may be absent.
+func (t *valueType) isValidBound(bound []byte) bool {
+	return t.compare != nil && len(bound) > 0 && (t.size == 0 || len(bound) == t.size || t.physical == parquet.FixedLenByteArray)
+}
+
+// getBounds returns the statistics of a column, or nil where they are missing.
+func (p *parquetFile) getBounds(group *format.RowGroup, column *field) (lowest, highest []byte) {
+	statistics, t := &group.Columns[column.firstColumn].MetaData.Statistics, column.valueType
+	// Every version of the format has ordered signed integers alike.
+	isSignedInteger := (t.physical == parquet.Int32 || t.physical == parquet.Int64) && !t.isUnsigned
+	switch {
+	case isSignedInteger && statistics.MinValue == "" && statistics.MaxValue == "":
+		return []byte(statistics.Min), []byte(statistics.Max)
+	case isSignedInteger || p.footer.HasTypeDefinedOrder(column.firstColumn):
+		return []byte(statistics.MinValue), []byte(statistics.MaxValue)
+	}
+	return nil, nil
+}
+
+func (p *parquetFile) findKeyBounds(group *format.RowGroup) (lowestKey, highestKey int64) {
+	return p.decodeKeyBounds(p.getBounds(group, p.key))
+}
+
+// decodeKeyBounds returns the extreme keys for invalid bounds.
+func (p *parquetFile) decodeKeyBounds(lowest, highest []byte) (lowestKey, highestKey int64) {
+	if t := p.key.valueType; t.isValidBound(lowest) && t.isValidBound(highest) {
+		lowestKey, isLowestValid := t.decodeKey(lowest)
+		highestKey, isHighestValid := t.decodeKey(highest)
+		if isLowestValid && isHighestValid && lowestKey <= highestKey {
+			return lowestKey, highestKey
+		}
+	}
+	return math.MinInt64, math.MaxInt64
+}
+
+// mayMatchBetween ignores nulls.
+func (c *columnCondition) mayMatchBetween(lowest, highest []byte) bool {
+	t := c.column.valueType
+	if !t.isValidBound(lowest) || !t.isValidBound(highest) || t.compare(lowest, highest) > 0 {
+		return len(c.sorted) > 0
+	}
+	index, _ := slices.BinarySearchFunc(c.sorted, lowest, t.compare)
+	// A writer that truncates a maximum must round it up. This also holds if it has not.
+	isBinary := t.physical == parquet.ByteArray || t.physical == parquet.FixedLenByteArray
+	return index < len(c.sorted) && (t.compare(c.sorted[index], highest) <= 0 || isBinary && bytes.HasPrefix(c.sorted[index], highest))
+}
+
+func (p *parquetFile) isExcludedByStatistics(group *format.RowGroup) bool {
+	return slices.ContainsFunc(p.conditions, func(condition *columnCondition) bool {
+		// Writers differ in whether they count the nulls of an enclosing struct.
+		nullCount := group.Columns[condition.column.firstColumn].MetaData.Statistics.NullCount
+		hasNoNull := condition.column.definitionLevel == 0 || condition.isTopLevel && nullCount.Valid && nullCount.V == 0
+		return (!condition.matchesNull || hasNoNull) && !condition.mayMatchBetween(p.getBounds(group, condition.column))
+	})
+}
+
+// indexRead is a read of optional metadata, and its use.
+type indexRead struct {
+	offset int64
+	length int32
+	apply  func(data []byte) error
+}
+
+// readIndexes reads concurrently, and applies in order.
+func (g *groupScan) readIndexes(indexes []indexRead) error {
+	indexes = slices.DeleteFunc(indexes, func(index indexRead) bool { return index.length <= 0 || index.length > maxIndexSize })
+	reads := make([]byteRead, len(indexes))
+	for number, index := range indexes {
+		buffer, err := g.job.allocateBytes(int64(index.length))
+		if err != nil {
+			return err
+		}
+		reads[number] = byteRead{buffer, index.offset}
+	}
+	if err := g.job.readRanges(g.file, reads...); err != nil {
+		return err
+	}
+	for number, index := range indexes {
+		if err := index.apply(reads[number].buffer); err != nil {
+			return err
+		}
+		g.job.freeBytes(reads[number].buffer)
+	}
+	return nil
+}
+
+func (c *columnReader) newOffsetIndexRead() indexRead {
+	return indexRead{c.metadata.OffsetIndexOffset, c.metadata.OffsetIndexLength, c.setOffsetIndex}
+}
+
+// pruneRows narrows the selection by the Bloom filters and page indexes of the filter's columns.
+func (g *groupScan) pruneRows() error {
+	var indexes []indexRead
+	addPageIndex := func(column *columnReader, mayMatchBetween func(lowest, highest []byte) bool) {
+		if column.isIndexUseful() && column.valueType.compare != nil && g.footer.HasTypeDefinedOrder(column.firstColumn) {
+			indexes = append(indexes, column.newOffsetIndexRead(), indexRead{column.metadata.ColumnIndexOffset, column.metadata.ColumnIndexLength, func(data []byte) error {
+				return g.applyColumnIndex(column, data, mayMatchBetween)
+			}})
+		}
+	}
+	if g.isKeyRangePartial {
+		addPageIndex(g.readers[g.key.firstColumn], func(lowest, highest []byte) bool {
+			lowestKey, highestKey := g.decodeKeyBounds(lowest, highest)
+			return highestKey >= g.keyRange.start && lowestKey < g.keyRange.end
+		})
+	}
+	for _, condition := range g.conditions {
+		if condition.matchesNull || condition.column.valueType.compare == nil {
+			continue
+		}
+		column := g.readers[condition.column.firstColumn]
+		addPageIndex(column, condition.mayMatchBetween)
+		if metadata := &column.metadata.MetaData; int64(metadata.BloomFilterLength) < metadata.TotalCompressedSize {
+			indexes = append(indexes, indexRead{metadata.BloomFilterOffset, metadata.BloomFilterLength, func(data []byte) error {
+				if isExcludedByBloomFilter(data, condition.sorted) {
+					g.selection = nil
+				}
+				return nil
+			}})
+		}
+	}
+	return g.readIndexes(indexes)
+}
+
+func (g *groupScan) applyColumnIndex(column *columnReader, data []byte, mayMatchBetween func(lowest, highest []byte) bool) error {
+	var index parquet.ColumnIndex
+	_, err := format.DecodeThrift(data, &index)
+	if pageCount := len(column.pages); err != nil || pageCount == 0 || len(index.MinValues) != pageCount || len(index.MaxValues) != pageCount {
+		return nil //nolint:nilerr // The pages themselves decide.
+	}
+	var selection []span
+	for number := range column.pages {
+		// A page of nulls has empty bounds, and so is kept.
+		if !mayMatchBetween(index.MinValues[number], index.MaxValues[number]) {
+			continue
+		}
+		rows := column.getPageRows(number)
+		for _, selected := range g.selection[findSpan(g.selection, rows.start):] {
+			if selected.start >= rows.end {
+				break
+			}
+			if common := (span{max(rows.start, selected.start), min(rows.end, selected.end)}); common.start < common.end {
+				selection = appendSpan(selection, common, 0)
+			}
+		}
+	}
+	g.selection = selection
+	return nil
+}
+
+func isExcludedByBloomFilter(data []byte, values [][]byte) bool {
+	var header parquet.BloomFilterHeader
+	headerSize, err := format.DecodeThrift(data, &header)
+	_, isUncompressed := header.Compression.Value.(*parquet.BloomFilterUncompressed)
+	size := int(header.NumBytes)
+	if err != nil || header.Algorithm.Value == nil || header.Hash.Value == nil || !isUncompressed || size <= 0 || size%bloom.BlockSize != 0 || size != len(data)-headerSize {
+		return false
+	}
+	filter := bytes.NewReader(data[headerSize:])
+	return !slices.ContainsFunc(values, func(value []byte) bool {
+		mayContain, err := bloom.CheckSplitBlock(filter, int64(size), xxhash.Sum64(value))
+		return mayContain || err != nil
+	})
+}

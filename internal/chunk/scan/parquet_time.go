@@ -1,0 +1,80 @@
+package scan
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/big"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// This file converts Parquet's dates, times and timestamps to and from RFC 3339.
+
+const (
+	secondsPerDay = 24 * 60 * 60
+	// unixEpochJulianDay is the day of 1970-01-01 in an INT96 timestamp.
+	unixEpochJulianDay = 2440588
+	localLayout        = "2006-01-02T15:04:05.999999999"
+	timeLayout         = "15:04:05.999999999"
+)
+
+var durationsByUnit = map[string]time.Duration{"MILLIS": time.Millisecond, "MICROS": time.Microsecond, "NANOS": time.Nanosecond}
+
+// excessDigitsPattern matches a fraction that time.Parse would truncate.
+var excessDigitsPattern = regexp.MustCompile(`[0-9]{10}`)
+
+// setTemporal reports whether the type is supported.
+func (t *valueType) setTemporal(kind string, isUTC bool, unitName string) bool {
+	unit, layout := durationsByUnit[unitName], localLayout
+	// origin is the time of the value 0, as time.Parse completes it.
+	origin := time.Unix(0, 0).UTC()
+	switch {
+	case kind == "DATE" && t.size == 4:
+		unit, layout = secondsPerDay*time.Second, time.DateOnly
+	case unit == 0:
+		return false
+	case kind == "TIME":
+		layout, origin = timeLayout, origin.AddDate(-origin.Year(), 0, 0)
+	case isUTC:
+		layout = time.RFC3339Nano
+	}
+	t.compare, t.example = compareSigned, time.Date(2024, time.January, 31, 23, 59, 59, 0, time.UTC).Format(layout)
+	t.appendJSON = func(output, value []byte) ([]byte, error) {
+		count := decodeSigned(value)
+		if kind == "TIME" {
+			if countPerDay := int64(secondsPerDay * time.Second / unit); count == countPerDay {
+				return append(output, `"24:00:00"`...), nil
+			} else if count < 0 || count > countPerDay {
+				return nil, fmt.Errorf("the time %d is outside a day", count)
+			}
+		}
+		if unit > time.Second {
+			return appendTime(output, time.Unix(count*secondsPerDay, 0), layout), nil
+		}
+		countPerSecond := int64(time.Second / unit)
+		return appendTime(output, time.Unix(count/countPerSecond, count%countPerSecond*int64(unit)), layout), nil
+	}
+	t.parse = func(text string) ([][]byte, bool) {
+		parsed, err := time.Parse(layout, strings.Replace(text, " ", "T", 1))
+		if err != nil || excessDigitsPattern.MatchString(text) {
+			return nil, false
+		}
+		count := big.NewInt(parsed.Unix() - origin.Unix())
+		count.Mul(count, big.NewInt(int64(time.Second))).Add(count, big.NewInt(int64(parsed.Nanosecond())))
+		if _, remainder := count.QuoRem(count, big.NewInt(int64(unit)), new(big.Int)); remainder.Sign() != 0 {
+			return nil, false
+		}
+		return t.encodeInteger(count, 8*t.size)
+	}
+	return true
+}
+
+func appendTime(output []byte, moment time.Time, layout string) []byte {
+	return append(moment.UTC().AppendFormat(append(output, '"'), layout), '"')
+}
+
+func appendInt96(output, value []byte) ([]byte, error) {
+	day := int64(int32(binary.LittleEndian.Uint32(value[8:]))) - unixEpochJulianDay
+	return appendTime(output, time.Unix(day*secondsPerDay, decodeSigned(value[:8])), localLayout), nil
+}

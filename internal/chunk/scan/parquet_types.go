@@ -1,0 +1,310 @@
+package scan
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	parquet "github.com/parquet-go/parquet-go/format"
+	"github.com/tidwall/gjson"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+)
+
+// This file converts the values of Parquet's types to JSON, and from the text of a condition.
+// A value is in the PLAIN encoding, without a length. A Boolean is one byte.
+
+const (
+	maxDecimalScale, maxDecimalSize = 76, 32
+	uuidSize                        = 16
+)
+
+// numberPattern bounds the digits and the exponent, and so the work of an exact conversion.
+var numberPattern = regexp.MustCompile(`^-?[0-9]{1,400}(\.[0-9]{1,400})?([eE][-+]?[0-9]{1,3})?$`)
+
+var fixedSizes = map[parquet.Type]int{parquet.Boolean: 1, parquet.Int32: 4, parquet.Int64: 8, parquet.Int96: 12, parquet.Float: 4, parquet.Double: 8}
+
+// valueType describes the values of a column.
+type valueType struct {
+	name     string
+	physical parquet.Type
+	// size is zero if values differ in length.
+	size       int
+	appendJSON func(output, value []byte) ([]byte, error)
+	// parse returns every value that equals text, and reports whether text has the type. It is nil if conditions are unsupported.
+	parse func(text string) ([][]byte, bool)
+	// example shows the text that parse accepts.
+	example string
+	// compare is nil if statistics and Bloom filters are not used, because writers have disagreed about the type.
+	compare func(a, b []byte) int
+	// isUnsigned and scale apply to numbers.
+	isUnsigned bool
+	scale      int
+	isDecimal  bool
+}
+
+// newValueType returns nil for an unsupported type.
+func newValueType(element format.SchemaNode) *valueType {
+	annotation := element.GetAnnotation()
+	t := &valueType{name: cmp.Or(annotation, element.Type.V.String()), physical: element.Type.V, size: fixedSizes[element.Type.V]}
+	isInteger := t.physical == parquet.Int32 || t.physical == parquet.Int64
+	isBinary := t.physical == parquet.ByteArray || t.physical == parquet.FixedLenByteArray
+	if t.physical == parquet.FixedLenByteArray {
+		if t.size = int(element.TypeLength.V); t.size <= 0 {
+			return nil
+		}
+	}
+	kind, arguments, _ := strings.Cut(strings.TrimSuffix(annotation, ")"), "(")
+	first, second, _ := strings.Cut(arguments, ",")
+	switch {
+	case isInteger && (kind == "" || kind == "NULL"):
+		t.setInteger(8*t.size, true)
+	case isInteger && kind == "INT":
+		bitCount, _ := strconv.Atoi(first)
+		t.setInteger(min(max(bitCount, 8), 8*t.size), second == "true")
+	case kind == "DECIMAL" && (isInteger || isBinary):
+		if t.scale, _ = strconv.Atoi(second); t.scale < 0 || t.scale > maxDecimalScale || t.size > maxDecimalSize {
+			return nil
+		}
+		t.setDecimal(isInteger)
+	case isInteger && (kind == "DATE" || kind == "TIME" || kind == "TIMESTAMP"):
+		if !t.setTemporal(kind, strings.HasSuffix(first, "true"), strings.TrimPrefix(second, "unit=")) {
+			return nil
+		}
+	case isBinary && (kind == "STRING" || kind == "ENUM" || kind == "JSON"):
+		t.appendJSON, t.compare = appendText, bytes.Compare
+		t.parse = func(text string) ([][]byte, bool) { return [][]byte{[]byte(text)}, true }
+	case isBinary && (kind == "" || kind == "BSON"):
+		t.appendJSON, t.parse, t.compare, t.example = appendBinary, t.parseBinary, bytes.Compare, "0x01ab"
+	case kind == "UUID" && isBinary && t.size == uuidSize:
+		t.appendJSON, t.example = appendUUID, "123e4567-e89b-12d3-a456-426614174000"
+		t.parse = func(text string) ([][]byte, bool) { return t.parseBinary("0x" + strings.ReplaceAll(text, "-", "")) }
+	case kind != "":
+		return nil
+	case t.physical == parquet.Boolean:
+		t.appendJSON = func(output, value []byte) ([]byte, error) { return strconv.AppendBool(output, value[0] != 0), nil }
+		t.parse, t.example = parseBoolean, "true"
+	case t.physical == parquet.Float || t.physical == parquet.Double:
+		t.appendJSON, t.parse, t.example = appendFloat, t.parseFloat, "1.5"
+	case t.physical == parquet.Int96:
+		t.appendJSON = appendInt96
+	default:
+		return nil
+	}
+	return t
+}
+
+// decodeSigned takes 4 or 8 bytes.
+func decodeSigned(value []byte) int64 {
+	if len(value) == 4 {
+		return int64(int32(binary.LittleEndian.Uint32(value)))
+	}
+	return int64(binary.LittleEndian.Uint64(value))
+}
+
+// decodeUnsigned takes 4 or 8 bytes.
+func decodeUnsigned(value []byte) uint64 {
+	if len(value) == 4 {
+		return uint64(binary.LittleEndian.Uint32(value))
+	}
+	return binary.LittleEndian.Uint64(value)
+}
+
+func compareSigned(a, b []byte) int { return cmp.Compare(decodeSigned(a), decodeSigned(b)) }
+
+func (t *valueType) setInteger(bitCount int, isSigned bool) {
+	t.isUnsigned, t.example, t.compare = !isSigned, "42", compareSigned
+	t.appendJSON = func(output, value []byte) ([]byte, error) {
+		return strconv.AppendInt(output, decodeSigned(value), 10), nil
+	}
+	if !isSigned {
+		t.appendJSON = func(output, value []byte) ([]byte, error) {
+			return strconv.AppendUint(output, decodeUnsigned(value), 10), nil
+		}
+		t.compare = func(a, b []byte) int { return cmp.Compare(decodeUnsigned(a), decodeUnsigned(b)) }
+	}
+	t.parse = func(text string) ([][]byte, bool) { return t.encodeInteger(parseScaled(text, 0), bitCount) }
+}
+
+// encodeInteger accepts nil, as a failure.
+func (t *valueType) encodeInteger(number *big.Int, bitCount int) ([][]byte, bool) {
+	switch {
+	case number == nil:
+		return nil, false
+	case t.isUnsigned:
+		return [][]byte{binary.LittleEndian.AppendUint64(nil, number.Uint64())[:t.size]}, number.Sign() >= 0 && number.BitLen() <= bitCount
+	}
+	return [][]byte{binary.LittleEndian.AppendUint64(nil, uint64(number.Int64()))[:t.size]}, countSignedBits(number) <= bitCount
+}
+
+// countSignedBits returns the length of a number in two's complement.
+func countSignedBits(number *big.Int) int {
+	if number.Sign() < 0 {
+		number = new(big.Int).Not(number)
+	}
+	return number.BitLen() + 1
+}
+
+// parseScaled returns the number times 10^scale, or nil unless that is an integer.
+func parseScaled(text string, scale int) *big.Int {
+	if !numberPattern.MatchString(text) {
+		return nil
+	}
+	number, _ := new(big.Rat).SetString(text)
+	number.Mul(number, new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)))
+	if !number.IsInt() {
+		return nil
+	}
+	return number.Num()
+}
+
+func (t *valueType) setDecimal(isInteger bool) {
+	t.isDecimal, t.example, t.appendJSON = true, string(insertPoint([]byte("42"), 0, t.scale)), t.appendDecimal
+	if isInteger {
+		t.compare = compareSigned
+		t.parse = func(text string) ([][]byte, bool) { return t.encodeInteger(parseScaled(text, t.scale), 8*t.size) }
+		return
+	}
+	t.parse = func(text string) (values [][]byte, _ bool) {
+		number := parseScaled(text, t.scale)
+		// A byte array may have any number of sign bytes.
+		for size := cmp.Or(t.size, maxDecimalSize); number != nil && size >= max(t.size, 1) && countSignedBits(number) <= 8*size; size-- {
+			modulus := new(big.Int).Lsh(big.NewInt(1), uint(8*size))
+			values = append(values, modulus.Mod(number, modulus).FillBytes(make([]byte, size)))
+		}
+		return values, values != nil
+	}
+}
+
+func (t *valueType) appendDecimal(output, value []byte) ([]byte, error) {
+	start := len(output)
+	if t.physical == parquet.Int32 || t.physical == parquet.Int64 {
+		return insertPoint(strconv.AppendInt(output, decodeSigned(value), 10), start, t.scale), nil
+	}
+	if len(value) == 0 || len(value) > maxDecimalSize {
+		return nil, fmt.Errorf("a decimal has %d bytes", len(value))
+	}
+	return insertPoint(format.DecodeBigEndian(value).Append(output, 10), start, t.scale), nil
+}
+
+// insertPoint divides the integer at output[start:] by 10^scale.
+func insertPoint(output []byte, start, scale int) []byte {
+	if scale == 0 {
+		return output
+	}
+	if output[start] == '-' {
+		start++
+	}
+	for len(output)-start <= scale {
+		output = slices.Insert(output, start, '0')
+	}
+	return slices.Insert(output, len(output)-scale, '.')
+}
+
+func decodeFloat(value []byte) float64 {
+	if len(value) == 4 {
+		return float64(math.Float32frombits(binary.LittleEndian.Uint32(value)))
+	}
+	return math.Float64frombits(binary.LittleEndian.Uint64(value))
+}
+
+// appendFloat writes a point or an exponent, so that readers infer the type. JSON has no number for NaN and the infinities.
+func appendFloat(output, value []byte) ([]byte, error) {
+	number := decodeFloat(value)
+	switch magnitude := math.Abs(number); {
+	case math.IsNaN(number):
+		return append(output, `"NaN"`...), nil
+	case math.IsInf(number, 1):
+		return append(output, `"Infinity"`...), nil
+	case math.IsInf(number, -1):
+		return append(output, `"-Infinity"`...), nil
+	case magnitude != 0 && (magnitude < 1e-6 || magnitude >= 1e16):
+		return strconv.AppendFloat(output, number, 'e', -1, 8*len(value)), nil
+	}
+	if output = strconv.AppendFloat(output, number, 'f', -1, 8*len(value)); number == math.Trunc(number) {
+		output = append(output, ".0"...)
+	}
+	return output, nil
+}
+
+func (t *valueType) parseFloat(text string) (values [][]byte, _ bool) {
+	number, err := strconv.ParseFloat(text, 8*t.size)
+	if err != nil || !numberPattern.MatchString(text) && strings.TrimPrefix(text, "-") != "Infinity" {
+		return nil, false
+	}
+	for _, equal := range []float64{number, -number} {
+		if equal == number && t.size == 4 {
+			values = append(values, binary.LittleEndian.AppendUint32(nil, math.Float32bits(float32(equal))))
+		} else if equal == number {
+			values = append(values, binary.LittleEndian.AppendUint64(nil, math.Float64bits(equal)))
+		}
+	}
+	return values, true
+}
+
+func parseBoolean(text string) ([][]byte, bool) {
+	if text == "true" {
+		return [][]byte{{1}}, true
+	}
+	return [][]byte{{0}}, text == "false"
+}
+
+func appendText(output, value []byte) ([]byte, error) {
+	if !utf8.Valid(value) {
+		return nil, errors.New("a string is not UTF-8")
+	}
+	return appendString(output, value), nil
+}
+
+// appendString takes valid UTF-8.
+func appendString(output, text []byte) []byte {
+	for _, character := range text {
+		if character < ' ' || character == '"' || character == '\\' {
+			return gjson.AppendJSONString(output, string(text))
+		}
+	}
+	return append(append(append(output, '"'), text...), '"')
+}
+
+func appendBinary(output, value []byte) ([]byte, error) {
+	return append(hex.AppendEncode(append(output, `"0x`...), value), '"'), nil
+}
+
+func (t *valueType) parseBinary(text string) ([][]byte, bool) {
+	digits, hasPrefix := strings.CutPrefix(text, "0x")
+	value, err := hex.DecodeString(digits)
+	return [][]byte{value}, hasPrefix && err == nil && (t.size == 0 || len(value) == t.size)
+}
+
+func appendUUID(output, value []byte) ([]byte, error) {
+	return fmt.Appendf(output, `"%x-%x-%x-%x-%x"`, value[:4], value[4:6], value[6:8], value[8:10], value[10:]), nil
+}
+
+// decodeKey reports whether the value is a 64-bit integer. Like the validator, it reads a timestamp as its number.
+func (t *valueType) decodeKey(value []byte) (int64, bool) {
+	switch {
+	case t.isDecimal && (t.scale != 0 || t.compare == nil):
+		text, _ := t.appendDecimal(nil, value)
+		if number := parseScaled(string(text), 0); number != nil {
+			return number.Int64(), number.IsInt64()
+		}
+	case t.isUnsigned:
+		return int64(decodeUnsigned(value)), decodeUnsigned(value) <= math.MaxInt64
+	case t.physical == parquet.Int32 || t.physical == parquet.Int64:
+		return decodeSigned(value), true
+	case t.physical == parquet.Float || t.physical == parquet.Double:
+		number := decodeFloat(value)
+		return int64(number), number == math.Trunc(number) && number >= -1<<63 && number < 1<<63
+	}
+	return 0, false
+}

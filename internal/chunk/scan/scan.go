@@ -1,0 +1,260 @@
+// Package scan filters chunks in JSON Lines and Parquet, and writes the selected rows as JSON Lines in key order.
+//
+// The answer is exact, or the scan fails: no row is skipped because it cannot be read or compared. The package
+// trusts the bytes that it is given, and a Parquet file's statistics. journal/filters.md explains the design.
+package scan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
+)
+
+const (
+	// A scan plans up to maxPlanCount chunks ahead, and runs up to maxJobCount jobs and maxReadCount reads.
+	maxPlanCount, maxJobCount, maxReadCount = 32, 64, 64
+	// Rows are written once they have outputSize bytes, or after outputInterval.
+	outputSize, outputInterval = 120 << 10, time.Second
+)
+
+// Chunk is one input of a scan.
+type Chunk struct {
+	// Start and End are its key range.
+	Start, End int64
+	// Open is called once for each pass, concurrently with other chunks' calls. ctx governs the Source.
+	Open func(ctx context.Context) (Source, error)
+}
+
+// Source is the file of a Chunk. Its reads must be safe for concurrent use.
+type Source struct {
+	File      *io.SectionReader
+	IsParquet bool
+	// OpenRows, if not nil, replaces the reads of a JSON Lines file. It returns the rows with keys in [from, to).
+	OpenRows func(ctx context.Context, from, to int64) (io.ReadCloser, error)
+}
+
+// Resources are shared among scans.
+type Resources struct {
+	Processors *Processors
+	Budget     *memorybudget.Budget
+	// RequiredScopes limit the memory that a scan needs to advance, and ReadAheadScopes that which only makes it faster.
+	RequiredScopes, ReadAheadScopes []memorybudget.Scope
+	// MaxCPUTime limits the time for which one scan holds processors.
+	MaxCPUTime time.Duration
+}
+
+// Request describes a scan.
+type Request struct {
+	Resources
+	Filter
+	// Chunks are in key order, and overlap [From, To). They may be iterated twice.
+	Chunks   iter.Seq[Chunk]
+	From, To int64
+	KeyField string
+	// Write receives whole rows. isLast is set in the call that completes the answer, which may have none.
+	Write func(rows []byte, isLast bool) error
+}
+
+// scan is one pass over the chunks of a request.
+type scan struct {
+	*Request
+	ctx            context.Context
+	readSlots      chan struct{}
+	cpuTime        *atomic.Int64
+	readAheadBytes atomic.Int64
+	jsonFilter     *jsonFilter
+
+	// The fields below belong to the goroutine of Run.
+	merger merger
+	output []byte
+	// isSearching means that output has been discarded, and that the pass continues only until each field has occurred.
+	isSearching bool
+}
+
+var errFieldsFound = errors.New("every field has occurred")
+
+// Run writes the complete answer, or returns an error. Errors of the request's functions are wrapped.
+func Run(ctx context.Context, request Request) error {
+	filter, cpuTime := newJSONFilter(request.Filter, request.KeyField), new(atomic.Int64)
+	// JSON Lines has no schema, so only the whole range shows that a field is unknown. No row
+	// is written before each field has occurred. If that takes long, a second pass follows.
+	for {
+		s := &scan{Request: &request, readSlots: make(chan struct{}, maxReadCount), cpuTime: cpuTime, jsonFilter: filter}
+		if err := s.runPass(ctx); !errors.Is(err, errFieldsFound) {
+			return err
+		}
+	}
+}
+
+// step is a job whose output comes next, or the end of the chunk that a job has planned.
+type step struct {
+	job        *job
+	isChunkEnd bool
+}
+
+func (s *scan) runPass(ctx context.Context) error {
+	var cancel context.CancelFunc
+	s.ctx, cancel = context.WithCancel(ctx)
+	s.merger = merger{account: s.newJob(nil), lastKey: math.MinInt64}
+	close(s.merger.account.isCurrent)
+	steps := make(chan step, maxJobCount)
+	go s.startJobs(steps)
+	ticker := time.NewTicker(outputInterval)
+	defer ticker.Stop()
+	var err error
+	// After an error, the loop only releases the jobs.
+	for next := range steps {
+		if next.isChunkEnd {
+			next.job.releaseMemory()
+			continue
+		}
+		close(next.job.isCurrent)
+		if err == nil {
+			if err = s.consumeJob(next.job, ticker.C); err != nil {
+				cancel()
+			}
+		}
+		for range next.job.output { //nolint:revive // It waits for the end of the job.
+		}
+		if next.job.tasks == nil {
+			next.job.releaseMemory()
+		}
+	}
+	s.merger.account.releaseMemory()
+	cancel()
+	switch {
+	case err != nil:
+		return err
+	case ctx.Err() != nil: // startJobs has omitted jobs.
+		return ctx.Err()
+	}
+	if err := s.checkFields(); err != nil {
+		return err
+	}
+	return s.Write(s.output, true)
+}
+
+// startJobs sends every job that it starts to steps, and then closes that.
+func (s *scan) startJobs(steps chan<- step) {
+	defer close(steps)
+	startJob := func(chunk *Chunk, work task) *job {
+		started := s.newJob(chunk)
+		go started.runTask(work)
+		return started
+	}
+	var plans []*job
+	startOldestPlan := func() {
+		plan := plans[0]
+		plans = plans[1:]
+		steps <- step{job: plan}
+		<-plan.output // A plan has no rows.
+		for _, work := range plan.tasks {
+			if s.ctx.Err() == nil {
+				steps <- step{job: startJob(plan.chunk, work)}
+			}
+		}
+		steps <- step{job: plan, isChunkEnd: true}
+	}
+	for chunk := range s.Chunks {
+		if s.ctx.Err() != nil {
+			break
+		}
+		if plans = append(plans, startJob(&chunk, planChunk)); len(plans) == maxPlanCount {
+			startOldestPlan()
+		}
+	}
+	for len(plans) > 0 {
+		startOldestPlan()
+	}
+}
+
+// planChunk sets the job's tasks. Each ends with a batch, and the last one with the watermark math.MaxInt64.
+func planChunk(j *job) (err error) {
+	var source Source
+	if err = j.runBlocking(func() error { source, err = j.chunk.Open(j.scan.ctx); return err }); err != nil {
+		return err
+	}
+	if source.IsParquet {
+		j.tasks, err = planParquet(j, source.File)
+	} else {
+		j.tasks, err = planJSONLines(j, source)
+	}
+	return err
+}
+
+// getKeyRange returns the requested keys of the job's chunk.
+func (j *job) getKeyRange() (from, to int64) {
+	return max(j.scan.From, j.chunk.Start), min(j.scan.To, j.chunk.End)
+}
+
+func (s *scan) consumeJob(current *job, ticks <-chan time.Time) (err error) {
+	for err == nil {
+		select {
+		case <-ticks:
+			if len(s.output) > 0 && s.jsonFilter.findUnknownField() == nil {
+				err = s.flushOutput()
+			}
+		case rows, isOpen := <-current.output:
+			if !isOpen {
+				return current.annotateError(current.err)
+			}
+			current.consumedBytes.Add(int64(rows.getSize()))
+			if !s.isSearching {
+				err = current.annotateError(s.merger.addBatch(rows, s.writeRow))
+			} else if s.jsonFilter.findUnknownField() == nil {
+				err = errFieldsFound
+			}
+		}
+	}
+	return err
+}
+
+// annotateError names the chunk in an error of this package.
+func (j *job) annotateError(err error) error {
+	for _, kind := range []error{ErrUnknownField, ErrWrongType, ErrUnsupported, ErrLimit} {
+		if errors.Is(err, kind) {
+			return fmt.Errorf("chunk [%d, %d): %w", j.chunk.Start, j.chunk.End, err)
+		}
+	}
+	return err
+}
+
+func (s *scan) writeRow(row []byte) error {
+	if s.isSearching {
+		return nil
+	}
+	if s.output = append(s.output, row...); len(s.output) < outputSize {
+		return nil
+	}
+	if s.jsonFilter.findUnknownField() != nil {
+		s.isSearching, s.output = true, nil
+		return nil
+	}
+	return s.flushOutput()
+}
+
+func (s *scan) flushOutput() error {
+	err := s.Write(s.output, false)
+	if s.output = s.output[:0]; cap(s.output) > 2*outputSize {
+		s.output = nil
+	}
+	return err
+}
+
+// checkFields follows the last row.
+func (s *scan) checkFields() error {
+	if name := s.jsonFilter.findUnknownField(); name != nil {
+		return newError(ErrUnknownField, "no row of the key range has the field %.80q", *name)
+	}
+	if s.isSearching {
+		return errFieldsFound
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"io"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/gateway/admission"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+// The cache has room for the last chunk of that many datasets, except for schemas that are larger than that.
+const maxCachedSchemas, maxCachedColumns = 1024, 1000
+
+// datasetDescription has the head of a dataset, and the schema of its last chunk.
+type datasetDescription struct {
+	Snapshot uint64 `json:"snapshot"`
+	datasetEntry
+	*chunkSchema
+}
+
+type chunkSchema struct {
+	Format string `json:"format,omitempty"`
+	// Columns belongs to Parquet, and Tables to the format zip.
+	Columns format.Schema           `json:"columns,omitempty"`
+	Tables  map[string]*chunkSchema `json:"tables,omitempty"`
+}
+
+type schemaKey struct {
+	root   [32]byte
+	format string
+}
+
+type schemaCache = lru.Cache[schemaKey, *chunkSchema]
+
+func newSchemaCache() *schemaCache {
+	cache, _ := lru.New[schemaKey, *chunkSchema](maxCachedSchemas) // The size is positive.
+	return cache
+}
+
+func serveDataset(e *exchange) error {
+	dataset, err := e.pinDataset(0)
+	if err != nil {
+		return err
+	}
+	if err := e.admitQuery(admission.ClassSmall); err != nil {
+		return err
+	}
+	description := datasetDescription{Snapshot: e.query.Snapshot().Number(), datasetEntry: newDatasetEntry(dataset)}
+	if end := description.End; end != nil {
+		if description.chunkSchema, err = e.describeSchema(dataset.Lookup(*end - 1)); err != nil {
+			return err
+		}
+	}
+	return e.writeJSON(description)
+}
+
+// describeSchema returns nil while the chunk's format is unknown.
+func (e *exchange) describeSchema(chunk *router.Chunk) (*chunkSchema, error) {
+	described := &chunkSchema{Format: format.GetName(chunk.Format)}
+	key := schemaKey{chunk.Root, described.Format}
+	switch cached, isCached := e.server.schemas.Get(key); {
+	case isCached:
+		return cached, nil
+	case chunk.Format == format.Unspecified:
+		return nil, nil
+	case !format.HasSchema(chunk.Format):
+		return described, nil
+	}
+	file, err := e.query.NewSectionReader(e.request.Context(), chunk)
+	if err != nil {
+		return nil, err
+	}
+	if chunk.Format == format.Parquet {
+		described.Columns, err = format.ReadSchema(file, format.Parquet)
+	} else {
+		described.Tables, err = e.describeTableSchemas(chunk, file)
+	}
+	columnCount := len(described.Columns)
+	for _, table := range described.Tables {
+		columnCount += len(table.Columns)
+	}
+	if err == nil && columnCount <= maxCachedColumns {
+		e.server.schemas.Add(key, described)
+	}
+	return described, err
+}
+
+func (e *exchange) describeTableSchemas(chunk *router.Chunk, file *io.SectionReader) (map[string]*chunkSchema, error) {
+	tables, err := e.listTables(e.request.Context(), chunk)
+	schemas := map[string]*chunkSchema{}
+	for _, table := range tables {
+		schemas[table.Name] = &chunkSchema{Format: format.GetName(table.Format)}
+		if table.Format == format.Parquet && err == nil {
+			schemas[table.Name].Columns, err = format.ReadSchema(table.Open(file), format.Parquet)
+		}
+	}
+	return schemas, err
+}

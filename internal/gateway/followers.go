@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	"github.com/fathom-archive/chunksched/router"
+)
+
+const (
+	maxChangeWait = 5 * time.Minute
+	// maxFollowerCount leaves connections for other queries.
+	maxFollowerCount = httpserver.DefaultMaxConnections * 3 / 4
+)
+
+// followers are the requests that wait for a change. One goroutine for each dataset
+// examines the snapshots, so a follower costs nothing until its own dataset changes.
+type followers struct {
+	router *router.Router
+	slots  *httpserver.ClientLimit
+	count  atomic.Int64
+	// drained ends when the gateway starts to shut down.
+	drained context.Context
+	drain   context.CancelFunc
+
+	mutex   sync.Mutex
+	watches map[string]*datasetWatch
+}
+
+// datasetWatch ends at a change of its dataset, at the shutdown, or with its last follower.
+type datasetWatch struct {
+	ended         context.Context
+	end           context.CancelFunc
+	followerCount int
+}
+
+func newFollowers(chunkRouter *router.Router) *followers {
+	f := &followers{router: chunkRouter, slots: httpserver.NewClientLimit(maxFollowerCount), watches: map[string]*datasetWatch{}}
+	f.drained, f.drain = context.WithCancel(context.Background())
+	return f
+}
+
+// joinWatch takes a snapshot that the router has had. The watch may have started after that
+// one, so the caller must look for changes itself once it has joined.
+func (f *followers) joinWatch(name string, number uint64) *datasetWatch {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	watch := f.watches[name]
+	if watch == nil || watch.ended.Err() != nil {
+		watch = &datasetWatch{}
+		watch.ended, watch.end = context.WithCancel(f.drained)
+		f.watches[name] = watch
+		go f.runWatch(watch, name, number)
+	}
+	watch.followerCount++
+	return watch
+}
+
+func (f *followers) leaveWatch(name string, watch *datasetWatch) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if watch.followerCount--; watch.followerCount > 0 {
+		return
+	}
+	watch.end()
+	if f.watches[name] == watch {
+		delete(f.watches, name)
+	}
+}
+
+func (f *followers) runWatch(watch *datasetWatch, name string, number uint64) {
+	defer watch.end()
+	for {
+		newest, err := f.router.WaitForSnapshot(watch.ended, number+1)
+		if err != nil {
+			return
+		}
+		if dataset := newest.Dataset(name); dataset == nil || dataset.Deleted || !newest.HasHistory(number) || len(dataset.ListChangedRanges(number)) > 0 {
+			return
+		}
+		number = newest.Number()
+	}
+}
+
+func (e *exchange) parseWait() (time.Duration, error) {
+	if !e.parameters.Has(waitParameter) {
+		return 0, nil
+	}
+	wait, err := time.ParseDuration(e.parameters.Get(waitParameter))
+	if err != nil || wait < 0 || wait > maxChangeWait {
+		return 0, newProblem(codeInvalidParameter, "invalid wait %q: expected a duration of at most 5m, such as 30s", e.parameters.Get(waitParameter))
+	}
+	return wait, nil
+}
+
+// awaitChanges follows an empty feed. It returns a feed with a change, or the newest one after wait or at the shutdown.
+// The request gives up its query slot, and its answer needs none: a queue would refuse most followers of one change.
+func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (changeFeed, error) {
+	all, name := e.server.followers, e.request.PathValue("dataset")
+	e.slot.RecordProgress()
+	e.releaseAdmission()
+	if !all.slots.Acquire(e.client) {
+		return changeFeed{}, newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d waiting requests", maxFollowerCount)
+	}
+	defer all.slots.Release(e.client)
+	all.count.Add(1)
+	defer all.count.Add(-1)
+	ctx, cancel := context.WithTimeout(e.request.Context(), wait)
+	defer cancel()
+	for {
+		watch := all.joinWatch(name, e.query.Snapshot().Number())
+		feed, err := e.buildNewestFeed(since)
+		if err == nil && len(feed.Ranges) == 0 {
+			// A pinned snapshot would keep all of its memory for the whole wait.
+			e.query = nil
+			select {
+			case <-watch.ended.Done():
+			case <-ctx.Done():
+			}
+			feed, err = e.buildNewestFeed(since)
+		}
+		all.leaveWatch(name, watch)
+		if err != nil || len(feed.Ranges) > 0 || ctx.Err() != nil || all.drained.Err() != nil {
+			return feed, err
+		}
+	}
+}
