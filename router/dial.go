@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/hedge"
@@ -29,7 +28,7 @@ const (
 	connectStallTimeout = time.Second
 )
 
-var errOnlyDetour = errors.New("it does not answer this gateway, but does answer other nodes")
+var errStalledDial = errors.New("it does not answer this gateway")
 
 func (r *Router) dialWorker(target workerclient.Target) (connection *workerclient.Connection, err error) {
 	newest := r.selector.Snapshot()
@@ -37,12 +36,9 @@ func (r *Router) dialWorker(target workerclient.Target) (connection *workerclien
 	defer cancel()
 	// A recovery's former holders are in no snapshot.
 	worker := cmp.Or(r.workerIndex.findWorker(newest, target.Name), &Worker{Name: target.Name})
-	switch {
-	case target.IsDetour:
+	if target.IsDetour {
 		connection, err = r.dialDetour(ctx, target, worker)
-	case r.selector.IsUnreachable(worker.ID):
-		connection, err = r.dialOwnPaths(ctx, target, worker, func() {})
-	default:
+	} else {
 		connection, err = r.dialUnlessStalled(ctx, target, worker)
 	}
 	if err != nil {
@@ -66,25 +62,28 @@ func (r *Router) dialOwnPaths(ctx context.Context, target workerclient.Target, w
 	return workerclient.Handshake(ctx, plain, target, r.credentials.QueryTLS(target.Name))
 }
 
-// dialUnlessStalled fails long before its timeout if another node reaches the worker meanwhile, so that reads can take a detour.
+// dialUnlessStalled fails long before its timeout if the worker is known to be unreachable, or if another
+// node reaches it meanwhile. The reads that wait for the dial can then take a detour.
 func (r *Router) dialUnlessStalled(ctx context.Context, target workerclient.Target, worker *Worker) (*workerclient.Connection, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var hasDetour atomic.Bool
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	stall := time.AfterFunc(connectStallTimeout, func() {
-		if connection, err := r.dialForwarders(ctx, target, worker); err == nil {
+		if !r.selector.IsUnreachable(worker.ID) {
+			connection, err := r.dialForwarders(ctx, target, worker)
+			if err != nil {
+				return
+			}
 			connection.Abort()
-			hasDetour.Store(true)
-			cancel()
 		}
+		cancel(errStalledDial)
 	})
 	defer stall.Stop()
 	connection, err := r.dialOwnPaths(ctx, target, worker, func() {
 		// A slow handshake more often shows overload, which a second one would increase.
 		stall.Reset(max(r.selector.Snapshot().Settings().SilenceTimeout(), connectStallTimeout))
 	})
-	if err != nil && hasDetour.Load() {
-		return nil, errOnlyDetour
+	if err != nil && errors.Is(context.Cause(ctx), errStalledDial) {
+		return nil, errStalledDial
 	}
 	return connection, err
 }

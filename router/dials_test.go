@@ -83,7 +83,7 @@ func TestSilentHolderIsReportedAfterItsOnlyReadHasEnded(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	waitForReport := func(unreachableIDs ...uint32) {
 		require.Eventually(t, func() bool {
-			return slices.Equal(cluster.LastReport.Load().GetUnreachableWorkers(), unreachableIDs)
+			return slices.Equal(cluster.LastReport.Load().GetProbeRequests(), unreachableIDs)
 		}, waitTimeout, pollInterval)
 	}
 	waitForReport(1)

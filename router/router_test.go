@@ -154,11 +154,11 @@ func TestUnreachableWorkersAreReportedUntilTheyAnswer(t *testing.T) {
 	require.Eventually(t, func() bool {
 		assert.NoError(t, r.readRows(query, chunk))
 		report := r.cluster.LastReport.Load()
-		return slices.Equal(report.UnreachableWorkers, []uint32{1, 2}) && len(report.HotVersions) == 1
+		return slices.Equal(report.ProbeRequests, []uint32{1, 2}) && len(report.HotVersions) == 1
 	}, waitTimeout, pollInterval)
 
 	publishAddresses(r.cluster.Workers[0].Address, r.cluster.Workers[1].Address)
-	require.Eventually(t, func() bool { return len(r.cluster.LastReport.Load().UnreachableWorkers) == 0 }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(r.cluster.LastReport.Load().ProbeRequests) == 0 }, waitTimeout, pollInterval)
 }
 
 func TestEvictedConnectionsResumeTLSSessions(t *testing.T) {

@@ -103,7 +103,7 @@ func (s *subscription) Reconnect(reason error) {
 func (s *subscription) Probe(worker *Worker) {
 	s.probes.Go(func() {
 		isReachable := (*Router)(s).probeWorker(s.runCtx, worker)
-		s.handleEvent(func(now time.Duration) { s.core.ProbeFinished(worker.ID, isReachable, now) })
+		s.handleEvent(func(time.Duration) { s.core.ProbeFinished(worker.ID, isReachable) })
 	})
 }
 

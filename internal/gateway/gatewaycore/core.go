@@ -110,12 +110,8 @@ type Core struct {
 	reportedAt time.Duration
 	// isBarrierRequested is that of the last report.
 	isBarrierRequested bool
-	// reportedUnreachable holds the workers that the last report listed, sorted by ID.
-	reportedUnreachable []uint32
-	// earlyReportAt is when a report is due before its interval has passed, or never.
-	earlyReportAt  time.Duration
-	reads          ReadCounter
-	readsStartedAt time.Duration
+	reads              ReadCounter
+	readsStartedAt     time.Duration
 	// leadingVersions are the most read of the last two windows, the newer first, or zero.
 	leadingVersions [2]uint64
 
@@ -133,7 +129,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 	return &Core{
 		output: output, apply: config.Apply, selector: NewSelector(empty, config.Site),
 		storedClusterID: config.ClusterID, settings: empty.Settings(), current: empty, head: empty,
-		freshness: newFreshness(config.Seed), reportedAt: now, earlyReportAt: timeline.Never, readsStartedAt: now,
+		freshness: newFreshness(config.Seed), reportedAt: now, readsStartedAt: now,
 		random: rand.New(rand.NewPCG(config.Seed, 0)),
 	}
 }
@@ -326,7 +322,6 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	if isAcknowledged {
 		c.acknowledgedAt, c.contactBackoff = now, 0
 	}
-	c.selector.startDisputeProbes(heartbeat.GetDisputedWorkers(), c.output.Probe, c.random, now)
 	if heartbeat.GetRequestsTestReads() && now <= c.freshness.newestAt+c.settings.SilenceTimeout() {
 		c.startTestReads(now)
 	}

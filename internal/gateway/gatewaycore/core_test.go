@@ -274,14 +274,14 @@ func TestUnreachableWorkerIsReportedUntilProbeSucceeds(t *testing.T) {
 	for range 2 {
 		h.advanceTime(heartbeatInterval)
 		h.acknowledge(h.getLastReport().Sequence, 1)
-		assert.Equal(t, []uint32{refused}, h.getLastReport().UnreachableWorkers)
+		assert.Equal(t, []uint32{refused}, h.getLastReport().ProbeRequests)
 		h.Selector().ProbeFinished(refused, false)
 	}
-	assert.ElementsMatch(t, []uint32{1, 2, 3, 1, 2, 3}, h.probed, "the worker and both controls, once for each report")
+	assert.Equal(t, []uint32{refused, refused}, h.probed, "once for each report")
 	assert.Equal(t, refused, h.Selector().RankReplicas(newRequest(fleet, 0), h.now)[2].ID)
 
 	h.Selector().ProbeFinished(refused, true)
 	h.advanceTime(heartbeatInterval)
-	assert.Empty(t, h.getLastReport().UnreachableWorkers)
+	assert.Empty(t, h.getLastReport().ProbeRequests)
 	assert.Zero(t, h.Selector().EjectedCount())
 }

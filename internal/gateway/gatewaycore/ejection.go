@@ -3,7 +3,6 @@ package gatewaycore
 import (
 	"cmp"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,9 +23,7 @@ type ejection struct {
 	id uint32
 	// unreachable is true if the last connection attempt or probe failed.
 	unreachable bool
-	// unreachableAt is when a read first found that.
-	unreachableAt time.Duration
-	probeAt       time.Duration
+	probeAt     time.Duration
 	// fault is nil, or is reported until faultExpiresAt.
 	fault          *pb.WorkerFault
 	faultExpiresAt time.Duration
@@ -64,7 +61,7 @@ func (s *Selector) recordUnreachable(id uint32, now time.Duration) {
 	s.workers[id] = health
 	entry := s.ejectWorker(id, now)
 	if !entry.unreachable {
-		entry.unreachable, entry.unreachableAt, entry.probeAt = true, now, now
+		entry.unreachable, entry.probeAt = true, now
 	}
 }
 
@@ -75,9 +72,6 @@ func (s *Selector) RecordDialTimeout(id uint32, now time.Duration) { s.recordUnr
 func (s *Selector) ProbeFinished(id uint32, reachable bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	health := s.workers[id]
-	health.hasFailedProbe = !reachable
-	s.workers[id] = health
 	index, found := s.findEjection(id)
 	if !found {
 		return
@@ -85,6 +79,7 @@ func (s *Selector) ProbeFinished(id uint32, reachable bool) {
 	s.ejections[index].unreachable = !reachable
 	if reachable && s.ejections[index].fault == nil {
 		s.ejections = slices.Delete(s.ejections, index, index+1)
+		health := s.workers[id]
 		health.ejected, health.latency = false, 0
 		s.workers[id] = health
 	}
@@ -120,15 +115,11 @@ func (s *Selector) forgetRecoveredWorkers(previous, newest *snapshot.Snapshot) {
 }
 
 // startProbes probes the ejected workers that are due, and returns the unreachable and the faulty ones.
-func (s *Selector) startProbes(probe func(*snapshot.Worker), random *rand.Rand, now time.Duration) (unreachable []uint32, faults []*pb.WorkerFault) {
+func (s *Selector) startProbes(probe func(*snapshot.Worker), now time.Duration) (unreachable []uint32, faults []*pb.WorkerFault) {
 	newest := s.newest.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.forgetRemovedWorkers(newest, now)
-	if slices.ContainsFunc(s.ejections, func(entry ejection) bool { return entry.unreachable }) {
-		s.refreshControlWorkers(newest, random)
-		s.startControlProbes(newest, probe, now)
-	}
 	for index := range s.ejections {
 		entry := &s.ejections[index]
 		if now >= entry.faultExpiresAt {
@@ -142,7 +133,7 @@ func (s *Selector) startProbes(probe func(*snapshot.Worker), random *rand.Rand, 
 			entry.probeAt = now + interval
 			probe(worker)
 		}
-		if entry.unreachable && s.reachesControlWorkers(entry, now) {
+		if entry.unreachable {
 			unreachable = append(unreachable, entry.id)
 		}
 		if entry.fault != nil {

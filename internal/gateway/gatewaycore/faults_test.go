@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -60,38 +58,10 @@ func TestCongestedGatewayReportsNoBrokenReadAsAFault(t *testing.T) {
 		}
 		for range 60 {
 			h.runReads(time.Second, false, [3]gatewaycore.Outcome{gatewaycore.Broken, gatewaycore.Broken})
-			h.ProbeFinished(1, true, h.now)
-			h.ProbeFinished(2, true, h.now)
+			h.ProbeFinished(1, true)
+			h.ProbeFinished(2, true)
 		}
 		assert.Len(t, h.getLastReport().WorkerFaults, expectedFaultCount)
-	}
-}
-
-func TestGatewayReportsUnreachableWorkersOnlyIfItReachesMost(t *testing.T) {
-	for reachableCount, expectedReportCount := range map[int]int{0: 0, 1: 0, 3: 0, 21: 3} {
-		h := newServingHarness(buildFleet(t, 24, 1))
-		read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
-		for range 3 {
-			read.finishLast(gatewaycore.Unreachable)
-		}
-		isReachable := map[uint32]bool{}
-		for worker := range h.Snapshot().Workers() {
-			if len(isReachable) < reachableCount && !slices.Contains(h.Snapshot().Version(1).Replicas, worker.ID) {
-				isReachable[worker.ID] = true
-			}
-		}
-		h.advanceTime(heartbeatInterval)
-		require.Empty(t, h.getLastReport().UnreachableWorkers)
-		for range 50 {
-			require.LessOrEqual(t, len(h.probed), 12, "three replicas and nine controls")
-			for _, id := range h.probed {
-				h.ProbeFinished(id, isReachable[id], h.now)
-			}
-			h.probed = nil
-			h.acknowledge(h.getLastReport().Sequence, 1)
-			h.advanceTime(heartbeatInterval)
-			require.Len(t, h.getLastReport().UnreachableWorkers, expectedReportCount, "%d reachable workers", reachableCount)
-		}
 	}
 }
 
@@ -109,10 +79,10 @@ func TestTricklingWorkerIsAudited(t *testing.T) {
 func TestFaultOutlastsProbesAndThenExpires(t *testing.T) {
 	h := newServingHarness(buildFleet(t, 3, 1))
 	require.Len(t, h.runReads(3*time.Second, false, [3]gatewaycore.Outcome{gatewaycore.InvalidProof}), 1)
-	h.ProbeFinished(1, true, h.now)
+	h.ProbeFinished(1, true)
 	assert.Len(t, h.runReads(50*time.Second, false, [3]gatewaycore.Outcome{}), 1)
 	assert.Empty(t, h.runReads(20*time.Second, false, [3]gatewaycore.Outcome{}))
-	h.ProbeFinished(1, true, h.now)
+	h.ProbeFinished(1, true)
 	assert.Zero(t, h.Selector().EjectedCount())
 }
 
@@ -167,10 +137,10 @@ func TestCutOffSiteReadsFromItsSuspectWorker(t *testing.T) {
 	assert.Less(t, countRemoteAttempts(t, buildSites(t, pb.Liveness_LIVENESS_SUSPECT), timeline.Never), 50)
 }
 
-func TestWorkerThatLacksEveryCopyIsReportedAndNeverListedAsServing(t *testing.T) {
+func TestWorkerThatLacksEveryCopyIsReported(t *testing.T) {
 	h := newServingHarness(buildFleet(t, 3, 1))
 	isReported := false
-	for range 4 * nodeprotocol.ServingReportHeartbeats {
+	for range 20 {
 		for seed := range uint64(20) {
 			read := startRead(h.Selector(), h.Snapshot(), seed, h.now)
 			if read.listWorkerIDs()[0] == 1 {
@@ -181,35 +151,8 @@ func TestWorkerThatLacksEveryCopyIsReportedAndNeverListedAsServing(t *testing.T)
 		}
 		h.acknowledge(h.getLastReport().Sequence, 1)
 		h.advanceTime(heartbeatInterval)
-		require.NotContains(t, h.getLastReport().GetServingWorkers().GetWorkers(), uint32(1))
 		isReported = isReported || len(h.getLastReport().GetUnansweredReads()) > 0
 	}
 	assert.True(t, isReported)
 }
 
-// listServingAfterCancelledQuery returns the serving workers of the reports that follow a cancelled engine query.
-func listServingAfterCancelledQuery(t *testing.T, featureLevel uint32) (workerIDs []uint32) {
-	delta := &pb.SnapshotDelta{}
-	for id := range uint32(3) {
-		worker := newWorker(id+1, pb.Liveness_LIVENESS_ALIVE)
-		worker.FeatureLevel = featureLevel
-		delta.Workers = append(delta.Workers, worker)
-	}
-	fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), delta)
-	h := newServingHarness(fleet)
-	request := newRequest(h.Snapshot(), 1)
-	request.Engine = true
-	h.Selector().StartRead(request, &readHarness{now: h.now}, h.now).Cancel()
-	for range nodeprotocol.ServingReportHeartbeats {
-		h.acknowledge(h.getLastReport().Sequence, fleet.Number())
-		h.advanceTime(heartbeatInterval)
-		workerIDs = append(workerIDs, h.getLastReport().GetServingWorkers().GetWorkers()...)
-	}
-	return workerIDs
-}
-
-func TestWorkerThatIgnoresEngineQueriesIsNotListedAsServing(t *testing.T) {
-	for _, featureLevel := range []uint32{1, nodeprotocol.FeatureLevel} {
-		require.Empty(t, listServingAfterCancelledQuery(t, featureLevel), "a cancelled engine attempt counts as serving")
-	}
-}

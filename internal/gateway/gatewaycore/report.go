@@ -1,12 +1,10 @@
 package gatewaycore
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/fathom-archive/chunksched/internal/base/timeline"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,8 +14,6 @@ const (
 	// hotWindowHeartbeats is the usual counting window, in heartbeat intervals. A
 	// shorter one turns bursts into surplus replicas (journal/data-path.md).
 	hotWindowHeartbeats = 2
-	// maxReportsPerHeartbeat limits the reports that successful probes cause.
-	maxReportsPerHeartbeat = 20
 )
 
 // isHotWindowComplete ends a window after one heartbeat interval if popularity has
@@ -37,24 +33,11 @@ func (c *Core) isHotWindowComplete(window time.Duration) bool {
 // CountReads adds reads of a version to the current window of hot versions.
 func (c *Core) CountReads(version uint64, readCount uint32) { c.reads.Add(version, readCount) }
 
-// ProbeFinished answers Output.Probe. A worker that was reported as unreachable stays
-// suspect until a report omits it, so a successful probe advances the next report.
-func (c *Core) ProbeFinished(id uint32, isReachable bool, now time.Duration) {
-	if c.selector.finishDisputeProbe(id) && !isReachable {
-		c.selector.recordUnreachable(id, now)
-	}
-	c.selector.ProbeFinished(id, isReachable)
-	if isReachable {
-		c.selector.recordReached(id, now)
-	}
-	_, wasReported := slices.BinarySearch(c.reportedUnreachable, id)
-	if wasReported && isReachable {
-		c.earlyReportAt = min(c.earlyReportAt, now+c.settings.HeartbeatInterval/maxReportsPerHeartbeat)
-	}
-}
+// ProbeFinished answers Output.Probe.
+func (c *Core) ProbeFinished(id uint32, isReachable bool) { c.selector.ProbeFinished(id, isReachable) }
 
 func (c *Core) getReportDeadline() time.Duration {
-	return min(c.reportedAt+c.settings.HeartbeatInterval, c.earlyReportAt)
+	return c.reportedAt + c.settings.HeartbeatInterval
 }
 
 // needsBarrier reports whether the lease may end before a periodic barrier renews it.
@@ -69,26 +52,23 @@ func (c *Core) hasUnreportedRenewal(now time.Duration) bool {
 
 // sendReport also starts the probes that are due, which continue without a stream.
 func (c *Core) sendReport(now time.Duration) {
-	c.reportedAt, c.earlyReportAt = now, timeline.Never
-	unreachable, faults := c.selector.startProbes(c.output.Probe, c.random, now)
-	c.reportedUnreachable = unreachable
+	c.reportedAt = now
+	unreachable, faults := c.selector.startProbes(c.output.Probe, now)
 	if !c.connected {
 		return
 	}
 	c.isBarrierRequested = c.needsBarrier(now)
 	report := &pb.GatewayReport{
-		Sequence:           c.freshness.recordReport(now, c.settings.GraceWindow),
-		Applied:            c.current.Number(),
-		ArchivedSequence:   c.archivedSequence,
-		BarrierRequested:   c.isBarrierRequested,
-		TransferNumber:     c.offer.getTransferNumber(),
-		UnreachableWorkers: unreachable,
-		ProbeRequests:      c.selector.listProbeRequests(unreachable, now),
-		WorkerFaults:       faults,
-		Site:               c.selector.site,
-		UnservedVersions:   c.selector.listUnservedVersions(now),
-		FailedTestReads:    c.listFailedTestReads(),
-		ServingWorkers:     c.selector.takeServingWorkers(now),
+		Sequence:         c.freshness.recordReport(now, c.settings.GraceWindow),
+		Applied:          c.current.Number(),
+		ArchivedSequence: c.archivedSequence,
+		BarrierRequested: c.isBarrierRequested,
+		TransferNumber:   c.offer.getTransferNumber(),
+		ProbeRequests:    unreachable,
+		WorkerFaults:     faults,
+		Site:             c.selector.site,
+		UnservedVersions: c.selector.listUnservedVersions(now),
+		FailedTestReads:  c.listFailedTestReads(),
 	}
 	report.UnansweredReads, report.OutvotedWorkers = c.selector.takeReportedReads()
 	for _, read := range report.UnansweredReads {

@@ -42,20 +42,13 @@ type workerHealth struct {
 	// Until reachableUntil, a read that the worker has served outweighs the leader's
 	// suspicion, which may only mean that its site is cut off from the schedulers.
 	reachableUntil time.Duration
-	// reachedAt is the time of the last answer to a read or a probe, if wasReached is set.
-	reachedAt time.Duration
-	refusals  refusalScore
+	refusals       refusalScore
 	// pendingCount is the number of attempts without an answer yet.
 	pendingCount int32
 	failureCount uint8
 	// ejectionCount is the number of ejections since the last complete answer.
 	ejectionCount uint8
 	ejected       bool
-	wasReached    bool
-	// hasFailedProbe is the result of the last probe.
-	hasFailedProbe bool
-	// hasServed is reset by takeServingWorkers.
-	hasServed bool
 }
 
 // Selector holds what all reads of a gateway share: the newest snapshot, each
@@ -75,22 +68,15 @@ type Selector struct {
 	// ejections are sorted by ID. They are exactly the workers whose health has ejected set.
 	ejections       []ejection
 	probeRoundCount int
-	// controlWorkers are the IDs of a random sample of the live workers, whose next probes are due at controlProbeAt.
-	controlWorkers []uint32
-	controlProbeAt time.Duration
-	// disputeProbes holds the recent probes of disputed workers, by ID.
-	disputeProbes map[uint32]disputeProbe
 	// These have at most one entry for each worker, and are emptied by each report.
 	unansweredReads, outvotedReads []*pb.WorkerFault
 	// unservedAt holds, by replaced version, when a read last had no replica left to try.
 	unservedAt map[uint64]time.Duration
-	// servingReportAt is when takeServingWorkers is next due.
-	servingReportAt time.Duration
 }
 
 // NewSelector returns a selector without observations. site may be empty.
 func NewSelector(newest *snapshot.Snapshot, site string) *Selector {
-	s := &Selector{site: site, workers: map[uint32]workerHealth{}, disputeProbes: map[uint32]disputeProbe{}, unservedAt: map[uint64]time.Duration{}}
+	s := &Selector{site: site, workers: map[uint32]workerHealth{}, unservedAt: map[uint64]time.Duration{}}
 	s.newest.Store(newest)
 	return s
 }
@@ -190,7 +176,6 @@ func (s *Selector) addPending(id uint32, change int32) {
 func (s *Selector) recordLatency(id uint32, latency, now time.Duration) {
 	s.latencies.addSample(latency)
 	s.updateHealth(id, func(health workerHealth) workerHealth {
-		health.wasReached, health.reachedAt, health.hasServed = true, now, true
 		if s.hasRecentSample(health, now) {
 			latency = (latency + health.latency) / 2
 		}
@@ -204,7 +189,7 @@ func (s *Selector) recordCompletion(id uint32, isDetour bool, now time.Duration)
 	wasEjected := false
 	s.updateHealth(id, func(health workerHealth) workerHealth {
 		wasEjected = health.ejected
-		health.failureCount, health.ejectionCount, health.hasServed = 0, 0, true
+		health.failureCount, health.ejectionCount = 0, 0
 		health.reachableUntil = now + s.getHeartbeatInterval()
 		health.refusals.recordCompletion()
 		return health

@@ -4,9 +4,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // maxUnservedVersions bounds Selector.unservedAt, and so GatewayReport.unserved_versions.
@@ -20,7 +17,7 @@ func (s *Selector) recordUnservedVersion(version uint64, now time.Duration) {
 		return
 	}
 	if chunk.ReplacedAt == 0 {
-		// Only a failed site link makes a visible version depend on this report.
+		// A visible version needs this report only if the leader has replaced it since.
 		limit /= 2
 	}
 	s.mutex.Lock()
@@ -37,23 +34,4 @@ func (s *Selector) listUnservedVersions(now time.Duration) []uint64 {
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.unservedAt, func(_ uint64, recordedAt time.Duration) bool { return now-recordedAt > timeout })
 	return slices.Sorted(maps.Keys(s.unservedAt))
-}
-
-// takeServingWorkers returns nil unless the list is due.
-func (s *Selector) takeServingWorkers(now time.Duration) *pb.ServingWorkers {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if now < s.servingReportAt {
-		return nil
-	}
-	s.servingReportAt = now + nodeprotocol.ServingReportHeartbeats*s.getHeartbeatInterval()
-	serving := &pb.ServingWorkers{}
-	for id, health := range s.workers {
-		if health.hasServed {
-			serving.Workers, health.hasServed = append(serving.Workers, id), false
-			s.workers[id] = health
-		}
-	}
-	slices.Sort(serving.Workers)
-	return serving
 }

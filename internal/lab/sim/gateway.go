@@ -122,5 +122,5 @@ func (p *gatewayProcess) Probe(worker *snapshot.Worker) {
 	if !isReachable && host.process != nil {
 		delay = s.settings.HeartbeatInterval / 2
 	}
-	p.runAfter(delay, func() { p.gateway.ProbeFinished(worker.ID, isReachable, p.readClock()) })
+	p.runAfter(delay, func() { p.gateway.ProbeFinished(worker.ID, isReachable) })
 }

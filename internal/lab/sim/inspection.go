@@ -29,7 +29,7 @@ func (p *schedulerProcess) askWorker(host *workerHost, answer func(err error)) {
 	delay, err := roundTripsPerRequest*p.s.getRoundTrip(p.site, host.Site), error(nil)
 	if host.process == nil {
 		err = errNoAnswer
-	} else if host.process.isPaused() || host.process.isPartitionedFrom(p.host) {
+	} else if host.process.isPaused() || host.process.isPartitionedFrom(p.host) || p.s.now < host.gatewaysCutUntil {
 		delay, err = p.s.settings.SilenceTimeout(), errNoAnswer
 	}
 	p.runAfter(delay, func() { answer(err) })

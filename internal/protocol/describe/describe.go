@@ -101,6 +101,14 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		names := strings.Join(shared[:min(len(shared), maxListedItems)], ", ")
 		warnings = append(warnings, fmt.Sprintf("gateway names with several processes (%d): %s; each counts as one gateway, so give each process its own token", len(shared), names))
 	}
+	if detouring := status.GetDetouringGateways(); len(detouring) > 0 {
+		names := strings.Join(detouring[:min(len(detouring), maxListedItems)], ", ")
+		warning := fmt.Sprintf("gateways that cannot connect to workers which a scheduler reaches (%d): %s; their reads of those take detours", len(detouring), names)
+		if status.GetRelays() == 0 {
+			warning += " through the schedulers, at a limited rate; start gateways with --relay-listen"
+		}
+		warnings = append(warnings, warning)
+	}
 	if problem := status.GetOriginProblem(); problem != "" {
 		warnings = append(warnings, "downloads from the origin fail: "+problem)
 	}

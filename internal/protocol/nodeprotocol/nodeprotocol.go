@@ -24,8 +24,6 @@ const (
 	PartsFeatureLevel = 3
 	// MaxReportEntries limits each list of a worker report.
 	MaxReportEntries = 2048
-	// ServingReportHeartbeats is the interval of GatewayReport.serving_workers, in heartbeat intervals.
-	ServingReportHeartbeats = 5
 )
 
 // HashEntry returns one entry's term of the assignment checksum, which is the

@@ -15,11 +15,6 @@ type request struct {
 	reason            pb.Reason
 	excludedWorkers   []placement.Worker
 	excludedOperators []string
-	// partition, if not nil, excludes the workers that its gateways cannot reach.
-	partition       *sitePartition
-	partitionFilter partitionFilter
-	// workerlessPartitions is set for unreportedByOtherSites, and includes partition.
-	workerlessPartitions []*sitePartition
 	// needsOtherOperator means that a replica at one of excludedOperators would be useless.
 	needsOtherOperator bool
 	// Preferences, which hold while some worker meets them: the replica goes to
@@ -70,9 +65,6 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	if r.hasFloorWithDraining {
 		r.minOperatorFreeBytes = p.getMinOperatorFreeBytes(p.getCharge(version))
 	}
-	if r.isExtra && reason == hot {
-		p.restrictToPartition(&r, slices.Concat(c.holders, c.incoming))
-	}
 	if version.Phase() == catalog.Pending && !r.isExtra {
 		r.requiredOperator = p.findRequiredOperator(&r)
 	}
@@ -96,7 +88,7 @@ func (r *request) allows(candidate *node) bool {
 // allowsWorker checks all of them but the disk space.
 func (r *request) allowsWorker(candidate *node) bool {
 	worker := candidate.worker
-	if r.partition != nil && !r.isWithinPartition(worker) || r.version.IsPart() && !worker.SupportsParts() {
+	if r.version.IsPart() && !worker.SupportsParts() {
 		return false
 	}
 	// A flapping worker's copy counts only until its change is visible.

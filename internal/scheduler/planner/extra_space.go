@@ -70,38 +70,6 @@ func (p *Planner) limitExtraSpace() bool {
 	return true
 }
 
-// reassignUnplaceableExtras gives hot chunks the part of the limit that is held by partitions'
-// extra replicas without a destination. The current step must not have resized any extras.
-func (p *Planner) reassignUnplaceableExtras(busyIDs []uint64) {
-	h, replicaLoad := &p.hotspots, p.getReplicaLoad()
-	var unplaceable []placement.Version
-	var unplaceableBytes int64
-	for _, tracked := range h.tracked.Values() {
-		version, task := tracked.version, p.tasks[tracked.version]
-		if task == nil || !task.lacksReachableDestination || version.Phase() != catalog.Visible {
-			continue
-		}
-		if target := getTarget(version); version.CountEligible(placement.Listed) < target && h.rates[version.ID()]/replicaLoad <= float64(target-1) {
-			unplaceable, unplaceableBytes = append(unplaceable, version), unplaceableBytes+p.getCharge(version)
-		}
-	}
-	for _, id := range busyIDs {
-		version, needed := p.state.Version(id), h.rates[id]/replicaLoad
-		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() || h.unusedBytes+unplaceableBytes < p.getCharge(version) {
-			continue
-		}
-		if min(needed, float64(p.fleet.members.Len())) <= float64(getTarget(version)) || version.ExtraReplicas() >= maxExtraReplicas {
-			continue
-		}
-		for ; h.unusedBytes < p.getCharge(version); unplaceable = unplaceable[1:] {
-			reduced := unplaceable[0]
-			h.unusedBytes, unplaceableBytes = h.unusedBytes+p.getCharge(reduced), unplaceableBytes-p.getCharge(reduced)
-			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: reduced.ID(), Amount: int64(reduced.ExtraReplicas()) - 1})
-		}
-		p.resizeExtras(version, needed)
-	}
-}
-
 // inheritExtras lets a correction to a hot chunk place its extra replicas along with its floor, whose
 // space must be reserved already. Pending extras never shrink, so it gets none if they need over half of
 // the spare space, or if an earlier start had some, which may have caused its suspension.
@@ -109,7 +77,7 @@ func (p *Planner) inheritExtras(current *changeTask) {
 	change, extras := current.change, map[placement.Version]int{}
 	var extraBytes int64
 	for _, removed := range change.Removes() {
-		extraCount := p.countInheritedExtras(removed)
+		extraCount := int(removed.ExtraReplicas())
 		if extraCount == 0 {
 			continue
 		}

@@ -28,12 +28,8 @@ type harness struct {
 	collector *planner.Collector
 	now       time.Duration
 	// numberAt holds the number at the start of each cycle.
-	numberAt            []uint64
-	massFailure         bool
-	hasGatewayPartition bool
-	// areProbeRequestsConfirmed and partitionedSites are those of each step.
-	partitionedSites          map[string]bool
-	areProbeRequestsConfirmed bool
+	numberAt    []uint64
+	massFailure bool
 	// stalled workers receive no bytes, and lagging ones are reported as lagging.
 	stalled, lagging map[placement.Worker]bool
 	// overdue workers neither download nor report.
@@ -194,7 +190,6 @@ func (h *harness) newChunks(firstIndex, count int64) (chunks []*pb.ChunkSpec) {
 func (h *harness) newStep() *planner.Step {
 	return &planner.Step{
 		Now: h.now, ExpiredNumber: h.ExpiredNumber, ArchivedSequence: h.GetArchivedSequence(), MassFailure: h.massFailure,
-		HasGatewayPartition: h.hasGatewayPartition, AreProbeRequestsConfirmed: h.areProbeRequestsConfirmed, PartitionedSites: h.partitionedSites,
 	}
 }
 

@@ -42,12 +42,6 @@ type hotspots struct {
 	unservedAt map[uint64]time.Duration
 	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of evaluatedAt.
 	readReplacedIDs map[uint64]bool
-	// hasGatewayPartition, areProbeRequestsConfirmed and partitionedSites are those of the step at evaluatedAt.
-	hasGatewayPartition, areProbeRequestsConfirmed bool
-	partitionedSites                               map[string]bool
-	// workerlessPartitions belong to the gateways that have no site with workers. Each of partitionedSites
-	// has its own, because it may reach none of the workers that the others do. Those share the key "".
-	workerlessPartitions btree.Map[string, *sitePartition]
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
 	spaceAboveFloors, unusedBytes int64
 	claim                         spaceClaim
@@ -116,7 +110,6 @@ func (h *hotspots) track(version placement.Version, now time.Duration) {
 // ObserveReads takes a gateway's report of its most read and its unserved versions.
 func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
 	p.observeUnservedVersions(report.GetUnservedVersions(), now)
-	p.observePartition(report, now)
 	window, reads := report.GetHotWindow().AsDuration(), report.GetHotVersions()
 	if window <= 0 {
 		return
@@ -137,17 +130,6 @@ func (p *Planner) getReplicaLoad() float64 {
 	f := &p.fleet
 	total := f.queryCapacity + float64(f.defaultedCount)*p.settings.WorkerQueryCapacity
 	return max(replicaLoadShare*total/float64(max(f.members.Len(), 1)), math.SmallestNonzeroFloat32)
-}
-
-// countInheritedExtras returns the extra replicas that a correction of removed gets. It omits those for failed
-// links, which would go to any worker and count toward the limit of countNeededExtras.
-func (p *Planner) countInheritedExtras(removed placement.Version) int {
-	extraCount := int(removed.ExtraReplicas())
-	if extraCount == 0 || p.countPartitionExtras(removed) == 0 {
-		return extraCount
-	}
-	loadTarget := min(math.Ceil(p.hotspots.rates[removed.ID()]/p.getReplicaLoad()*growthMargin), float64(getTarget(removed)))
-	return max(int(loadTarget)-removed.Floor(), 0)
 }
 
 func (p *Planner) isHot(task *task) bool {
@@ -171,24 +153,22 @@ func (p *Planner) adjustExtraReplicas() {
 	h.evaluatedAt = p.now
 	p.sumReadRates()
 	p.reviewReadReplacedVersions()
-	busyIDs := p.updatePartitions()
 	if p.limitExtraSpace() {
 		return
 	}
 	replicaLoad := p.getReplicaLoad()
+	var busyIDs []uint64
 	for id, rate := range h.rates {
 		if rate > replicaLoad/2 {
 			busyIDs = append(busyIDs, id)
 		}
 	}
 	slices.Sort(busyIDs)
-	busyIDs = slices.Compact(busyIDs)
 	p.updateHotQuotas(busyIDs)
 	for _, current := range h.loaded {
 		current.hotLoad = 0
 	}
 	h.loaded = h.loaded[:0]
-	operationCount := len(p.step.Operations)
 	for _, id := range busyIDs {
 		version := p.state.Version(id)
 		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() {
@@ -213,9 +193,6 @@ func (p *Planner) adjustExtraReplicas() {
 			tracked.shrunkAt = p.now
 			p.resizeExtras(version, needed)
 		}
-	}
-	if len(p.step.Operations) == operationCount {
-		p.reassignUnplaceableExtras(busyIDs)
 	}
 }
 

@@ -20,7 +20,6 @@ func (p *Planner) placeReplica(task *task, c *replicaSummary, r *request) demand
 		return p.placeOnContentHolder(task, c, r)
 	}
 	isFeasible := p.relaxUntilFeasible(r)
-	task.lacksReachableDestination = !isFeasible && r.partition != nil && len(c.stragglers) == 0
 	var selected offer
 	if isFeasible && task.drawsAtRandom {
 		selected = p.drawOffer(r)
@@ -165,9 +164,6 @@ func (p *Planner) handleNoSpace(task *task, c *replicaSummary, r *request) {
 	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(p.getCharge(task.version)))
 	if len(r.excludedOperators) > 0 {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(r.excludedOperators)))
-	}
-	if r.partition != nil {
-		reason += ", within reach of the gateways that fail to read it"
 	}
 	p.backOff(task, reason+p.describeUnusableWorkers())
 	task.lacksJoinCapacity = isJoining(task.version) && !p.containsNode(p.fleet.usable, r.allowsJoinAfterDrops)

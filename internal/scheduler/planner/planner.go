@@ -123,12 +123,8 @@ type task struct {
 	waitingReason string
 	// isAwaitingSpace means that it is in Planner.awaitingSpace.
 	isAwaitingSpace bool
-	// lacksReachableDestination means that no worker could hold its extra replica for a partition.
-	lacksReachableDestination bool
 	// lacksJoinCapacity means that no worker could hold its next whole copy, even after all drops.
 	lacksJoinCapacity bool
-	// drainReviewAt is the next evaluation of awaitsReachableReplacement.
-	drainReviewAt time.Duration
 
 	// unreliableHolder was silent when a draining worker's copy had to be listed again; see flapping.go.
 	unreliableHolder placement.Worker

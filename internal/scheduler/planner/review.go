@@ -206,14 +206,6 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) placement.
 		if replica.State() != placement.Listed || !placement.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
-		if p.awaitsReachableReplacement(task, c, worker) {
-			if p.now >= task.drainReviewAt {
-				// No event marks a queued version when its only destination starts to fail.
-				task.drainReviewAt = p.now + p.settings.SilenceTimeout()
-				p.timers.push(task.drainReviewAt, task)
-			}
-			continue
-		}
 		score := p.getSurplusScore(task, c, worker)
 		if selected.IsZero() || slices.Compare(score, selectedScore) > 0 {
 			selected, selectedScore = worker, score
@@ -273,8 +265,6 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 		case !isEmergency(reason) && (!addsOperator || version.Phase() == catalog.Visible && p.isUnreliable(task, worker)):
 			continue
 		case reason != unavailable && p.prefersDownload(version, c, worker):
-			continue
-		case reason == hot && !p.canRelistAsExtra(version, slices.Concat(c.holders, counted), worker):
 			continue
 		case version.Phase() == catalog.Visible && !isJoining(version):
 			p.emit(task, placement.OpList, worker, noReason)

@@ -42,7 +42,6 @@ type siteReads struct {
 	threshold, previousThreshold uint32
 	// hotQuotas holds the chunks whose reads take much of a replica here.
 	hotQuotas map[chunkKey]hotQuota
-	partition sitePartition
 }
 
 type hotQuota struct {
@@ -56,7 +55,7 @@ func (f *fleet) getQuota(current *site, version placement.Version) int {
 	if quota, isHot := current.reads.hotQuotas[getChunkKey(version)]; isHot {
 		return quota.count
 	}
-	if f.getCoverage(current, version.Floor()) == 1 || current.isPopular(version) || current.isCutOffFrom(version) {
+	if f.getCoverage(current, version.Floor()) == 1 || current.isPopular(version) {
 		return 1
 	}
 	return 0
@@ -197,22 +196,5 @@ func (p *Planner) sumHotQuotas(version placement.Version) int {
 	if !isHot || !f.hasSites() {
 		sum = 0
 	}
-	return max(sum, version.Floor()+p.countPartitionExtras(version))
-}
-
-// countPartitionExtras returns the extra replicas that the gateways beyond failed links need.
-func (p *Planner) countPartitionExtras(version placement.Version) int {
-	cutOffCount := 0
-	for _, partition := range p.hotspots.workerlessPartitions.Scan {
-		cutOffCount = max(cutOffCount, partition.countNeededExtras(version))
-	}
-	// A site counts the extras of other sites among its unreachable holders, so these counts are not summed.
-	maxSiteExtraCount := 0
-	for _, current := range p.fleet.sites.labelled {
-		maxSiteExtraCount = max(maxSiteExtraCount, current.reads.partition.countNeededExtras(version))
-		if current.isCutOffFrom(version) {
-			cutOffCount++
-		}
-	}
-	return max(cutOffCount, maxSiteExtraCount)
+	return max(sum, version.Floor())
 }

@@ -24,12 +24,6 @@ type Step struct {
 	ArchivedSequence uint64
 	// MassFailure restricts repairs to last copies.
 	MassFailure bool
-	// HasGatewayPartition means that gateways cannot reach many workers that are alive.
-	HasGatewayPartition bool
-	// AreProbeRequestsConfirmed means that most gateways request probes of many such workers, and others serve them.
-	AreProbeRequestsConfirmed bool
-	// PartitionedSites holds the named sites of whose own gateways the same is true.
-	PartitionedSites map[string]bool
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
 	Operations            []*pb.Operation

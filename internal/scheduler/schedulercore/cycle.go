@@ -49,8 +49,7 @@ func (l *leader) runDueCycle(now time.Duration) {
 }
 
 func (l *leader) planStep(now time.Duration) *planner.Step {
-	step := &planner.Step{Now: now, ArchivedSequence: l.getPublishableSequence(), ExpiredNumber: l.core.getExpiredNumber(now), HasGatewayPartition: l.workers.hasGatewayPartition}
-	step.AreProbeRequestsConfirmed, step.PartitionedSites = l.workers.areProbeRequestsConfirmed, l.workers.partitionedSites
+	step := &planner.Step{Now: now, ArchivedSequence: l.getPublishableSequence(), ExpiredNumber: l.core.getExpiredNumber(now)}
 	l.expireSilentWorkers(now)
 	l.markPostponedSuspects(now)
 	step.MassFailure = l.isMassFailure(now) || l.awaitsInventories(now)

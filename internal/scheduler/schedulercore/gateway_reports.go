@@ -25,8 +25,6 @@ const (
 type gatewayTable struct {
 	byName    btree.Map[string, []*gatewayTracker]
 	isChanged bool
-	// countsBySite holds the number of processes at each named site, as of the last periodic barrier.
-	countsBySite map[string]int
 }
 
 // gatewayTracker describes one process.
@@ -46,10 +44,8 @@ type gatewayTracker struct {
 	hasReported bool
 	// firstHeardAt is the start of the gateway's process or of this term.
 	firstHeardAt, heardAt time.Duration
-	// servedAt is the time of its last list of serving workers that was not empty, or zero.
-	servedAt time.Duration
-	// unreachableWorkers is the last list that was recorded.
-	unreachableWorkers []uint32
+	// detouringSince is the first of its consecutive reports of workers that a scheduler reaches, or zero.
+	detouringSince time.Duration
 }
 
 func (t *gatewayTable) initialize(core *Core, now time.Duration) {
@@ -125,14 +121,10 @@ func (l *leader) receiveGatewayReport(report *pb.GatewayReport, now time.Duratio
 	if report.GetLacksParts() {
 		l.oldGateway = oldGatewayTimer{wasSeen: true, seenAt: now}
 	}
-	if len(report.GetServingWorkers().GetWorkers()) > 0 {
-		tracker.servedAt = now
-	}
 	l.observeGatewayLease(tracker, report.GetBarrierRequested(), now)
 	// A recovery reassigns the IDs of workers.
 	if nodeprotocol.GetEpoch(report.GetApplied()) == nodeprotocol.GetEpoch(l.state.Number()) {
-		l.requestProbes(tracker, report.GetProbeRequests(), now)
-		l.recordGatewayFailures(tracker, report.GetUnreachableWorkers(), now)
+		l.requestProbes(tracker, slices.Concat(report.GetProbeRequests(), report.GetUnreachableWorkers()), now)
 		l.receiveGatewayFaults(tracker, report, now)
 	}
 	l.planner.ObserveReads(report, now)
@@ -196,14 +188,4 @@ func (l *leader) getServedNumber(now time.Duration) uint64 {
 		}
 	}
 	return served
-}
-
-// wasRecentlyServed is false for a gateway whose own network may be at fault.
-func (l *leader) wasRecentlyServed(gateway *gatewayTracker, now time.Duration) bool {
-	const listCount = 6
-	return gateway.servedAt != 0 && now-gateway.servedAt <= max(l.settings.RepairDelay, listCount*nodeprotocol.ServingReportHeartbeats*l.settings.HeartbeatInterval, time.Minute)
-}
-
-func (l *leader) isAnyGatewayServed(now time.Duration) bool {
-	return slices.ContainsFunc(l.gateways.listProcesses(), func(gateway *gatewayTracker) bool { return l.wasRecentlyServed(gateway, now) })
 }

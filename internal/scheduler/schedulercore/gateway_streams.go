@@ -92,7 +92,6 @@ func (c *Core) pushGatewayHeartbeats(barrier *pb.Barrier) {
 			heartbeat := &pb.Heartbeat{Number: c.state.Number(), AcknowledgedSequence: stream.acknowledged, ReportNow: barrier.GetFirstOfTerm(), RequestsTestReads: true}
 			heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
-			heartbeat.DisputedWorkers = barrier.GetDisputedWorkers()
 			c.output.SendToGateway(stream.id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Heartbeat{Heartbeat: heartbeat}})
 		}
 	}

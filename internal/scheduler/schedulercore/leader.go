@@ -148,8 +148,6 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		l.nextBarrierAt = advanceDeadline(l.nextBarrierAt, l.getBarrierPeriod(), now)
 		barrier.Watermark = l.workers.computeWatermark()
 		l.expireSilentGateways(now)
-		l.detectGatewayPartition(now)
-		barrier.DisputedWorkers = l.listDisputedWorkers(now)
 		barrier.Relays = l.listRelays()
 		barrier.TransferNumbers = l.gateways.listTransferNumbers()
 		l.commitTimers(barrier, now)

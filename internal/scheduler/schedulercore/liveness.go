@@ -34,11 +34,6 @@ type workerTable struct {
 	changed, proposed []*workerTracker
 	// massFailureAt is when over a third of the fleet became silent, or never.
 	massFailureAt time.Duration
-	// hasGatewayPartition means that gateways report many workers that a scheduler reaches.
-	hasGatewayPartition bool
-	// areProbeRequestsConfirmed and partitionedSites are those of planner.Step.
-	areProbeRequestsConfirmed bool
-	partitionedSites          map[string]bool
 }
 
 type workerTracker struct {
@@ -157,8 +152,7 @@ func (l *leader) observeWorkerStatus(worker placement.Worker, now time.Duration)
 		tracker = t.addTracker(worker, now)
 	case tracker.session != worker.Session():
 		tracker.formerSession, tracker.session = tracker.session, worker.Session()
-		// A restart is no evidence that gateways can reach the worker.
-		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{gatewayFailures: tracker.reachability.gatewayFailures}
+		tracker.sequence, tracker.report, tracker.reachability = 0, nil, reachability{}
 	case worker.Liveness() != placement.Dead || tracker.liveness == placement.Dead:
 	case tracker.liveness == placement.Suspect || l.state.IsRevoked(worker.Name()):
 		t.setVerdict(tracker, placement.Dead)

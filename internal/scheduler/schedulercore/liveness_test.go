@@ -101,29 +101,6 @@ func TestUnreachableWorkerIsToldSoAndNeverConnected(t *testing.T) {
 	assert.True(t, h.getRecord(0).IsEligible())
 }
 
-func TestWorkerThatSeveralGatewaysCannotReachCountsAsSilent(t *testing.T) {
-	h := newHarness(t, 4)
-	reportFailures := func(gatewayCount int) {
-		for range 10 {
-			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
-			for i, name := range []string{"a", "b", "c"} {
-				batch.Gateways = append(batch.Gateways, &pb.GatewayReport{Name: name})
-				if i < gatewayCount {
-					batch.Gateways[i].UnreachableWorkers = []uint32{h.getRecord(0).ID()}
-				}
-			}
-			h.core.ReceiveBatch(batch, h.now)
-			h.runFor(time.Second)
-		}
-	}
-	reportFailures(1)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
-	reportFailures(2)
-	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
-	reportFailures(0)
-	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
-}
-
 func TestFailoverDoesNotRestartRepairDelay(t *testing.T) {
 	h := newHarness(t, 4)
 	h.workers[0].isSilent = true
@@ -145,6 +122,7 @@ func (h *harness) reportUnreachable(index int, applied uint64, duration time.Dur
 
 func TestFailureReportOfAGatewayInAnotherEpochIsIgnored(t *testing.T) {
 	h := newHarness(t, 4)
+	h.workers[0].isUnreachable = true
 	h.reportUnreachable(0, 1<<40, 20*time.Second)
 	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
 }
@@ -156,6 +134,7 @@ func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
 	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events"}))
 	h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
 	h.apply(placement.NewEffectCommand(catalog.NewCancelEffect(1, "admin")))
+	h.workers[0].isUnreachable = true
 	h.reportUnreachable(0, 0, 130*time.Second)
 	require.Equal(t, placement.Dead, h.getRecord(0).Liveness())
 
@@ -163,6 +142,7 @@ func TestCopiesOfAnUnreachableDeadWorkerCauseNoCommits(t *testing.T) {
 	h.workers[0].unknown = []*pb.UnknownCopy{{Version: 1, Size: 1}}
 	h.reportUnreachable(0, 0, 10*time.Second)
 	assert.Equal(t, number, h.machine.State().Number())
+	h.workers[0].isUnreachable = false
 	h.runFor(10 * time.Second)
 	assert.Len(t, slices.Collect(h.getRecord(0).Versions()), 1, "the copy is recorded once the worker is reachable")
 }

@@ -31,7 +31,7 @@ func (h *harness) runWithRelays(duration time.Duration, adjust func(*pb.GatewayR
 }
 
 func (h *harness) listRelayNames(workerIndex int) (names []string) {
-	for _, relay := range h.machine.Snapshot().Worker(h.getRecord(workerIndex).ID()).ListRelays() {
+	for _, relay := range h.getRecord(workerIndex).ToRouting().GetRelays() {
 		names = append(names, relay.GetName())
 	}
 	return names

@@ -3,18 +3,14 @@ package schedulercore
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
-const (
-	// A minority of the gateways overrules the schedulers' probes for at most one worker in
-	// disputedFleetDivisor. Beyond that, the network of those gateways is the likelier cause.
-	disputedFleetDivisor = 20
-)
+// This file decides whether a worker is reachable. Only the schedulers' probes count: a gateway
+// reads any worker that passes them, if necessary through a scheduler, so its reports only start probes.
 
 // reachability is the evidence on whether any path to a worker works.
 // A worker that reports but cannot be reached counts as silent.
@@ -25,9 +21,7 @@ type reachability struct {
 	probeResult *string
 	// confirmedUntil limits the validity of a successful probe that a gateway's report had started.
 	confirmedUntil time.Duration
-	// gatewayFailures holds when each gateway process last failed to reach the worker.
-	gatewayFailures map[*gatewayTracker]time.Duration
-	// probeRequests also holds the processes whose own network may be at fault.
+	// probeRequests holds when each gateway process last reported that it cannot reach the worker.
 	probeRequests map[*gatewayTracker]time.Duration
 	// deferredSource forwarded the latest report, at deferredAt, if the worker was then unreachable.
 	deferredSource *batchSource
@@ -40,7 +34,7 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 	if r.deferredSource == nil || now-r.deferredAt > l.settings.HeartbeatInterval {
 		return
 	}
-	if l.isDeadAndRevoked(tracker) || l.isUnreachable(tracker, now) {
+	if l.isDeadAndRevoked(tracker) || tracker.isUnreachable() {
 		return
 	}
 	l.recordArrival(tracker, r.deferredSource, now)
@@ -58,12 +52,11 @@ func truncateMessage(message string) string {
 	return strings.ToValidUTF8(message, "")
 }
 
-// detectReturn discards what gateways found while a dead worker was silent. They probe
-// it rarely, and would otherwise keep it dead.
+// detectReturn discards what other nodes found while a dead worker was silent.
 func (l *leader) detectReturn(tracker *workerTracker, now time.Duration) {
 	if tracker.worker.Liveness() == placement.Dead && now-tracker.reportedAt > l.settings.SilenceTimeout() {
 		// The commit that makes the worker alive lowers the number.
-		tracker.reachability.gatewayFailures, tracker.minEvidenceNumber = nil, math.MaxUint64
+		tracker.minEvidenceNumber = math.MaxUint64
 	}
 	tracker.reportedAt = now
 }
@@ -76,58 +69,6 @@ func (l *leader) findAccusedWorker(id uint32, applied uint64) *workerTracker {
 		return nil
 	}
 	return l.workers.byName[worker.Name()]
-}
-
-// requestProbes counts nothing against the workers unless the schedulers' probes fail.
-func (l *leader) requestProbes(gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
-	for _, id := range workerIDs {
-		if tracker := l.findAccusedWorker(id, gateway.applied); tracker != nil {
-			r := &tracker.reachability
-			if r.probeRequests == nil {
-				r.probeRequests = map[*gatewayTracker]time.Duration{}
-			}
-			r.probeRequests[gateway] = now
-		}
-	}
-}
-
-// recordGatewayFailures replaces the list of workers that a gateway cannot reach.
-func (l *leader) recordGatewayFailures(gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
-	l.requestProbes(gateway, workerIDs, now)
-	// A gateway that reaches less than half of the fleet may have a fault of its own.
-	const minSuspiciousCount = 4
-	if len(workerIDs) >= minSuspiciousCount && 2*len(workerIDs) > len(l.workers.byName) {
-		return
-	}
-	var previous []*workerTracker
-	for _, id := range gateway.unreachableWorkers {
-		if worker := l.state.Worker(id); !worker.IsZero() {
-			tracker := l.workers.byName[worker.Name()]
-			delete(tracker.reachability.gatewayFailures, gateway)
-			previous = append(previous, tracker)
-		}
-	}
-	gateway.unreachableWorkers = workerIDs
-	for _, id := range workerIDs {
-		tracker := l.findAccusedWorker(id, gateway.applied)
-		if tracker != nil {
-			r := &tracker.reachability
-			if r.gatewayFailures == nil {
-				r.gatewayFailures = map[*gatewayTracker]time.Duration{}
-			}
-			r.gatewayFailures[gateway] = now
-		}
-	}
-	for _, tracker := range previous {
-		if _, isListed := tracker.reachability.gatewayFailures[gateway]; !isListed {
-			l.acceptDeferredReport(tracker, now)
-		}
-	}
-}
-
-// countGatewayFailures returns the number of gateways that currently cannot reach the worker.
-func (l *leader) countGatewayFailures(tracker *workerTracker, now time.Duration) int {
-	return l.countReportingGateways(tracker.reachability.gatewayFailures, now)
 }
 
 // countReportingGateways takes a name as one gateway, which counts if failures has most of its processes.
@@ -145,120 +86,52 @@ func (l *leader) countReportingGateways(failures map[*gatewayTracker]time.Durati
 	return gatewayCount
 }
 
-// isReportedByGateways needs two gateways, and a tenth of all. A sole gateway suffices.
-func (l *leader) isReportedByGateways(tracker *workerTracker, now time.Duration) bool {
-	gatewayCount := l.gateways.byName.Len()
-	return l.countGatewayFailures(tracker, now) >= max(min(gatewayCount, 2), gatewayCount/10, 1)
-}
-
-// isDisputed reports whether a scheduler reaches a worker that any gateway process reports.
-func (l *leader) isDisputed(tracker *workerTracker, now time.Duration) bool {
-	r := &tracker.reachability
-	expireGatewayReports(r.gatewayFailures, l.settings.HeartbeatInterval, now)
-	return now < r.confirmedUntil && tracker.worker.IsReachable() && len(r.gatewayFailures) > 0
-}
-
-// listDisputedWorkers returns the IDs that all gateways are to probe. Otherwise one that
-// has no reads for a worker would count as reaching it.
-func (l *leader) listDisputedWorkers(now time.Duration) (workerIDs []uint32) {
-	for _, tracker := range l.workers.byName {
-		if l.isDisputed(tracker, now) {
-			workerIDs = append(workerIDs, tracker.worker.ID())
-		}
-	}
-	slices.Sort(workerIDs)
-	return workerIDs
-}
-
-func (l *leader) detectGatewayPartition(now time.Duration) {
-	disputedCount, requestedCount := 0, 0
-	for _, tracker := range l.workers.byName {
-		if l.isDisputed(tracker, now) && l.isReportedByGateways(tracker, now) {
-			disputedCount++
-		} else if now < tracker.reachability.confirmedUntil && tracker.worker.IsReachable() && l.haveMostGatewaysRequestedProbes(tracker, now) {
-			requestedCount++
-		}
-	}
-	maxCount := max(len(l.workers.byName)/disputedFleetDivisor, 1)
-	l.workers.hasGatewayPartition = disputedCount > maxCount
-	// No extra replica helps gateways that reach no worker at all.
-	l.workers.areProbeRequestsConfirmed = requestedCount > maxCount && l.isAnyGatewayServed(now)
-	l.detectPartitionedSites(maxCount, now)
-}
-
-// detectPartitionedSites finds the sites that some worker serves, and most of whose gateways
-// cannot reach over maxCount workers that a scheduler reaches.
-func (l *leader) detectPartitionedSites(maxCount int, now time.Duration) {
-	l.gateways.countsBySite, l.workers.partitionedSites = map[string]int{}, map[string]bool{}
-	isServed, workerCounts := map[string]bool{}, map[string]int{}
-	for _, process := range l.gateways.listProcesses() {
-		if process.site == "" {
-			continue
-		}
-		l.gateways.countsBySite[process.site]++
-		if l.wasRecentlyServed(process, now) {
-			isServed[process.site] = true
-		}
-	}
-	if len(isServed) == 0 {
-		return
-	}
-	for _, tracker := range l.workers.byName {
-		for _, site := range l.listReportingSites(tracker, now) {
-			if workerCounts[site]++; workerCounts[site] > maxCount && isServed[site] {
-				l.workers.partitionedSites[site] = true
+// requestProbes takes the workers that a gateway cannot reach.
+func (l *leader) requestProbes(gateway *gatewayTracker, workerIDs []uint32, now time.Duration) {
+	isDetouring := false
+	for _, id := range workerIDs {
+		if tracker := l.findAccusedWorker(id, gateway.applied); tracker != nil {
+			r := &tracker.reachability
+			if r.probeRequests == nil {
+				r.probeRequests = map[*gatewayTracker]time.Duration{}
 			}
+			r.probeRequests[gateway], isDetouring = now, isDetouring || tracker.isConfirmed(now)
 		}
 	}
+	if !isDetouring {
+		gateway.detouringSince = 0
+	} else if gateway.detouringSince == 0 {
+		gateway.detouringSince = now
+	}
 }
 
-// listReportingSites returns the sorted sites where most gateway processes request probes of a worker that a scheduler reaches.
-func (l *leader) listReportingSites(tracker *workerTracker, now time.Duration) (sites []string) {
-	r := &tracker.reachability
-	if now >= r.confirmedUntil || !tracker.worker.IsReachable() {
-		return nil
-	}
-	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
-	reporterCounts := map[string]int{}
-	for process := range r.probeRequests {
-		reporterCounts[process.site]++
-	}
-	for site, reporterCount := range reporterCounts {
-		if processCount := l.gateways.countsBySite[site]; processCount > 0 && 2*reporterCount > processCount {
-			sites = append(sites, site)
-		}
-	}
-	slices.Sort(sites)
-	return sites
+// isDetouring reports whether the gateway has persistently failed to reach workers that a scheduler reaches.
+func (l *leader) isDetouring(gateway *gatewayTracker, now time.Duration) bool {
+	return gateway.detouringSince != 0 && now-gateway.detouringSince > l.settings.SilenceTimeout()
 }
 
-func (l *leader) haveMostGatewaysRequestedProbes(tracker *workerTracker, now time.Duration) bool {
-	return 2*l.countReportingGateways(tracker.reachability.probeRequests, now) > l.gateways.byName.Len()
+// isConfirmed reports whether the worker has passed a probe that a gateway had requested.
+func (t *workerTracker) isConfirmed(now time.Duration) bool {
+	return now < t.reachability.confirmedUntil && t.worker.IsReachable() && t.liveness == placement.Alive
 }
 
-// explainReachability returns "" unless gateways report a worker that a scheduler reaches.
-// Requests for probes count only from most gateways.
+// explainReachability returns "" unless most gateways report a worker that a scheduler reaches.
 func (l *leader) explainReachability(worker placement.Worker, now time.Duration) string {
 	tracker := l.workers.byName[worker.Name()]
-	if now >= tracker.reachability.confirmedUntil || !worker.IsReachable() {
+	if !tracker.isConfirmed(now) {
 		return ""
 	}
 	reporterCount, gatewayCount := l.countReportingGateways(tracker.reachability.probeRequests, now), l.gateways.byName.Len()
-	if l.haveMostGatewaysRequestedProbes(tracker, now) || l.isReportedByGateways(tracker, now) {
-		return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", reporterCount, gatewayCount)
+	if 2*reporterCount <= gatewayCount {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf("%d of %d gateways cannot reach it, although a scheduler can", reporterCount, gatewayCount)
 }
 
-// isUnreachable reports whether the last probe failed, or whether gateways report the worker.
-// During a partition of gateways, that takes most of them.
-func (l *leader) isUnreachable(tracker *workerTracker, now time.Duration) bool {
-	r := &tracker.reachability
-	if l.isReportedByGateways(tracker, now) && (!l.workers.hasGatewayPartition || 2*l.countGatewayFailures(tracker, now) > l.gateways.byName.Len()) {
-		return true
-	}
-	if r.probeResult != nil && *r.probeResult == "" {
+// isUnreachable reports whether the last probe has failed.
+func (t *workerTracker) isUnreachable() bool {
+	if result := t.reachability.probeResult; result != nil && *result == "" {
 		return false
 	}
-	return tracker.worker.ProbeError() != "" || (tracker.liveness != placement.Alive && !tracker.worker.IsReachable())
+	return t.worker.ProbeError() != "" || t.liveness != placement.Alive && !t.worker.IsReachable()
 }

@@ -9,24 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
-
-func TestWorkerWithARecentReportIsAliveOnceGatewaysReachIt(t *testing.T) {
-	for silence, expected := range map[time.Duration]pb.Liveness{time.Second: placement.Alive, 3 * time.Second: placement.Suspect} {
-		h := newHarness(t, 4)
-		h.reportUnreachable(0, 0, 10*time.Second)
-		h.workers[0].isSilent = true
-		h.reportUnreachable(0, 0, silence)
-		require.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
-
-		h.core.ReceiveBatch(&pb.ReportBatch{Id: &pb.BatchID{Session: 2}, Gateways: []*pb.GatewayReport{{Name: "gateway"}}}, h.now)
-		h.runFor(1100 * time.Millisecond)
-		assert.Equal(t, expected, h.getRecord(0).Liveness(), "last report %s ago", silence)
-	}
-}
 
 func TestRestartedWorkerIsAliveInTheCommitOfItsProbe(t *testing.T) {
 	h := newHarness(t, 4)
@@ -39,33 +24,6 @@ func TestRestartedWorkerIsAliveInTheCommitOfItsProbe(t *testing.T) {
 		h.runFor(50 * time.Millisecond)
 	}
 	assert.Equal(t, placement.Alive, h.getRecord(0).Liveness())
-}
-
-func TestRestartedWorkerStaysSuspectWhileGatewaysCannotReachIt(t *testing.T) {
-	h := newHarness(t, 4)
-	h.reportUnreachable(1, 0, 10*time.Second)
-	h.workers[1] = &scriptedWorker{name: "worker-1", session: 2}
-	for range 4 {
-		h.runFor(time.Second)
-		require.Equal(t, placement.Suspect, h.getRecord(1).Liveness())
-		h.runFor(time.Second)
-		h.reportUnreachable(1, 0, time.Second)
-		require.Equal(t, placement.Suspect, h.getRecord(1).Liveness())
-	}
-	assert.True(t, h.getRecord(1).IsReachable())
-}
-
-func TestReturningWorkerIsJudgedOnlyByReportsThatFollowItsReturn(t *testing.T) {
-	h := newHarness(t, 4)
-	h.workers[0].isSilent = true
-	h.reportUnreachable(0, 0, 130*time.Second)
-	require.Equal(t, placement.Dead, h.getRecord(0).Liveness())
-
-	h.workers[0] = &scriptedWorker{name: "worker-0", session: 2}
-	h.reportUnreachable(0, h.machine.State().Number(), 15*time.Second)
-	require.True(t, h.getRecord(0).IsEligible())
-	h.reportUnreachable(0, h.machine.State().Number(), 10*time.Second)
-	assert.Equal(t, placement.Suspect, h.getRecord(0).Liveness())
 }
 
 // reportFromGateways lets the first reporterCount of gatewayCount gateways report the first workerCount workers as unreachable.
@@ -99,37 +57,63 @@ func TestWorkerThatOneGatewayReportsIsProbedAgain(t *testing.T) {
 	assert.True(t, h.getRecord(0).IsEligible())
 }
 
-func TestPartitionOfAMinorityOfGatewaysLeavesWorkersAlive(t *testing.T) {
-	h := newHarness(t, 12)
-	for range 300 {
-		h.reportFromGateways(2, 8, 3, time.Second)
-		require.EqualValues(t, 12, h.getStatus().GetAliveWorkers())
+func TestRestartedWorkerStaysSuspectWhileItFailsItsProbes(t *testing.T) {
+	h := newHarness(t, 4)
+	h.workers[1].isUnreachable = true
+	h.reportUnreachable(1, 0, 12*time.Second)
+	h.workers[1] = &scriptedWorker{name: "worker-1", session: 2, isUnreachable: true}
+	for range 12 {
+		h.reportUnreachable(1, 0, time.Second)
+		require.Equal(t, placement.Suspect, h.getRecord(1).Liveness())
 	}
-	require.Len(t, h.getStatus().GetFaultyWorkers(), 3)
-	assert.Contains(t, h.getStatus().GetFaultyWorkers()[0].GetReason(), "2 of 8 gateways cannot reach it")
-
-	h.reportFromGateways(5, 8, 3, 10*time.Second)
-	assert.EqualValues(t, 3, h.getStatus().GetSuspectWorkers(), "most gateways report three workers")
-	h.reportFromGateways(2, 8, 1, 15*time.Second)
-	assert.EqualValues(t, 1, h.getStatus().GetSuspectWorkers(), "a minority reports one worker")
 }
 
-func TestGatewaysAreAskedToProbeADisputedWorker(t *testing.T) {
-	h := newHarness(t, 9)
-	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "idle", newHello(0), h.now))
-	getDisputedWorkers := func() (workerIDs []uint32) {
-		for _, update := range h.gatewayUpdates {
-			if heartbeat := update.GetHeartbeat(); heartbeat != nil {
-				workerIDs = heartbeat.GetDisputedWorkers()
-			}
+func TestReturningWorkerIsNotJudgedByReportsFromBeforeItsReturn(t *testing.T) {
+	h := newHarness(t, 4)
+	h.workers[0].isSilent = true
+	h.reportUnreachable(0, 0, 130*time.Second)
+	require.Equal(t, placement.Dead, h.getRecord(0).Liveness())
+
+	h.workers[0] = &scriptedWorker{name: "worker-0", session: 2}
+	h.reportUnreachable(0, h.machine.State().Number(), 15*time.Second)
+	require.True(t, h.getRecord(0).IsEligible())
+	assert.Empty(t, h.getStatus().GetFaultyWorkers())
+	h.reportUnreachable(0, h.machine.State().Number(), 10*time.Second)
+	assert.Len(t, h.getStatus().GetFaultyWorkers(), 1)
+}
+
+func TestGatewaysAloneMakeNoWorkerSuspect(t *testing.T) {
+	for reporterCount, expectedFaultyCount := range map[int]int{1: 0, 2: 0, 4: 0, 5: 3, 8: 3} {
+		h := newServingHarness(t)
+		h.addWorkers(9)
+		for range 300 {
+			h.reportFromGateways(reporterCount, 8, 3, time.Second)
+			require.EqualValues(t, 12, h.getStatus().GetAliveWorkers())
 		}
-		return workerIDs
+		assert.Len(t, h.getStatus().GetDetouringGateways(), reporterCount)
+		assert.Len(t, h.getStatus().GetFaultyWorkers(), expectedFaultyCount, "each entry fires ChunkschedWorkerFaulty")
+		h.reportFromGateways(0, 8, 0, 5*time.Second)
+		assert.Empty(t, h.getStatus().GetDetouringGateways())
 	}
-	h.workers[2].isUnreachable = true
-	h.reportFromGateways(1, 4, 3, 10*time.Second)
-	assert.ElementsMatch(t, []uint32{h.getRecord(0).ID(), h.getRecord(1).ID()}, getDisputedWorkers())
-	h.reportFromGateways(0, 4, 0, 5*time.Second)
-	assert.Empty(t, getDisputedWorkers())
+}
+
+func TestGatewayNameReportsAWorkerOnlyIfMostOfItsProcessesDo(t *testing.T) {
+	for reporterCount, expectedFaultyCount := range map[int]int{1: 0, 2: 0, 3: 1} {
+		h := newHarness(t, 4)
+		for range 15 {
+			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
+			for index := range 4 {
+				report := &pb.GatewayReport{Name: "gateway", Sequence: uint64(index) << 40, Applied: h.machine.State().Number()}
+				if index < reporterCount {
+					report.ProbeRequests = []uint32{h.getRecord(0).ID()}
+				}
+				batch.Gateways = append(batch.Gateways, report)
+			}
+			h.core.ReceiveBatch(batch, h.now)
+			h.runFor(time.Second)
+		}
+		assert.Len(t, h.getStatus().GetFaultyWorkers(), expectedFaultyCount, "%d of 4 processes report the worker", reporterCount)
+	}
 }
 
 func TestReportOfMostWorkersCountsOnlyWhereTheSchedulersProbeFails(t *testing.T) {
@@ -151,25 +135,6 @@ func TestReportOfMostWorkersCountsOnlyWhereTheSchedulersProbeFails(t *testing.T)
 		for index, worker := range h.workers {
 			assert.Equal(t, worker.isUnreachable, h.getRecord(index).Liveness() == placement.Suspect, "%s, isProbeRequest=%t", worker.name, isProbeRequest)
 		}
-	}
-}
-
-func TestGatewayNameReportsAWorkerOnlyIfMostOfItsProcessesDo(t *testing.T) {
-	for reporterCount, expected := range map[int]pb.Liveness{1: placement.Alive, 2: placement.Alive, 3: placement.Suspect} {
-		h := newHarness(t, 4)
-		for range 15 {
-			batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
-			for index := range 4 {
-				report := &pb.GatewayReport{Name: "gateway", Sequence: uint64(index) << 40, Applied: h.machine.State().Number()}
-				if index < reporterCount {
-					report.UnreachableWorkers = []uint32{h.getRecord(0).ID()}
-				}
-				batch.Gateways = append(batch.Gateways, report)
-			}
-			h.core.ReceiveBatch(batch, h.now)
-			h.runFor(time.Second)
-		}
-		assert.Equal(t, expected, h.getRecord(0).Liveness(), "%d of 4 processes report the worker", reporterCount)
 	}
 }
 
@@ -202,97 +167,7 @@ func TestStatusNamesAWorkerForWhichMostGatewaysRequestProbes(t *testing.T) {
 	}
 }
 
-// reportProbeRequests reports for 20 s that reporterCount of four gateways, at reporterSite, reach no holder of version 1.
-func (h *harness) reportProbeRequests(reporterCount int, reporterSite string, isServed bool) {
-	for range 20 {
-		batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
-		for index := range 4 {
-			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
-			if index < reporterCount {
-				report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID(), h.getRecord(1).ID(), h.getRecord(2).ID()}, []uint64{1}
-				report.Site = reporterSite
-			}
-			if isServed {
-				report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID()}
-			}
-			batch.Gateways = append(batch.Gateways, report)
-		}
-		h.core.ReceiveBatch(batch, h.now)
-		h.runFor(time.Second)
-	}
-}
-
-func TestProbeRequestsCauseAnExtraReplicaOnlyFromMostGatewaysThatAWorkerServes(t *testing.T) {
-	for name, test := range map[string]struct {
-		reporterCount      int
-		isServed           bool
-		expectedExtraCount int
-	}{
-		"most gateways":        {3, true, 1},
-		"half of the gateways": {2, true, 0},
-		"no worker is reached": {4, false, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newServingHarness(t)
-			h.addWorkers(2)
-			h.reportProbeRequests(test.reporterCount, "", test.isServed)
-			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas())
-			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
-		})
-	}
-}
-
-func TestSiteWithAMinorityOfGatewaysGetsAnExtraReplica(t *testing.T) {
-	h := newServingHarness(t)
-	h.addWorkers(2)
-	h.reportProbeRequests(1, "remote", true)
-	assert.EqualValues(t, 1, h.machine.State().Version(1).ExtraReplicas(), "the site's gateways reach no replica")
-}
-
-func TestSiteIsPartitionedOnlyIfMostOfItsGatewaysFailAndOneIsServed(t *testing.T) {
-	for name, test := range map[string]struct {
-		reporterCount      int
-		isServed           bool
-		expectedExtraCount int
-	}{
-		"both gateways":               {2, true, 1},
-		"one of two gateways":         {1, true, 0},
-		"only other sites are served": {2, false, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newServingHarness(t)
-			h.addWorkers(2)
-			for range 20 {
-				batch := &pb.ReportBatch{Id: &pb.BatchID{Session: 2}}
-				for index, site := range []string{"remote", "remote", "local", "local", "local"} {
-					report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Site: site, Applied: h.machine.State().Number(), ServingWorkers: &pb.ServingWorkers{}}
-					if index < test.reporterCount {
-						report.ProbeRequests, report.UnservedVersions = []uint32{h.getRecord(0).ID(), h.getRecord(1).ID(), h.getRecord(2).ID()}, []uint64{1}
-					}
-					if test.isServed || site == "local" {
-						report.ServingWorkers.Workers = []uint32{h.getRecord(3).ID()}
-					}
-					batch.Gateways = append(batch.Gateways, report)
-				}
-				h.core.ReceiveBatch(batch, h.now)
-				h.runFor(time.Second)
-			}
-			assert.EqualValues(t, test.expectedExtraCount, h.machine.State().Version(1).ExtraReplicas())
-			assert.Empty(t, h.getStatus().GetFaultyWorkers())
-			assert.EqualValues(t, 5, h.getStatus().GetAliveWorkers())
-		})
-	}
-}
-
-func TestOnlyGatewayOfASiteMarksNoWorkerAsFaulty(t *testing.T) {
-	h := newServingHarness(t)
-	h.addWorkers(2)
-	h.reportProbeRequests(1, "remote", false)
-	assert.Empty(t, h.getStatus().GetFaultyWorkers(), "each entry fires ChunkschedWorkerFaulty")
-}
-
 func TestMinoritySiteKeepsAWorkerThatServesIt(t *testing.T) {
-	testenv.ExpectFailure(t, "no worker that the site reaches is alive")
 	h := newHarness(t, 12)
 	var workerIDs []uint32
 	for index := range h.workers {
@@ -303,9 +178,9 @@ func TestMinoritySiteKeepsAWorkerThatServesIt(t *testing.T) {
 		for index, site := range []string{"east", "east", "east", "west", "west"} {
 			report := &pb.GatewayReport{Name: fmt.Sprint("gateway-", index), Site: site, Applied: h.machine.State().Number()}
 			if site == "east" {
-				report.UnreachableWorkers, report.ServingWorkers = workerIDs[:4], &pb.ServingWorkers{Workers: workerIDs[4:]}
+				report.UnreachableWorkers = workerIDs[:4]
 			} else {
-				report.ProbeRequests, report.ServingWorkers = workerIDs[4:], &pb.ServingWorkers{Workers: workerIDs[:4]}
+				report.ProbeRequests = workerIDs[4:]
 			}
 			batch.Gateways = append(batch.Gateways, report)
 		}

@@ -43,6 +43,9 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 		if l.describeGateway(processes, now).GetLagging() {
 			status.LaggingGateways++
 		}
+		if slices.ContainsFunc(processes, func(process *gatewayTracker) bool { return l.isDetouring(process, now) }) {
+			status.DetouringGateways = append(status.DetouringGateways, processes[0].name)
+		}
 		if l.areProcessesConcurrent(processes) {
 			status.SharedGatewayNames = append(status.SharedGatewayNames, processes[0].name)
 		}

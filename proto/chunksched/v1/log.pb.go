@@ -421,9 +421,6 @@ type Barrier struct {
 	ElapsedSince       uint64 `protobuf:"varint,7,opt,name=elapsed_since,json=elapsedSince,proto3" json:"elapsed_since,omitempty"`
 	// The leader's running timers, set in a periodic barrier. Only the cores read them.
 	Timers *LeaderTimers `protobuf:"bytes,8,opt,name=timers,proto3" json:"timers,omitempty"`
-	// Workers that a gateway reports as unreachable and a scheduler reaches, set in a
-	// periodic barrier. Only the cores read them.
-	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
 	// The leader's clock, in a periodic barrier. A vote that repeats it was cast after that time.
 	Challenge uint64 `protobuf:"fixed64,41,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// The leader cannot read the archive, so the committee must vote without delay.
@@ -518,13 +515,6 @@ func (x *Barrier) GetElapsedSince() uint64 {
 func (x *Barrier) GetTimers() *LeaderTimers {
 	if x != nil {
 		return x.Timers
-	}
-	return nil
-}
-
-func (x *Barrier) GetDisputedWorkers() []uint32 {
-	if x != nil {
-		return x.DisputedWorkers
 	}
 	return nil
 }
@@ -1182,7 +1172,7 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\x0fcommand_version\x18\x0e \x01(\rR\x0ecommandVersion\x12+\n" +
 	"\x11unix_milliseconds\x18\x0f \x01(\x03R\x10unixMilliseconds\x12+\n" +
 	"\x11archived_sequence\x18\x18 \x01(\x04R\x10archivedSequenceB\t\n" +
-	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\xad\x04\n" +
+	"\acommandJ\x04\b\x04\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x16J\x06\b\x82\x01\x10\x83\x01\"\x88\x04\n" +
 	"\aBarrier\x120\n" +
 	"\abatches\x18\x01 \x03(\v2\x16.chunksched.v1.BatchIDR\abatches\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x1a\n" +
@@ -1191,12 +1181,11 @@ const file_chunksched_v1_log_proto_rawDesc = "" +
 	"\bgateways\x18\x05 \x01(\v2\x17.chunksched.v1.NameListR\bgateways\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x06 \x01(\x03R\x12elapsedNanoseconds\x12#\n" +
 	"\relapsed_since\x18\a \x01(\x04R\felapsedSince\x123\n" +
-	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12)\n" +
-	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12\x1c\n" +
+	"\x06timers\x18\b \x01(\v2\x1b.chunksched.v1.LeaderTimersR\x06timers\x12\x1c\n" +
 	"\tchallenge\x18) \x01(\x06R\tchallenge\x12%\n" +
 	"\x0erequests_votes\x18* \x01(\bR\rrequestsVotes\x12)\n" +
 	"\x10transfer_numbers\x182 \x03(\x04R\x0ftransferNumbers\x121\n" +
-	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b\x14\x10\x18\"H\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b(\x10)J\x04\b\x14\x10\x18\"H\n" +
 	"\x0eCatalogEffects\x126\n" +
 	"\aeffects\x18\x01 \x03(\v2\x1c.chunksched.v1.CatalogEffectR\aeffects\"m\n" +
 	"\x0eEffectFragment\x12\x1d\n" +

@@ -435,8 +435,6 @@ type Heartbeat struct {
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// For workers of 43b8777: a recovery is in progress, so gateways get no heartbeats.
 	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	// Gateways only: as in Barrier. A gateway probes those that it has not tried recently.
-	DisputedWorkers []uint32 `protobuf:"varint,40,rep,packed,name=disputed_workers,json=disputedWorkers,proto3" json:"disputed_workers,omitempty"`
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
 	RequestsTestReads bool `protobuf:"varint,160,opt,name=requests_test_reads,json=requestsTestReads,proto3" json:"requests_test_reads,omitempty"`
 	// Workers only: if set, the values for WitnessReport.
@@ -511,13 +509,6 @@ func (x *Heartbeat) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
-}
-
-func (x *Heartbeat) GetDisputedWorkers() []uint32 {
-	if x != nil {
-		return x.DisputedWorkers
-	}
-	return nil
 }
 
 func (x *Heartbeat) GetRequestsTestReads() bool {
@@ -2520,7 +2511,7 @@ type GatewayReport struct {
 	// The most read versions. Set, with the window, about every second heartbeat.
 	HotVersions []*VersionReads      `protobuf:"bytes,5,rep,name=hot_versions,json=hotVersions,proto3" json:"hot_versions,omitempty"`
 	HotWindow   *durationpb.Duration `protobuf:"bytes,6,opt,name=hot_window,json=hotWindow,proto3" json:"hot_window,omitempty"`
-	// Workers that the gateway cannot connect to, repeated until it can.
+	// Only from gateways of 43b8777. It counts like probe_requests.
 	UnreachableWorkers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_workers,json=unreachableWorkers,proto3" json:"unreachable_workers,omitempty"`
 	Site               string   `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	// Workers that the gateway has ejected as faulty, repeated while they are.
@@ -2533,10 +2524,7 @@ type GatewayReport struct {
 	OutvotedWorkers []*WorkerFault `protobuf:"bytes,15,rep,name=outvoted_workers,json=outvotedWorkers,proto3" json:"outvoted_workers,omitempty"`
 	// Versions of which a read has tried every replica, repeated for one attempt timeout.
 	UnservedVersions []uint64 `protobuf:"varint,16,rep,packed,name=unserved_versions,json=unservedVersions,proto3" json:"unserved_versions,omitempty"`
-	// Set every five heartbeat intervals, even if it is empty.
-	ServingWorkers *ServingWorkers `protobuf:"bytes,17,opt,name=serving_workers,json=servingWorkers,proto3" json:"serving_workers,omitempty"`
-	// Further workers that the gateway cannot connect to. Its own network may be the
-	// cause, so these only start the schedulers' probes.
+	// Workers that the gateway cannot connect to, repeated until it can. They start the schedulers' probes.
 	ProbeRequests []uint32 `protobuf:"varint,18,rep,packed,name=probe_requests,json=probeRequests,proto3" json:"probe_requests,omitempty"`
 	// Workers that have failed most test reads for repair_delay, repeated while they do.
 	FailedTestReads []*WorkerFault `protobuf:"bytes,160,rep,name=failed_test_reads,json=failedTestReads,proto3" json:"failed_test_reads,omitempty"`
@@ -2671,13 +2659,6 @@ func (x *GatewayReport) GetUnservedVersions() []uint64 {
 	return nil
 }
 
-func (x *GatewayReport) GetServingWorkers() *ServingWorkers {
-	if x != nil {
-		return x.ServingWorkers
-	}
-	return nil
-}
-
 func (x *GatewayReport) GetProbeRequests() []uint32 {
 	if x != nil {
 		return x.ProbeRequests
@@ -2713,51 +2694,6 @@ func (x *GatewayReport) GetRelayAddress() string {
 	return ""
 }
 
-// ServingWorkers have answered a read of the gateway since its previous list. That shows which links work.
-type ServingWorkers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workers       []uint32               `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ServingWorkers) Reset() {
-	*x = ServingWorkers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ServingWorkers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ServingWorkers) ProtoMessage() {}
-
-func (x *ServingWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ServingWorkers.ProtoReflect.Descriptor instead.
-func (*ServingWorkers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *ServingWorkers) GetWorkers() []uint32 {
-	if x != nil {
-		return x.Workers
-	}
-	return nil
-}
-
 type VersionReads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2768,7 +2704,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2716,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2729,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2853,7 +2789,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2801,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2814,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -3036,7 +2972,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +2984,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +2997,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3161,7 +3097,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3109,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3122,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3280,7 +3216,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3228,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3241,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3415,7 +3351,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3363,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3376,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3503,7 +3439,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3451,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3464,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3609,7 +3545,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3557,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3570,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3702,7 +3638,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3650,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3663,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -3769,7 +3705,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3717,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3730,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3819,7 +3755,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3767,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3780,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 type ProbeOriginRequest struct {
@@ -3859,7 +3795,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3807,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3820,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3909,7 +3845,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +3857,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +3870,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 // The fields are those of the leader's own check.
@@ -3950,7 +3886,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +3898,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +3911,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4018,7 +3954,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +3966,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +3979,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4077,7 +4013,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4025,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4038,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4128,7 +4064,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4076,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4089,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4199,7 +4135,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4211,7 +4147,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4224,7 +4160,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -4256,19 +4192,18 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\x12C\n" +
 	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xb2\x03\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8d\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
 	"report_now\x18\x03 \x01(\bR\treportNow\x12,\n" +
 	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12\x1c\n" +
-	"\trestoring\x18\x04 \x01(\bR\trestoring\x12)\n" +
-	"\x10disputed_workers\x18( \x03(\rR\x0fdisputedWorkers\x12/\n" +
+	"\trestoring\x18\x04 \x01(\bR\trestoring\x12/\n" +
 	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\x12:\n" +
 	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
 	"\tchallenge\x18\x06 \x01(\x06R\tchallenge\x121\n" +
-	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b\x1f\x10 \"[\n" +
+	"\x06relays\x18\xd2\x01 \x01(\v2\x18.chunksched.v1.RelayListR\x06relaysJ\x04\b\x1f\x10 J\x04\b(\x10)\"[\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -4428,7 +4363,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06update\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xbd\a\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xfb\x06\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -4443,17 +4378,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\rworker_faults\x18\t \x03(\v2\x1a.chunksched.v1.WorkerFaultR\fworkerFaults\x12E\n" +
 	"\x10unanswered_reads\x18\v \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0funansweredReads\x12E\n" +
 	"\x10outvoted_workers\x18\x0f \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0foutvotedWorkers\x12+\n" +
-	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12F\n" +
-	"\x0fserving_workers\x18\x11 \x01(\v2\x1d.chunksched.v1.ServingWorkersR\x0eservingWorkers\x12%\n" +
+	"\x11unserved_versions\x18\x10 \x03(\x04R\x10unservedVersions\x12%\n" +
 	"\x0eprobe_requests\x18\x12 \x03(\rR\rprobeRequests\x12G\n" +
 	"\x11failed_test_reads\x18\xa0\x01 \x03(\v2\x1a.chunksched.v1.WorkerFaultR\x0ffailedTestReads\x12 \n" +
 	"\vlacks_parts\x18\xbe\x01 \x01(\bR\n" +
 	"lacksParts\x12(\n" +
 	"\x0ftransfer_number\x18\xb4\x01 \x01(\x04R\x0etransferNumber\x12$\n" +
 	"\rrelay_address\x18\xd2\x01 \x01(\tR\frelayAddressJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"*\n" +
-	"\x0eServingWorkers\x12\x18\n" +
-	"\aworkers\x18\x01 \x03(\rR\aworkers\"G\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b\x1e\x10\x1fJ\x04\bF\x10GJ\x04\b(\x10)\"G\n" +
 	"\fVersionReads\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -4626,7 +4558,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -4658,50 +4590,49 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*GatewayUpdate)(nil),           // 27: chunksched.v1.GatewayUpdate
 	(*UpdateFragment)(nil),          // 28: chunksched.v1.UpdateFragment
 	(*GatewayReport)(nil),           // 29: chunksched.v1.GatewayReport
-	(*ServingWorkers)(nil),          // 30: chunksched.v1.ServingWorkers
-	(*VersionReads)(nil),            // 31: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 32: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 33: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 34: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 35: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 36: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 37: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 38: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 39: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 40: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 41: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 42: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 43: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 44: chunksched.v1.HashObjectRequest
-	(*HashRangeRequest)(nil),        // 45: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 46: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 47: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 48: chunksched.v1.InspectWorkerResponse
-	nil,                             // 49: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 50: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 51: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 52: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 53: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 54: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 55: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 56: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 57: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 58: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 59: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 60: google.protobuf.Duration
-	(*Dataset)(nil),                 // 61: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 62: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 63: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 64: chunksched.v1.Relay
-	(ObjectState)(0),                // 65: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 66: chunksched.v1.AcceptSchema
+	(*VersionReads)(nil),            // 30: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 31: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 32: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 33: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 34: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 35: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 36: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 37: chunksched.v1.LeaderTimers
+	(*WorkerPenalty)(nil),           // 38: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 39: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 40: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 41: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 42: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 43: chunksched.v1.HashObjectRequest
+	(*HashRangeRequest)(nil),        // 44: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 45: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 46: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 47: chunksched.v1.InspectWorkerResponse
+	nil,                             // 48: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 49: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 50: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 51: chunksched.v1.WorkerContact
+	(*RelayList)(nil),               // 52: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 53: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 54: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 55: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 56: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 57: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 58: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 59: google.protobuf.Duration
+	(*Dataset)(nil),                 // 60: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 61: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 62: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 63: chunksched.v1.Relay
+	(ObjectState)(0),                // 64: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 65: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	3,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
-	51, // 1: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	52, // 2: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	50, // 1: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	51, // 2: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	7,  // 3: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	53, // 4: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	52, // 4: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	7,  // 5: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 6: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	16, // 7: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -4711,16 +4642,16 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	11, // 11: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	5,  // 12: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	13, // 13: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	54, // 14: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	51, // 15: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	55, // 16: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	53, // 14: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	50, // 15: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	54, // 16: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	14, // 17: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	56, // 18: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	57, // 19: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	34, // 20: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	55, // 18: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	56, // 19: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	33, // 20: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	22, // 21: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	15, // 22: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	58, // 23: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	57, // 23: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	18, // 24: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	19, // 25: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	20, // 26: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -4728,73 +4659,72 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	8,  // 28: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,  // 29: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 30: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	59, // 31: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	34, // 32: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	58, // 31: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	33, // 32: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	25, // 33: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	14, // 34: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,  // 35: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
 	29, // 36: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
 	4,  // 37: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	32, // 38: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	31, // 38: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	6,  // 39: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	5,  // 40: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	3,  // 41: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
 	28, // 42: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	31, // 43: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	60, // 44: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	30, // 43: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	59, // 44: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
 	17, // 45: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
 	17, // 46: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
 	17, // 47: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	30, // 48: chunksched.v1.GatewayReport.serving_workers:type_name -> chunksched.v1.ServingWorkers
-	17, // 49: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	51, // 50: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	61, // 51: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	34, // 52: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	35, // 53: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	33, // 54: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	62, // 55: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	63, // 56: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	64, // 57: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	62, // 58: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	40, // 59: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	16, // 60: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	29, // 61: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	37, // 62: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	65, // 63: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	62, // 64: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	66, // 65: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	49, // 66: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	50, // 67: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	39, // 68: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	56, // 69: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	56, // 70: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	56, // 71: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	25, // 72: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	64, // 73: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	64, // 74: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	9,  // 75: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	26, // 76: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	21, // 77: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	23, // 78: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	36, // 79: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	42, // 80: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	44, // 81: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	45, // 82: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	47, // 83: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	10, // 84: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	27, // 85: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	22, // 86: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	24, // 87: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	41, // 88: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	43, // 89: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	37, // 90: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	46, // 91: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	48, // 92: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	84, // [84:93] is the sub-list for method output_type
-	75, // [75:84] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	17, // 48: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	50, // 49: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	60, // 50: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	33, // 51: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	34, // 52: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	32, // 53: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	61, // 54: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	62, // 55: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	63, // 56: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	61, // 57: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	39, // 58: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	16, // 59: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	29, // 60: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	36, // 61: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	64, // 62: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	61, // 63: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	65, // 64: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	48, // 65: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	49, // 66: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	38, // 67: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	55, // 68: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	55, // 69: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	55, // 70: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	25, // 71: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	63, // 72: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	63, // 73: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	9,  // 74: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	26, // 75: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	21, // 76: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	23, // 77: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	35, // 78: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	41, // 79: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	43, // 80: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	44, // 81: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	46, // 82: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	10, // 83: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	27, // 84: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	22, // 85: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	24, // 86: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	40, // 87: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	42, // 88: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	36, // 89: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	45, // 90: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	47, // 91: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	83, // [83:92] is the sub-list for method output_type
+	74, // [74:83] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4827,15 +4757,15 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_AcceptedOffer)(nil),
 		(*GatewayUpdate_Fragment)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[30].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[40].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[29].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,75 @@
+package gatewaycore_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func TestReadTakesADetourOnlyWithoutAReachableReplica(t *testing.T) {
+	h := newServingHarness(buildFleet(t, 3, 1))
+	read := startRead(h.Selector(), h.Snapshot(), 1, h.now)
+	for range 3 {
+		require.NotEqual(t, gatewaycore.DetourAttempt, read.attempts[len(read.attempts)-1].kind)
+		read.finishLast(gatewaycore.Unreachable)
+	}
+	for seed := range uint64(20) {
+		read = startRead(h.Selector(), h.Snapshot(), seed, h.now)
+		require.Equal(t, gatewaycore.DetourAttempt, read.attempts[0].kind, "a completed detour shows nothing about the worker's own path")
+		read.finishLast(gatewaycore.Succeeded)
+		read.Complete(h.now)
+	}
+	h.advanceTime(heartbeatInterval)
+	assert.Equal(t, []uint32{1, 2, 3}, h.getLastReport().ProbeRequests)
+	assert.Empty(t, h.getLastReport().UnreachableWorkers, "a leader of 43b8777 would count those against the workers")
+
+	h.ProbeFinished(2, true)
+	read = startRead(h.Selector(), h.Snapshot(), 1, h.now)
+	assert.Equal(t, []uint32{2}, read.listWorkerIDs())
+	assert.Equal(t, gatewaycore.FirstAttempt, read.attempts[0].kind)
+}
+
+func TestReadsPreferADirectReplicaUntilItIsBusy(t *testing.T) {
+	delta := &pb.SnapshotDelta{}
+	for _, id := range []uint32{1, 2} {
+		worker := newWorker(id, pb.Liveness_LIVENESS_ALIVE)
+		worker.Address, worker.Relays = nodeprotocol.GetRelayedAddress(worker.Name), []*pb.Relay{{Name: "relay", Address: "relay:1"}}
+		delta.Workers = append(delta.Workers, worker)
+	}
+	fleet, _ := advanceSnapshot(t, buildFleet(t, 3, 1), delta)
+	selector := gatewaycore.NewSelector(fleet, "")
+	countDirectReads := func(isCancelled bool) (count int) {
+		for seed := range uint64(200) {
+			request, output := newRequest(fleet, seed), &readHarness{}
+			request.IsConnected = (*snapshot.Worker).IsRelayed
+			if read := selector.StartRead(request, output, 0); isCancelled {
+				read.Cancel()
+			}
+			if output.attempts[0].worker.ID == 3 {
+				count++
+			}
+		}
+		return count
+	}
+	assert.Greater(t, countDirectReads(true), 185)
+	assert.Less(t, countDirectReads(false), 170)
+}
+
+func TestForwardersOfThirdSitesComeFirst(t *testing.T) {
+	var relays []*pb.Relay
+	for index, site := range []string{"own", "own", "own", "far", "far", "far", "third", "third", "third"} {
+		relays = append(relays, &pb.Relay{Address: fmt.Sprint(index, ":1"), Site: site})
+	}
+	var sites []string
+	for _, relay := range gatewaycore.SelectForwarders(relays, &snapshot.Worker{Name: "worker", Site: "far"}, "own") {
+		sites = append(sites, relay.Site)
+	}
+	assert.Equal(t, []string{"third", "far", "own", "third", "far"}, sites)
+}
