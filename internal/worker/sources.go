@@ -64,7 +64,7 @@ func newFetcher(credentials *pki.Credentials, schedulers *controlstream.Client, 
 	userAgent := "chunksched-worker/" + name
 	// Any worker of the cluster will do, because the hashes authenticate the bytes.
 	transport := &http.Transport{
-		Proxy: http.ProxyURL(proxy), TLSClientConfig: credentials.ClientTLS(pki.RoleWorker, ""), DisableCompression: true,
+		Proxy: http.ProxyURL(proxy), TLSClientConfig: credentials.QueryTLS(""), DisableCompression: true,
 		TLSHandshakeTimeout: peerDialTimeout, IdleConnTimeout: 30 * time.Second,
 		MaxIdleConnsPerHost: origin.MaxIdleConnections, MaxResponseHeaderBytes: 64 << 10,
 	}

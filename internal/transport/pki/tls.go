@@ -92,9 +92,9 @@ func (c *Credentials) DeleteSessions(role Role, isDeleted func(name string) bool
 	}
 }
 
-// QueryTLS is ClientTLS for a gateway's reads from a worker. It selects P-256 instead of
+// QueryTLS is ClientTLS for reads of chunks from a worker. It selects P-256 instead of
 // the hybrid post-quantum key exchange, which would take over a third of the CPU time
-// of each of a cold gateway's many dials (journal/worker-connections.md).
+// of each of the many dials of a cold gateway or a join (journal/worker-connections.md).
 func (c *Credentials) QueryTLS(workerName string) *tls.Config {
 	config := c.ClientTLS(RoleWorker, workerName)
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
