@@ -1,0 +1,27 @@
+# What new seeds of the random clusters found
+
+CI runs seeds 1 to 800. A sweep of 18,000 others, from 20,000 and from 30,000 on, had seven failures with three causes. None was a wrong answer or a loss.
+
+| seeds | failure | cause | fix |
+| --- | --- | --- | --- |
+| 2018, 20577, 20681, 23269, 25869 | a gateway stays stale | the check | it derives the time of a renewal from the network |
+| 20013, 32060 | P11: a decided change is not published | the scheduler | an empty state assumes no witness lease |
+| 35396 | small changes never start | the planner | a join that cannot fit reserves nothing |
+
+**The stale gateway** served the newest snapshot throughout. The network's delays are drawn for the scenario's heartbeat of 400 ms, and the random operator then halved it, with a grace window of 1.2 s.
+A renewal takes eight hops of up to 200 ms, so the lease lapsed for 46 to 246 ms at a time. Calling itself stale was right. The check had assumed that six heartbeats always suffice. It is unchanged unless the heartbeat was lowered.
+
+**The unpublished change** waited for a committee whose majority had left. Their leases last 2 s, but each scheduler had computed the latest end of a lease from its empty state, with the default of 20 s.
+So it needs a heartbeat below the default, and a loss within 20 s of a start. The message blamed the archive, which had the record.
+
+**The blocked changes** were in a fleet 94% full, with two joins that lacked an operator. A join reserves its copies if some worker would have space after all deletions. The only such worker was filled by the other join's
+confirmed copy, which is never deleted. Confirmed copies now count as lasting for that question.
+
+## Checks that parts had eased
+
+| check | why it had failed | now |
+| --- | --- | --- |
+| retired parts of lagging workers: 80,270 bytes against 78,000 | the bound assumed three copies of a part, and most get a spare. No record outlived the retention by more than 20 ms | four copies, in every second instead of the last, and a limit on the age of each record |
+| F2's mutation: 114 MB retired, against at least 130 | parts took 24 MB of the same free space | the former limits, on whole copies and parts together: 77 MB unmutated, 138 MB mutated |
+| a join that a recovery repeats | a recovery promises no floor | the floor, or more whole copies than the rarest part has. As many used to pass |
+| space in the check of convergence | a join's copies are not listed | only those count. The confirmed copies of pending changes had counted too, and could excuse a stall |
