@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -69,10 +70,12 @@ func TestDownloadFromAPeerKeepsBothBudgets(t *testing.T) {
 			w.runCommand("dataset create events --replicas 2")
 			w.putRows(rowCount, 0)
 			receiver, sender, expected := dev.getNode("worker-1"), dev.getNode("worker-2"), buildRows(0, rowCount, 0)
-			for _, stopped := range []node{dev.getNode("origin"), dev.getNode("gateway-1"), receiver, sender} {
+			for _, stopped := range []node{dev.getNode("gateway-1"), receiver, sender} {
 				killNode(t, stopped)
 			}
 			require.NoError(t, os.RemoveAll(receiver.DataDirectory))
+			// The origin keeps running, because a leader needs its archive once every worker has restarted.
+			require.NoError(t, os.RemoveAll(filepath.Join(dev.getNode("origin").DataDirectory, "objects", "events")))
 
 			budgets := map[string]string{"sender": "100MB/s", "receiver": "100MB/s", limitedRole: "200kB/s"}
 			relay, listener, isArmed := &meteredRelay{}, listenOnLoopback(t), make(chan struct{})
