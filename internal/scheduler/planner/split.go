@@ -27,6 +27,8 @@ type splitBudget struct {
 	rate        float64
 	freeBytes   int64
 	workerCount int
+	// repairRate is the part of rate at workers that have a repair.
+	repairRate float64
 	// isIncomplete means that some usable worker has yet to report to this leader.
 	isIncomplete bool
 	// backlogBytes are assigned or queued at the priority of small changes, and partBytes are those of parts.
@@ -53,6 +55,9 @@ func (p *Planner) updateSplitBudget() {
 			b.rate, b.freeBytes, b.workerCount = b.rate+current.getRate(), b.freeBytes+current.entry.freeBytes, b.workerCount+1
 			b.backlogBytes += current.loads[smallChange].ownBytes
 			b.partBytes += current.partSeconds * current.getRate()
+			if current.loads[repair].ownCount+current.loads[lastCopy].ownCount > 0 {
+				b.repairRate += current.getRate()
+			}
 		}
 		b.isIncomplete = b.isIncomplete || !item.node.isHeard
 		return true

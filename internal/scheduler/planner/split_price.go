@@ -54,10 +54,10 @@ func (p *Planner) getRepairSeconds() float64 {
 }
 
 // estimateRepairDelay returns the seconds by which parts of byteCount bytes delay the known repairs.
-// Less than one repair for each worker leaves a share of the budget idle.
+// Those that wait for joiners leave the other workers' budget idle.
 func (p *Planner) estimateRepairDelay(byteCount float64) float64 {
-	busyShare := min(p.getRepairSeconds()/p.fleet.model.transferSeconds, 1)
-	return busyShare * byteCount / p.fleet.getTotalRate()
+	totalRate := p.fleet.getTotalRate()
+	return p.splitBudget.repairRate / totalRate * byteCount / totalRate
 }
 
 // canDelayRepairs reports whether parts of byteCount bytes keep the repairs within maxRepairSlowdown.
