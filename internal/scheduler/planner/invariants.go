@@ -13,7 +13,7 @@ func (p *Planner) CheckSettled() error {
 	a := &p.admission
 	switch {
 	case len(p.tasks) > 0 || !p.IsIdle():
-		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks), len(p.dirty)+p.sweep.getLength())
+		return fmt.Errorf("the planner has %d tasks, and %d versions to review", len(p.tasks), p.dirty.getLength()+p.sweep.getLength())
 	case len(a.changes)+len(a.correctionCounts)+a.started.Len()+len(a.waiting[0])+len(a.waiting[1])+len(a.waiting[2]) > 0 || a.starved != nil:
 		return fmt.Errorf("the planner tracks %d changes, of which %d are started", len(a.changes), a.started.Len())
 	case a.getUnplacedBytes() != 0 || a.pendingBytes != 0 || p.copyBytes != [reasonCount]int64{}:

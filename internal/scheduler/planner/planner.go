@@ -58,7 +58,7 @@ type Planner struct {
 	tasks map[placement.Version]*task
 	// dirty holds the tasks to review. sweep holds versions to review after those:
 	// all versions of a worker or dataset whose condition changed.
-	dirty  []*task
+	dirty  reviewQueue
 	sweep  sweepQueue
 	timers timerQueue[*task]
 	queues [reasonCount]demandQueue
@@ -108,7 +108,8 @@ type replicaKey struct {
 // task is the planner's bookkeeping for one unsettled version.
 type task struct {
 	version placement.Version
-	isDirty bool
+	// isDirty means that it is in Planner.dirty, and isUrgentlyDirty that it is in the urgent queue.
+	isDirty, isUrgentlyDirty bool
 	// reviewedIn is the last step that reviewed the version, and planned holds
 	// the workers to which that step adds it.
 	reviewedIn uint64
@@ -310,7 +311,7 @@ func (p *Planner) Plan(step *Step) {
 }
 
 // IsIdle reports whether every marked version has been reviewed.
-func (p *Planner) IsIdle() bool { return len(p.dirty) == 0 && p.sweep.getLength() == 0 }
+func (p *Planner) IsIdle() bool { return p.dirty.getLength() == 0 && p.sweep.getLength() == 0 }
 
 func (p *Planner) collectConfirmations() {
 	if len(p.confirming)+len(p.adopting) > 0 {
@@ -344,14 +345,7 @@ func (p *Planner) reviewVersions() {
 		}
 	}
 	p.markOverdueVersions()
-	// A review can mark its task again, for the next step.
-	reviewCount := 0
-	for limit := min(len(p.dirty), maxReviewsPerStep); reviewCount < limit && !p.step.IsFull(); reviewCount++ {
-		task := p.dirty[0]
-		p.dirty[0], p.dirty = nil, p.dirty[1:]
-		task.isDirty = false
-		p.review(task)
-	}
+	p.reviewDirtyTasks()
 	sweepCount := min(max(p.sweep.getLength()/2, minSweepPerStep), maxReviewsPerStep)
 	if p.step.MassFailure {
 		// Chunks without a reachable copy are likely among them.
@@ -378,13 +372,6 @@ func (p *Planner) getTask(version placement.Version) *task {
 		p.tasks[version] = current
 	}
 	return current
-}
-
-func (p *Planner) markDirty(task *task) {
-	if !task.isDirty {
-		task.isDirty = true
-		p.dirty = append(p.dirty, task)
-	}
 }
 
 // emit adds an operation on one of the task's replicas. The task is reviewed
