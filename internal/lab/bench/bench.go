@@ -115,6 +115,9 @@ func checkSupport(s *scenario.Scenario, options Options) error {
 	if slices.ContainsFunc(s.Workers, func(class scenario.WorkerClass) bool { return class.LinkRate != 0 }) {
 		return errors.New("link_rate is supported only by sim")
 	}
+	if slices.ContainsFunc(s.Workers, func(class scenario.WorkerClass) bool { return class.IsBehindNAT }) {
+		return errors.New("behind_nat is supported only by sim")
+	}
 	if s.NetworkLatency != 0 {
 		return fmt.Errorf("network_latency %s is supported only by sim", s.NetworkLatency)
 	}

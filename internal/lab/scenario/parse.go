@@ -189,6 +189,7 @@ func (s *Scenario) decodeWorkerClass(node *yaml.Node) error {
 		"disk_rate":       bindRange(&class.DiskRate, units.ParseByteRate, 1, 1e12),
 		"disk_read_rate":  bindRange(&class.DiskReadRate, units.ParseByteRate, 1, 1e12),
 		"operators":       bindInt(&class.Operators, 1, maxWorkers),
+		"behind_nat":      bindBool(&class.IsBehindNAT),
 		"query_capacity":  bindRange(&class.QueryCapacity, units.ParseEventRate, 0.001, 1e9),
 	}, "count", "capacity", "download_budget")
 	s.Workers = append(s.Workers, class)

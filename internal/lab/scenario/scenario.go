@@ -66,6 +66,8 @@ type WorkerClass struct {
 	Operators int
 	// QueryCapacity is the chunk reads per second of one worker. Zero is unlimited.
 	QueryCapacity float64
+	// IsBehindNAT means that its workers accept no connection.
+	IsBehindNAT bool
 }
 
 const defaultLinkFactor = 8

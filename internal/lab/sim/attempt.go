@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
+	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 )
 
 // attempt is one request of a query to one worker.
@@ -14,6 +15,7 @@ type attempt struct {
 	version uint64
 	host    *workerHost
 	process *workerProcess
+	path    path
 	// outcome and object are the worker's answer.
 	outcome gatewaycore.Outcome
 	object  uint32
@@ -46,16 +48,18 @@ func (arrival *attemptArrival) receive(any) {
 }
 
 func (a *attempt) drawLatency() time.Duration {
-	return a.query.s.drawLatency(a.query.gateway.site, a.host.Site)
+	return a.query.s.drawLatency(a.query.gateway.site, a.host.Site) + a.path.extraDelay
 }
 
-func (a *attempt) send() {
+func (a *attempt) send(worker *snapshot.Worker) {
 	s := a.query.s
+	var hasPath bool
 	a.process = a.host.process
+	a.path, hasPath = a.host.findPath(a.query.gateway.site, worker.ListRelays)
 	switch {
 	case s.now < a.host.gatewaysCutUntil || s.areSitesPartitioned(a.query.gateway.site, a.host.Site):
 		a.answer(gatewaycore.Unreachable, s.settings.HeartbeatInterval)
-	case a.process == nil:
+	case a.process == nil || !hasPath:
 		a.answer(gatewaycore.Unreachable, a.drawLatency())
 	default:
 		s.schedule(s.now+a.drawLatency(), nil, (*attemptArrival)(a), nil)

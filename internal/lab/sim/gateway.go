@@ -109,16 +109,20 @@ func (p *gatewayProcess) handleStreamClosed() { p.gateway.StreamClosed() }
 func (p *gatewayProcess) Send(message *pb.GatewayMessage) {
 	if hello := message.GetHello(); hello != nil {
 		p.send(hello)
-	} else {
-		p.send(message.GetReport())
+		return
 	}
+	if p.s.hasRelays() {
+		message.GetReport().RelayAddress = p.host.getRelayAddress()
+	}
+	p.send(message.GetReport())
 }
 
 func (p *gatewayProcess) Reconnect(error) { p.reconnect() }
 
 func (p *gatewayProcess) Probe(worker *snapshot.Worker) {
 	s, host := p.s, p.s.workersByName[worker.Name]
-	isReachable, delay := host.isServingSite(p.site), s.getRoundTrip(p.site, host.Site)
+	found, hasPath := host.findPath(p.site, worker.ListRelays)
+	isReachable, delay := hasPath && host.isServingSite(p.site), s.getRoundTrip(p.site, host.Site)+2*found.extraDelay
 	if !isReachable && host.process != nil {
 		delay = s.settings.HeartbeatInterval / 2
 	}

@@ -25,9 +25,10 @@ var (
 )
 
 // askWorker calls answer on the scheduler once a request to the worker has ended.
-func (p *schedulerProcess) askWorker(host *workerHost, answer func(err error)) {
-	delay, err := roundTripsPerRequest*p.s.getRoundTrip(p.site, host.Site), error(nil)
-	if host.process == nil {
+func (p *schedulerProcess) askWorker(host *workerHost, relays []*pb.Relay, answer func(err error)) {
+	found, hasPath := host.findPath(p.site, func() []*pb.Relay { return relays })
+	delay, err := roundTripsPerRequest*(p.s.getRoundTrip(p.site, host.Site)+2*found.extraDelay), error(nil)
+	if host.process == nil || !hasPath {
 		err = errNoAnswer
 	} else if host.process.isPaused() || host.process.isPartitionedFrom(p.host) || p.s.now < host.gatewaysCutUntil {
 		delay, err = p.s.settings.SilenceTimeout(), errNoAnswer
@@ -36,12 +37,12 @@ func (p *schedulerProcess) askWorker(host *workerHost, answer func(err error)) {
 }
 
 func (p *schedulerProcess) Probe(probe schedulercore.Probe) {
-	p.askWorker(p.s.workersByName[probe.Target.GetName()], func(err error) { p.scheduler.ProbeFinished(probe, err, p.readClock()) })
+	p.askWorker(p.s.workersByName[probe.Target.GetName()], probe.Target.GetRelays(), func(err error) { p.scheduler.ProbeFinished(probe, err, p.readClock()) })
 }
 
 func (p *schedulerProcess) AuditWorker(audit schedulercore.Audit) {
 	host := p.s.workersByName[audit.Name]
-	p.askWorker(host, func(err error) {
+	p.askWorker(host, audit.Relays, func(err error) {
 		result := schedulercore.AuditResult{Outcome: schedulercore.AuditInconclusive, Err: errNoAnswer}
 		if err == nil && host.process != nil && !host.isDiskHanging() {
 			result = host.process.answerAudit(audit)

@@ -80,7 +80,10 @@ func (t *transfer) requestFromHolder(cache *holderCache) {
 
 func (t *transfer) requestFromPeer(host *workerHost) {
 	p, s, request := t.process, t.process.s, &t.request
-	t.peer = host.process
+	found, hasPath := host.findPath(p.site, request.Peer.GetRelays)
+	if hasPath {
+		t.peer = host.process
+	}
 	if t.peer == nil {
 		t.reject(s.getRoundTrip(p.site, host.Site), workercore.FaultTransient, "connection refused")
 		return
@@ -91,8 +94,8 @@ func (t *transfer) requestFromPeer(host *workerHost) {
 		responseSize = proof.GetEncodedSize(request.Copy.Size, start, start+request.Length)
 	}
 	t.proofBytes = responseSize - request.Length
-	requestDelay := s.drawLatency(p.site, host.Site)
-	u := &upload{transfer: t, remainingBytes: responseSize, latency: s.drawLatency(host.Site, p.site)}
+	requestDelay := s.drawLatency(p.site, host.Site) + found.extraDelay
+	u := &upload{transfer: t, remainingBytes: responseSize, latency: s.drawLatency(host.Site, p.site) + found.extraDelay}
 	t.roundTrip = requestDelay + u.latency
 	t.responseDelay = t.roundTrip
 	t.sentAt = s.now + t.openConnections()

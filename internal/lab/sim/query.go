@@ -216,7 +216,7 @@ func (q *query) finishChunk(winner *attempt) {
 	winner.releaseFile()
 	switch {
 	case !q.isRunning():
-	case winner.process.hasCrashed || !winner.host.isServingSite(q.gateway.site):
+	case winner.process.hasCrashed || winner.path.isBroken() || !winner.host.isServingSite(q.gateway.site):
 		q.resumedAt, q.priorOutageTime = q.s.now, q.outageTime
 		q.read.FailTransfer(gatewaycore.Broken, true, q.gateway.readClock())
 		q.armTimer()
@@ -231,7 +231,7 @@ func (q *query) finishChunk(winner *attempt) {
 func (q *query) StartAttempt(number int, worker *snapshot.Worker, _ gatewaycore.AttemptKind) {
 	a := &attempt{query: q, number: number, version: q.chunks[q.chunkIndex].Version, host: q.s.workersByName[worker.Name]}
 	q.attempts = append(q.attempts, a)
-	a.send()
+	a.send(worker)
 }
 
 func (q *query) CancelAttempt(number int) { q.attempts[number].cancel() }

@@ -51,9 +51,10 @@ type simulation struct {
 	// err is errFinished after a complete run.
 	err error
 
-	log           *replicatedLog
-	workers       []*workerHost
-	workersByName map[string]*workerHost
+	log            *replicatedLog
+	workers        []*workerHost
+	workersByName  map[string]*workerHost
+	gatewaysByName map[string]*gatewayHost
 	// operatorRates is nil after a worker has joined or left.
 	operatorRates *operatorRates
 	gateways      []*gatewayHost
@@ -109,7 +110,7 @@ func newSimulation(spec *scenario.Scenario, options Options) *simulation {
 		recorder: report.NewRecorder(spec, report.Promises), catalog: spec.NewCatalog(), fleet: spec.NewFleet(),
 		decodedUpdates: map[weak.Pointer[byte]]weak.Pointer[pb.GatewayUpdate]{},
 		parts:          partTable{numbers: map[objectRange]uint32{}},
-		network:        newNetwork(spec), measuredFrom: timeline.Never, workersByName: map[string]*workerHost{},
+		network:        newNetwork(spec), measuredFrom: timeline.Never, workersByName: map[string]*workerHost{}, gatewaysByName: map[string]*gatewayHost{},
 	}
 	for _, event := range spec.Events {
 		s.maxDiskAge = max(s.maxDiskAge, event.DiskAge)

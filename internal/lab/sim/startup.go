@@ -48,6 +48,7 @@ func (s *simulation) startCluster() error {
 	s.log.updateMembership()
 	for index, site := range s.scenario.ListGatewaySites() {
 		s.gateways = append(s.gateways, &gatewayHost{s: s, name: "gateway-" + strconv.Itoa(index+1), site: site})
+		s.gatewaysByName[s.gateways[index].name] = s.gateways[index]
 		s.gateways[index].start()
 	}
 	s.waitForInitialLoad(s.estimateLoadTimeout())

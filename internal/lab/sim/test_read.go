@@ -21,9 +21,10 @@ func (p *gatewayProcess) StartTestRead(test gatewaycore.TestRead) {
 // pollWorker waits for a paused process or a hanging disk. A saturated worker answers after one read of each gateway.
 func (t *testRead) pollWorker() {
 	s, host := t.gateway.s, t.host
-	result, delay := gatewaycore.TestFailed, s.getRoundTrip(t.gateway.site, host.Site)
+	found, hasPath := host.findPath(t.gateway.site, t.Worker.ListRelays)
+	result, delay := gatewaycore.TestFailed, s.getRoundTrip(t.gateway.site, host.Site)+2*found.extraDelay
 	switch {
-	case host.process == nil || s.now < host.gatewaysCutUntil || s.areSitesPartitioned(t.gateway.site, host.Site):
+	case host.process == nil || !hasPath || s.now < host.gatewaysCutUntil || s.areSitesPartitioned(t.gateway.site, host.Site):
 		result = gatewaycore.TestNotMade
 	case s.now >= t.deadline || host.isForging() || host.refusesGateways:
 	case host.process.isPaused() || host.isDiskHanging():

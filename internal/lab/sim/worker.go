@@ -32,7 +32,8 @@ type workerHost struct {
 	unreachableUntil time.Duration
 	downlink, uplink linkQueue
 
-	audit workerAudit
+	tunnels tunnelSet
+	audit   workerAudit
 }
 
 // workerProcess drives a worker core and is its Output.
@@ -132,6 +133,9 @@ func (h *workerHost) start() {
 	p.worker = workercore.New(config, p, p.readClock())
 	h.process, h.unreachableUntil = p, max(h.unreachableUntil, s.now)
 	p.start(p, p.worker)
+	if h.tunnels.open = nil; h.Class.IsBehindNAT {
+		p.runAfter(0, p.refreshTunnels)
+	}
 	if s.now < h.disk.getBreakdownEnd() {
 		p.startDiskProbes()
 	}
@@ -165,6 +169,7 @@ func (p *workerProcess) receiveUpdate(message any) {
 		p.s.checker.checkAssignment(p.name, assignment)
 	}
 	p.worker.Receive(update, p.readClock())
+	p.observeRelays(update)
 }
 
 func (p *workerProcess) handleStreamOpened() { p.worker.StreamOpened(p.readClock()) }
@@ -173,7 +178,10 @@ func (p *workerProcess) handleStreamClosed() { p.worker.StreamClosed() }
 
 func (p *workerProcess) SendHello(hello *pb.Hello) { p.send(hello) }
 
-func (p *workerProcess) SendReport(report *pb.WorkerReport) { p.send(report) }
+func (p *workerProcess) SendReport(report *pb.WorkerReport) {
+	report.Tunnels = p.host.listTunnelAddresses()
+	p.send(report)
+}
 
 func (p *workerProcess) Reconnect(error) { p.reconnect() }
 

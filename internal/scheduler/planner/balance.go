@@ -296,7 +296,8 @@ func (p *Planner) isBetterPlacement(version placement.Version, source, destinati
 		return false
 	}
 	otherOperators := listOperators(removeWorker(listHolders(version), source.worker))
-	return !slices.Contains(otherOperators, destination.worker.Operator()) && p.keepsSites(version, source, destination)
+	return !slices.Contains(otherOperators, destination.worker.Operator()) && p.keepsSites(version, source, destination) &&
+		keepsIndependentPath(version, source, destination)
 }
 
 func (p *Planner) canMove(version placement.Version, source, destination *node) bool {

@@ -41,6 +41,8 @@ type request struct {
 	spread siteSpread
 	// joiners holds the workers of those replicas whose cohort counts as a site.
 	joiners []placement.Worker
+	// commonRelays carry all of those replicas.
+	commonRelays []*pb.Relay
 	// freeSeconds of a transfer cost nothing, because the rest of its queue takes longer.
 	// So slow workers take part in a large job, but not in its end.
 	freeSeconds float64
@@ -56,7 +58,7 @@ func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) re
 	}
 	operators := listOperators(c.holders, c.incoming)
 	r.isExtra = len(operators) >= version.Floor() && !isEmergency(reason)
-	r.joiners = p.listJoiners(&r, c)
+	r.joiners, r.commonRelays = p.listJoiners(&r, c), listCommonRelays(version, c.holders, c.incoming)
 	r.isSpare = p.needsOnlySpare(task, c)
 	if !r.isExtra || r.isSpare {
 		r.excludedOperators = operators
@@ -237,7 +239,7 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		}
 		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!needsOriginShare || p.isWithinOriginBudget(candidate, r.version.Size()))
 	}
-	matchesOutsideCohort := func(candidate *node) bool { return matches(candidate) && !p.repeatsCohort(r, candidate) }
+	matchesOutsideDomain := func(candidate *node) bool { return matches(candidate) && !p.repeatsDomain(r, candidate) }
 	considerDownload := func(candidate *node) {
 		if candidate != nil {
 			considerOffer(model.quoteRequest(r, candidate))
@@ -254,8 +256,8 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		for _, order := range orders {
 			candidate := current.byCost[order].findFirst(matches)
 			considerDownload(candidate)
-			if candidate != nil && p.repeatsCohort(r, candidate) {
-				considerDownload(current.byCost[order].findFirst(matchesOutsideCohort))
+			if candidate != nil && p.repeatsDomain(r, candidate) {
+				considerDownload(current.byCost[order].findFirst(matchesOutsideDomain))
 			}
 		}
 	}

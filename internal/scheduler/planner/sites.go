@@ -122,6 +122,8 @@ func (p *Planner) getSitePrice(r *request, destination *node) float64 {
 		price *= min(float64(r.version.Size())/max(p.fleet.model.meanSize, 1), 1)
 	}
 	switch {
+	case usesAnyRelay(destination.worker, r.commonRelays):
+		return (1 + repeatedSiteShare) * price
 	case p.repeatsCohort(r, destination):
 		return repeatedSiteShare * price
 	case slices.Contains(r.spread.lacking, candidate):
