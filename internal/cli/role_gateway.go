@@ -40,6 +40,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.StringVar(&config.CORSOrigin, "cors-origin", "*", "`ORIGIN` whose web pages may read the API; empty allows none")
 	allowEmptyValue(flags, "cors-origin")
 	flags.DurationVar(&config.QueueTimeout, "queue-timeout", gateway.DefaultQueueTimeout, "refuse a query that cannot start within `DURATION`")
+	flags.DurationVar(&config.MaxScanTime, "max-scan-time", gateway.DefaultMaxScanTime, "fail a filtered query after `DURATION` of CPU time")
 	flags.DurationVar(&config.IdleTimeout, "idle-timeout", gateway.DefaultIdleTimeout, "close a client's idle connection after `DURATION`; it must exceed the load balancer's")
 	flags.DurationVar(&config.ShutdownDelay, "shutdown-delay", 0,
 		"after SIGTERM, fail /readyz but accept queries for at least `DURATION` (default "+defaultShutdownDelay.String()+", or none on loopback)")

@@ -24,6 +24,8 @@ type rowScanner struct {
 	keyField string
 	// keyStart and keyEnd delimit the value of keyField. They are zero until it is found.
 	keyStart, keyEnd int
+	// extraDepth is added to maxScanDepth.
+	extraDepth int
 }
 
 // scanRow returns the key of a valid, trimmed row. It rejects every invalid row, and
@@ -99,7 +101,7 @@ func (s *rowScanner) skipLiteral(offset int, literal string) int {
 
 // skipContainer skips an object or an array, which ends with closer.
 func (s *rowScanner) skipContainer(offset, depth int, closer byte) int {
-	if depth > maxScanDepth {
+	if depth > maxScanDepth+s.extraDepth {
 		return rejected
 	}
 	offset = s.skipSpace(offset + 1)

@@ -2,13 +2,15 @@ package scan
 
 import (
 	"bytes"
+	"fmt"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"unsafe"
 
-	"github.com/tidwall/gjson"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
+
+var nullValue = []byte("null")
 
 // jsonFilter is a Filter for JSON Lines, where a missing field is null. It is safe for concurrent use.
 type jsonFilter struct {
@@ -104,31 +106,30 @@ func (f *jsonFilter) recordAllFields() {
 type jsonMatcher struct {
 	*jsonFilter
 	from, to int64
-	// values has those of the current row by field. Raw is empty for a missing one.
-	values []gjson.Result
+	// values has those of the current row by field. A missing one is nil.
+	values [][]byte
 	// defect is that of the current row.
 	defect error
 }
 
 func (f *jsonFilter) newMatcher(from, to int64) *jsonMatcher {
-	return &jsonMatcher{jsonFilter: f, from: from, to: to, values: make([]gjson.Result, len(f.fields))}
+	return &jsonMatcher{jsonFilter: f, from: from, to: to, values: make([][]byte, len(f.fields))}
 }
 
-// addRow appends a validated row to output, if it is selected.
+// addRow appends a row to output, if it is selected.
 func (m *jsonMatcher) addRow(output *batch, row []byte) error {
 	clear(m.values)
 	m.defect = nil
-	// No reference to the aliased string is used after this call.
-	m.readFields(&m.root, gjson.Parse(unsafe.String(unsafe.SliceData(row), len(row))))
-	key, err := strconv.ParseInt(m.values[m.key.index].Raw, 10, 64)
+	isObject := m.readFields(&m.root, row)
+	key, err := strconv.ParseInt(string(m.values[m.key.index]), 10, 64)
 	switch {
-	case err != nil:
+	case !isObject || err != nil:
 		return newInvalidRowError(row)
 	case key < m.from || key >= m.to:
 		return nil
 	}
 	for index, field := range m.fields {
-		if m.values[index].Raw != "" && !field.hasOccurred.Load() {
+		if m.values[index] != nil && !field.hasOccurred.Load() {
 			field.hasOccurred.Store(true)
 		}
 	}
@@ -141,7 +142,7 @@ func (m *jsonMatcher) addRow(output *batch, row []byte) error {
 		isSelected = m.matchCondition(&m.conditions[index]) && isSelected
 	}
 	if m.defect != nil {
-		return &rowError{m.defect, key}
+		return fmt.Errorf("%w, in a row with the key %d", m.defect, key)
 	}
 	if isSelected {
 		m.appendRow(output, row)
@@ -150,61 +151,51 @@ func (m *jsonMatcher) addRow(output *batch, row []byte) error {
 	return nil
 }
 
-type rowError struct {
-	error
-	key int64
-}
-
-func (e *rowError) Error() string {
-	return e.error.Error() + ", in a row with the key " + strconv.FormatInt(e.key, 10)
-}
-
-func (e *rowError) Unwrap() error { return e.error }
-
-func (m *jsonMatcher) readFields(parent *jsonField, object gjson.Result) {
-	if !object.IsObject() {
-		if object.Type != gjson.Null {
-			m.defect = newError(ErrWrongType, "field %.80q is %.60s, expected an object", parent.path, object.Raw)
-		}
-		return
-	}
-	object.ForEach(func(name, value gjson.Result) bool {
-		field := parent.children[name.Str]
+// readFields reports whether object is a valid JSON object.
+func (m *jsonMatcher) readFields(parent *jsonField, object []byte) bool {
+	return rows.VisitMembers(object, func(name, value []byte) {
+		field := parent.children[string(name)]
 		switch {
 		case field == nil:
-		case m.values[field.index].Raw != "":
+		case m.values[field.index] != nil:
 			m.defect = newError(ErrUnsupported, "field %.80q occurs twice", field.path)
 		default:
-			if m.values[field.index] = value; field.children != nil {
-				m.readFields(field, value)
+			if m.values[field.index] = value; field.children != nil && value[0] != 'n' && !m.readFields(field, value) {
+				m.defect = newError(ErrWrongType, "field %.80q is %.60s, expected an object", field.path, value)
 			}
 		}
-		return true
 	})
 }
 
+func (m *jsonMatcher) getValue(field *jsonField) []byte {
+	if value := m.values[field.index]; value != nil {
+		return value
+	}
+	return nullValue
+}
+
 func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
-	value := &m.values[condition.field.index]
+	value := m.getValue(condition.field)
 	var mismatch *string
-	switch value.Type {
-	case gjson.Null:
+	switch value[0] {
+	case 'n':
 		return condition.MatchesNull
-	case gjson.String:
-		return condition.texts[value.Str]
-	case gjson.Number:
+	case '"':
+		return condition.texts[string(rows.DecodeString(value))]
+	case 't', 'f':
+		if mismatch = condition.nonBoolean; mismatch == nil {
+			return condition.texts[string(value)]
+		}
+	case '{', '[':
+		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.field.path, value)
+		return false
+	default:
 		if mismatch = condition.nonNumber; mismatch == nil {
 			var buffer [32]byte
-			return condition.numbers[string(appendCanonicalNumber(buffer[:0], value.Raw))]
+			return condition.numbers[string(appendCanonicalNumber(buffer[:0], string(value)))]
 		}
-	case gjson.True, gjson.False:
-		if mismatch = condition.nonBoolean; mismatch == nil {
-			return condition.texts[value.Raw]
-		}
-	case gjson.JSON:
-		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.field.path, value.Raw)
-		return false
 	}
-	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.field.path, value.Raw, *mismatch)
+	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.field.path, value, *mismatch)
 	return false
 }
 
@@ -215,11 +206,7 @@ func (m *jsonMatcher) appendRow(output *batch, row []byte) {
 	}
 	separator := byte('{')
 	for _, field := range m.outputs {
-		value := m.values[field.index].Raw
-		if value == "" {
-			value = "null"
-		}
-		output.data = append(append(append(output.data, separator), field.prefix...), value...)
+		output.data = append(append(append(output.data, separator), field.prefix...), m.getValue(field)...)
 		separator = ','
 	}
 	output.data = append(output.data, '}')

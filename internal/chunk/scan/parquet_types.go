@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
 
 // This file converts the values of Parquet's types to JSON, and from the text of a condition.
@@ -268,10 +269,8 @@ func appendText(output, value []byte) ([]byte, error) {
 
 // appendString takes valid UTF-8.
 func appendString(output, text []byte) []byte {
-	for _, character := range text {
-		if character < ' ' || character == '"' || character == '\\' {
-			return gjson.AppendJSONString(output, string(text))
-		}
+	if rows.NeedsEscape(text) {
+		return gjson.AppendJSONString(output, string(text))
 	}
 	return append(append(append(output, '"'), text...), '"')
 }
