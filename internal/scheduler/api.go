@@ -112,7 +112,7 @@ func (s *server) getClusterID() string {
 	return s.getCatalog().ClusterID()
 }
 
-// stampCommand adds the time that a change's status shows.
+// stampCommand adds the time that a change's status shows, and that selects the hour of usage.
 func (s *server) stampCommand(command *pb.Command) {
 	command.UnixMilliseconds = s.readMedianClock().UnixMilli()
 }

@@ -147,8 +147,8 @@ func (s *server) handleLeadership(leadership consensus.Leadership) {
 func (s *server) Propose(command *pb.Command) {
 	if command.GetCycle() != nil {
 		s.hasProposedCycle = true
-		s.stampCommand(command)
 	}
+	s.stampCommand(command)
 	data, err := proto.Marshal(command)
 	if err == nil {
 		future := s.node.Propose(data)

@@ -15,7 +15,7 @@ type Commit struct {
 	Number uint64
 	// Elapsed is the cluster's committed monotonic time.
 	Elapsed time.Duration
-	// UnixMilliseconds is for display only.
+	// UnixMilliseconds is for display, and selects the periods of usage.
 	UnixMilliseconds int64
 }
 

@@ -13,7 +13,7 @@ type transaction struct {
 	// any change that a worker or gateway can see causes.
 	number   uint64
 	numbered bool
-	// unixMilliseconds is the command's time, for display only.
+	// unixMilliseconds is that of catalog.Commit.
 	unixMilliseconds int64
 	result           *Result
 	workers          []Worker
