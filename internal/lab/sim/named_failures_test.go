@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -11,14 +10,10 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
-// A correction in parts is over a hundred downloads. A scenario with corrections therefore runs
-// twice: in full with whole copies, and in parts for splitDuration, which exceeds the retention.
-const splitDuration = 45 * time.Minute
-
-// The limits are the targets of docs/performance.md.
+// The limits are the targets of docs/performance.md. A scenario with corrections also runs without parts.
 func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 	if !testenv.IsEveryTestRequired() {
-		t.Skip("it simulates 2,000 workers for 25 hours; set CHUNKSCHED_REQUIRE_PROGRAMS=1")
+		t.Skip("it simulates 2,000 workers for 39 hours; set CHUNKSCHED_REQUIRE_PROGRAMS=1")
 	}
 	t.Parallel()
 	const terabyte int64 = 1e12
@@ -40,18 +35,20 @@ func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 		checkScenario := func(t *testing.T, spec *scenario.Scenario) *report.Report {
 			t.Parallel()
 			result := runScenario(t, spec, Options{})
+			t.Logf("corrections: %v; retired_bytes_peak %d; parts: %+v", result.CorrectionSeconds, result.RetiredBytesPeak, result.Parts)
 			assertPromisesKept(t, result)
 			assert.Zero(t, result.Queries.FailedAvoidable)
 			assert.LessOrEqual(t, result.Parts.FreeSpaceSharePeak, 0.25)
 			checkReport(t, result)
 			return result
 		}
-		spec := loadScenario(t, name)
-		if spec.Corrections.Rate > 0 {
-			shortened := loadScenario(t, name)
-			spec.Parts, shortened.Duration = false, splitDuration
-			t.Run(name+" in parts", func(t *testing.T) { assert.Positive(t, checkScenario(t, shortened).Parts.ChunkCount) })
+		t.Run(name, func(t *testing.T) {
+			spec := loadScenario(t, name)
+			assert.Equal(t, spec.Corrections.Rate > 0, checkScenario(t, spec).Parts.ChunkCount > 0)
+		})
+		if spec := loadScenario(t, name); spec.Corrections.Rate > 0 {
+			spec.Parts = false
+			t.Run(name+" without parts", func(t *testing.T) { checkScenario(t, spec) })
 		}
-		t.Run(name, func(t *testing.T) { checkScenario(t, spec) })
 	}
 }
