@@ -199,7 +199,7 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 	if err == nil && check.NeedsRows && result.IsEmpty && result.Format != format.Opaque {
 		return fmt.Errorf("%w: it has no rows; to publish an empty chunk, set AllowEmpty (--allow-empty)", errOtherContents)
 	}
-	if check.IsPublished && errors.Is(err, format.ErrInvalidParquet) {
+	if check.IsPublished && format.MayBePublished(err) {
 		// An earlier release has published it unchecked, and it still needs its root.
 		return nil
 	}

@@ -126,7 +126,7 @@ func readDirectory(file io.ReaderAt, size int64) (tables []Table, _ error) {
 	return tables, nil
 }
 
-// annotateError replaces the kind of a defect by ErrInvalidZip, since no release has published such a table unchecked.
+// annotateError names the table in a defect, and makes that an ErrInvalidZip.
 func (t Table) annotateError(err error) error {
 	if IsInvalid(err) {
 		return fmt.Errorf("%w: %s: %s", ErrInvalidZip, t.GetFileName(), err.Error())

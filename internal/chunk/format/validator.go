@@ -31,7 +31,13 @@ type Result struct {
 // IsInvalid reports whether err is a defect of an object, and not a failure to read it.
 func IsInvalid(err error) bool {
 	_, isLineError := errors.AsType[*rows.LineError](err)
-	return isLineError || errors.Is(err, ErrInvalidParquet) || errors.Is(err, ErrInvalidZip)
+	return isLineError || MayBePublished(err)
+}
+
+// MayBePublished reports whether err is a defect that an earlier release has not checked. A
+// visible version with such a defect must remain repairable.
+func MayBePublished(err error) bool {
+	return errors.Is(err, ErrInvalidParquet) || errors.Is(err, ErrInvalidZip)
 }
 
 // Validator is an io.Writer that checks an object. Its result does not depend on how

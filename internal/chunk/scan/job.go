@@ -23,6 +23,7 @@ const (
 type job struct {
 	scan  *scan
 	chunk *Chunk
+	share *readAheadShare
 	// isCurrent is closed once the output of all earlier jobs has been used.
 	isCurrent chan struct{}
 	// output is closed at the job's end. err and tasks are valid from then on.
@@ -43,8 +44,8 @@ type job struct {
 // task is the work of a job.
 type task func(*job) error
 
-func (s *scan) newJob(chunk *Chunk) *job {
-	return &job{scan: s, chunk: chunk, isCurrent: make(chan struct{}), output: make(chan *batch, maxQueuedBatchCount), buffers: map[*byte][]byte{}}
+func (s *scan) newJob(chunk *Chunk, share *readAheadShare) *job {
+	return &job{scan: s, chunk: chunk, share: share, isCurrent: make(chan struct{}), output: make(chan *batch, maxQueuedBatchCount), buffers: map[*byte][]byte{}}
 }
 
 func (j *job) runTask(work task) {

@@ -105,6 +105,7 @@ func (f *jsonFilter) recordAllFields() {
 // jsonMatcher applies a jsonFilter in one goroutine.
 type jsonMatcher struct {
 	*jsonFilter
+	chunk    *Chunk
 	from, to int64
 	// values has those of the current row by field. A missing one is nil.
 	values [][]byte
@@ -112,8 +113,8 @@ type jsonMatcher struct {
 	defect error
 }
 
-func (f *jsonFilter) newMatcher(from, to int64) *jsonMatcher {
-	return &jsonMatcher{jsonFilter: f, from: from, to: to, values: make([][]byte, len(f.fields))}
+func (f *jsonFilter) newMatcher(chunk *Chunk, from, to int64) *jsonMatcher {
+	return &jsonMatcher{jsonFilter: f, chunk: chunk, from: from, to: to, values: make([][]byte, len(f.fields))}
 }
 
 // addRow appends a row to output, if it is selected.
@@ -126,7 +127,7 @@ func (m *jsonMatcher) addRow(output *batch, row []byte) error {
 	case !isObject || err != nil:
 		return newInvalidRowError(row)
 	case key < m.from || key >= m.to:
-		return nil
+		return m.chunk.checkKey(key)
 	}
 	for index, field := range m.fields {
 		if m.values[index] != nil && !field.hasOccurred.Load() {

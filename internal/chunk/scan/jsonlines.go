@@ -185,7 +185,7 @@ func splitLines(j *job, bufferSize int64, read func([]byte) (count int, isEnd bo
 // filterRows sends the selected rows among those that readRows visits.
 func filterRows(j *job, readRows func(rowVisitor) error) error {
 	from, to := j.getKeyRange()
-	matcher, output, unyieldedSize := j.scan.jsonFilter.newMatcher(from, to), &batch{}, 0
+	matcher, output, unyieldedSize := j.scan.jsonFilter.newMatcher(j.chunk, from, to), &batch{}, 0
 	err := readRows(func(row []byte) (_ bool, err error) {
 		if err = matcher.addRow(output, row); err == nil && len(output.data) >= batchSize {
 			err = j.sendBatch(output, math.MaxInt64)

@@ -3,6 +3,7 @@ package scan
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 )
@@ -13,15 +14,28 @@ import (
 const (
 	// MaxJobMemory limits the memory for one footer or row group, and for the rows that await their turn in key order.
 	MaxJobMemory = 256 << 20
-	// maxReadAheadMemory applies to one scan.
-	maxReadAheadMemory = 128 << 20
-	memoryTimeout      = 15 * time.Second
-	memoryPollInterval = 10 * time.Millisecond
+	// One scan has separate limits for reading ahead, so that footers cannot displace row groups.
+	maxPlanReadAhead, maxTaskReadAhead = 32 << 20, 128 << 20
+	memoryTimeout                      = 15 * time.Second
+	memoryPollInterval                 = 10 * time.Millisecond
 	// Buffers between these sizes are rounded up to a power of two, and reused.
 	minPooledBits, maxPooledBits = 12, 23
 )
 
 var bufferPools [maxPooledBits + 1]sync.Pool
+
+// readAheadShare is a scan's limit for one kind of jobs.
+type readAheadShare struct {
+	freeBytes atomic.Int64
+	// pollTurn lets one of the waiting jobs poll, in the order of their arrival.
+	pollTurn chan struct{}
+}
+
+func newReadAheadShare(limit int64) *readAheadShare {
+	share := &readAheadShare{pollTurn: make(chan struct{}, 1)}
+	share.freeBytes.Store(limit)
+	return share
+}
 
 // reserveMemory raises the reservations to size bytes. A job first reserves all that it expects to
 // use, so that it seldom waits while it holds any.
@@ -31,6 +45,13 @@ func (j *job) reserveMemory(size int) error {
 		return nil
 	}
 	return j.runBlocking(func() error {
+		select {
+		case j.share.pollTurn <- struct{}{}:
+			defer func() { <-j.share.pollTurn }()
+		case <-j.isCurrent:
+		case <-j.scan.ctx.Done():
+			return j.scan.ctx.Err()
+		}
 		ticker := time.NewTicker(memoryPollInterval)
 		defer ticker.Stop()
 		var deadline <-chan time.Time
@@ -58,8 +79,8 @@ func (j *job) tryReserveMemory(byteCount int) bool {
 		}
 		j.requiredBytes += byteCount
 	default:
-		if s.readAheadBytes.Add(int64(byteCount)) > maxReadAheadMemory || s.Budget.AddBytes(s.ReadAheadScopes, byteCount) != nil {
-			s.readAheadBytes.Add(-int64(byteCount))
+		if j.share.freeBytes.Add(-int64(byteCount)) < 0 || s.Budget.AddBytes(s.ReadAheadScopes, byteCount) != nil {
+			j.share.freeBytes.Add(int64(byteCount))
 			return false
 		}
 		j.readAheadBytes += byteCount
@@ -81,7 +102,7 @@ func (j *job) releaseUnusedMemory() {
 	requiredCount := min(unusedCount, j.requiredBytes)
 	s.Budget.RemoveBytes(s.RequiredScopes, requiredCount)
 	s.Budget.RemoveBytes(s.ReadAheadScopes, unusedCount-requiredCount)
-	s.readAheadBytes.Add(int64(requiredCount - unusedCount))
+	j.share.freeBytes.Add(int64(unusedCount - requiredCount))
 	j.requiredBytes, j.readAheadBytes = j.requiredBytes-requiredCount, j.readAheadBytes-(unusedCount-requiredCount)
 }
 

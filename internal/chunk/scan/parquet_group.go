@@ -11,6 +11,8 @@ import (
 const (
 	// typicalPageSize is that of pyarrow and polars.
 	typicalPageSize = 1 << 20
+	// typicalValueSize is that of a hash in JSON, with its name.
+	typicalValueSize = 80
 	// yieldRowCount is the number of rows between two checks of the time slice.
 	yieldRowCount = 1 << 14
 )
@@ -90,6 +92,7 @@ func (g *groupScan) openColumns(columns []*field) error {
 		// Buffers are rounded up to a power of two.
 		expectedMemory += 2 * (min(size, windowSize) + min(max(metadata.MetaData.TotalUncompressedSize, 0), typicalPageSize))
 	}
+	expectedMemory += min(g.group.NumRows*int64(len(columns))*typicalValueSize, batchSize)
 	return g.job.reserveMemory(int(min(expectedMemory, MaxJobMemory/4)))
 }
 
@@ -192,7 +195,7 @@ func (g *groupScan) readKeys() error {
 			return false, entries.column.newDefect("a key is no 64-bit integer")
 		}
 		if key < g.keyRange.start || key >= g.keyRange.end {
-			return false, nil
+			return false, g.job.chunk.checkKey(key)
 		}
 		g.keys = append(g.keys, key)
 		return true, nil

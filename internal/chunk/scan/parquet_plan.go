@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -78,6 +79,11 @@ func planParquet(j *job, file *io.SectionReader) ([]task, error) {
 			return nil, newError(ErrUnsupported, "row group %d has %d rows and %d of %d columns", index, group.NumRows, len(group.Columns), len(p.columns))
 		}
 		lowestKey, highestKey := p.findKeyBounds(group)
+		if hasBounds := lowestKey != math.MinInt64 || highestKey != math.MaxInt64; hasBounds {
+			if err := cmp.Or(j.chunk.checkKey(lowestKey), j.chunk.checkKey(highestKey)); err != nil {
+				return nil, err
+			}
+		}
 		if highestKey < p.keyRange.start || lowestKey >= p.keyRange.end || p.isExcludedByStatistics(group) {
 			continue
 		}

@@ -65,11 +65,10 @@ type Request struct {
 // scan is one pass over the chunks of a request.
 type scan struct {
 	*Request
-	ctx            context.Context
-	readSlots      chan struct{}
-	cpuTime        *atomic.Int64
-	readAheadBytes atomic.Int64
-	jsonFilter     *jsonFilter
+	ctx        context.Context
+	readSlots  chan struct{}
+	cpuTime    *atomic.Int64
+	jsonFilter *jsonFilter
 
 	// The fields below belong to the goroutine of Run.
 	merger merger
@@ -102,7 +101,7 @@ type step struct {
 func (s *scan) runPass(ctx context.Context) error {
 	var cancel context.CancelFunc
 	s.ctx, cancel = context.WithCancel(ctx)
-	s.merger = merger{account: s.newJob(nil), lastKey: math.MinInt64}
+	s.merger = merger{account: s.newJob(nil, newReadAheadShare(0)), lastKey: math.MinInt64}
 	close(s.merger.account.isCurrent)
 	steps := make(chan step, maxJobCount)
 	go s.startJobs(steps)
@@ -144,8 +143,9 @@ func (s *scan) runPass(ctx context.Context) error {
 // startJobs sends every job that it starts to steps, and then closes that.
 func (s *scan) startJobs(steps chan<- step) {
 	defer close(steps)
-	startJob := func(chunk *Chunk, work task) *job {
-		started := s.newJob(chunk)
+	planShare, taskShare := newReadAheadShare(maxPlanReadAhead), newReadAheadShare(maxTaskReadAhead)
+	startJob := func(chunk *Chunk, share *readAheadShare, work task) *job {
+		started := s.newJob(chunk, share)
 		go started.runTask(work)
 		return started
 	}
@@ -157,7 +157,7 @@ func (s *scan) startJobs(steps chan<- step) {
 		<-plan.output // A plan has no rows.
 		for _, work := range plan.tasks {
 			if s.ctx.Err() == nil {
-				steps <- step{job: startJob(plan.chunk, work)}
+				steps <- step{job: startJob(plan.chunk, taskShare, work)}
 			}
 		}
 		steps <- step{job: plan, isChunkEnd: true}
@@ -166,7 +166,7 @@ func (s *scan) startJobs(steps chan<- step) {
 		if s.ctx.Err() != nil {
 			break
 		}
-		if plans = append(plans, startJob(&chunk, planChunk)); len(plans) == maxPlanCount {
+		if plans = append(plans, startJob(&chunk, planShare, planChunk)); len(plans) == maxPlanCount {
 			startOldestPlan()
 		}
 	}
@@ -192,6 +192,14 @@ func planChunk(j *job) (err error) {
 // getKeyRange returns the requested keys of the job's chunk.
 func (j *job) getKeyRange() (from, to int64) {
 	return max(j.scan.From, j.chunk.Start), min(j.scan.To, j.chunk.End)
+}
+
+// checkKey refuses a row that no key range would return. Earlier releases have published such files.
+func (c *Chunk) checkKey(key int64) error {
+	if key < c.Start || key >= c.End {
+		return newError(ErrUnsupported, "key %d is outside its range", key)
+	}
+	return nil
 }
 
 func (s *scan) consumeJob(current *job, ticks <-chan time.Time) (err error) {

@@ -150,3 +150,11 @@ func TestShortScansGetAProcessorFirst(t *testing.T) {
 		assert.Equal(t, "stLM", order)
 	})
 }
+
+func TestKeysOutsideTheirChunkAreRefused(t *testing.T) {
+	withoutStatistics := encodeLogs(t, buildLogs(11), parquet.SkipPageBounds("key"))
+	for _, content := range []string{formattest.BuildParquet(t, 10, 20), withoutStatistics, formattest.BuildRandomRows(0, 11, 1)} {
+		_, err := runRequest(t, newRequest(t, nil, nil, (&countingFile{content: content}).getChunk(0, 10)))
+		assert.ErrorContains(t, err, "key 10 is outside its range")
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"hash"
 	"hash/crc32"
@@ -106,7 +105,7 @@ func (d *digest) finish(version uint64, file io.ReaderAt) (*metadata, []byte, er
 	}
 	result, err := d.validator.Finish(file)
 	switch {
-	case errors.Is(err, format.ErrInvalidParquet) && d.order.Published:
+	case format.MayBePublished(err) && d.order.Published:
 		// An earlier release has published the version unchecked, and it must remain repairable.
 	case format.IsInvalid(err):
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidObject, err)
