@@ -1,10 +1,10 @@
-# 12 corrections that change every byte, on a fleet that is large enough for parts.
+# 6 corrections that change every byte, on a fleet that is large enough for parts.
 # For a cluster on separate hosts or in namespaces (docs/performance-sites.md), and for sim.
 name: sites-parts
 seed: 34
 warmup: 5s
-duration: 3m
-settle: 80s
+duration: 90s
+settle: 60s
 network_latency: 1ms
 origin_first_byte: 50ms
 sites:
@@ -18,4 +18,4 @@ datasets:
   - {name: parts, chunks: 4, chunk_size: 500MB, replicas: 3}
 queries: {rate: 100/s, zipf: 1.0}
 events:
-  - {at: 0s, action: correct_chunks, count: 1, every: 15s, times: 12}
+  - {at: 0s, action: correct_chunks, count: 1, every: 15s, times: 6}
