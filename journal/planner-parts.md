@@ -47,6 +47,7 @@ Joins as large changes were also tried for every fleet. In `fleet-1000`, seeds 7
 But in the mass repair, whole copies took 1,570 s instead of 154 s, just when a further loss is most likely. So only small fleets use it.
 
 A small fleet also splits nothing while repairs queue. Ten workers otherwise needed 1.26 to 1.28 times the bound of their budgets to replace a disk, above the test's limit of 1.25. Its corrections take whole transfers meanwhile.
+A [limit on the delay of repairs](price-of-parts.md) has since replaced that rule.
 
 ## Edits
 
