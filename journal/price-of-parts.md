@@ -70,3 +70,4 @@ The default is now the median of the worker's pool, and the free cycles count fr
 | 240 small edits, then one of 5 GB | 6.1 | 6.1 to 6.9 | 99 to 117 GB moved instead of 66 to 72 |
 
 In the last, builds of 6 s were measured as 10 s, because simulated progress came in whole cycles, and a sixth of them were split.
+Deducting half a cycle from each sample brought that to 67 to 79 GB and 6.4 s, and changed none of the other three.

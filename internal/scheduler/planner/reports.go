@@ -133,7 +133,8 @@ func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress
 		entry.buildStartedAt, entry.firstWritten = p.now, entry.written
 	}
 	if entry.written < size {
-		entry.buildSeconds = (p.now - entry.buildStartedAt).Seconds() * float64(size) / float64(cmp.Or(max(entry.written-entry.firstWritten, 0), entry.written))
+		// Reported progress can be a cycle old, which would make a short sample look slow.
+		entry.buildSeconds = max(p.now-entry.buildStartedAt-p.settings.Cycle/2, 0).Seconds() * float64(size) / float64(cmp.Or(max(entry.written-entry.firstWritten, 0), entry.written))
 	}
 }
 
