@@ -28,7 +28,7 @@ type workload struct {
 	clientCount int
 }
 
-var workloads = []workload{{"4KiB", 32, 64}, {"8MiB", costChunkRows, 8}, {"64MiB-scan", 8 * costChunkRows, 4}}
+var workloads = []workload{{"4KiB", 32, 64}, {"64KiB", 512, 32}, {"8MiB", costChunkRows, 8}, {"64MiB-scan", 8 * costChunkRows, 4}}
 
 func listWorkloadNames() (names []string) {
 	for _, current := range workloads {

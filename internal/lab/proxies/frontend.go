@@ -61,6 +61,11 @@ func (t *testbed) startFrontends(ctx context.Context, o options) error {
 	if err == nil && o.oldBinary != "" {
 		_, err = t.startGateway(ctx, "old-gateway", o.oldBinary)
 	}
+	for _, binary := range o.gatewayBinaries {
+		if err == nil {
+			_, err = t.startGateway(ctx, filepath.Base(binary), binary)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type options struct {
 	binary, oldBinary, directory string
 	// schedulerBinary replaces binary for the schedulers, unless it is empty.
 	schedulerBinary        string
+	gatewayBinaries        []string
 	duration               time.Duration
 	roundCount             int
 	zipfWorkerCount        int
@@ -68,6 +69,7 @@ func main() {
 	var o options
 	pflag.StringVar(&o.binary, "binary", "chunksched", "the chunksched binary")
 	pflag.StringVar(&o.oldBinary, "old-binary", "", "a second binary, whose gateway is measured beside the others; cost also measures it with its own workers")
+	pflag.StringSliceVar(&o.gatewayBinaries, "gateway-binaries", nil, "further binaries, of which only the gateways are measured, under their file names")
 	pflag.StringVar(&o.directory, "temp-dir", "", "the parent of the nodes' data")
 	pflag.DurationVar(&o.duration, "duration", 5*time.Second, "the length of one measurement")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "the number of repetitions")
