@@ -3,7 +3,7 @@
 - **Found by:** a reviewer (a model), by reading.
 - **Symptom:** While one read was blocked in the kernel, no garbage collection could finish, so the process stalled. This was shown in a test that blocks the call by seccomp, not on a real file system.
 - **Cause:** Cached pages were read by a raw `preadv2(RWF_NOWAIT)`, which the runtime cannot preempt.
-- **Fix:** Files are read by ordinary calls. [Cached reads](cached-reads.md) later removed most of the cost.
+- **Fix:** Files are read by ordinary calls. A later [copy from a mapping](cached-reads.md) avoided the cost, but could stall in a page fault, and was removed.
 - **Cost:** A lightly loaded worker needs about 40% more CPU time, or 85 µs for each read. The probable reason is that an ordinary call wakes the runtime's monitor thread, which then polls. Where hundreds of workers share cores, as in `bench`, the query p99 rises to about 100 ms. Workers on their own machines were not measured.
 - **Test:** `TestBlockedReadDoesNotStallTheProcess`.
 

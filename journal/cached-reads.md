@@ -1,27 +1,43 @@
-# A worker reads cached pages through a mapping
+# A worker reads cached bytes by an ordinary system call
 
 ## Problem
 
-An ordinary `pread` wakes the runtime's monitor thread, which cost a lightly loaded worker 40% more CPU time. The raw `preadv2(RWF_NOWAIT)` that avoided it could [stall the process](bug-blocked-read-stalls-worker.md). [Inline answers](frames.md) also need a read that fails instead of waiting, or one slow disk read delays a whole connection.
+[Inline answers](frames.md) need a read that fails instead of waiting, or one slow disk read delays a whole connection. And no read may stop the process when the disk hangs.
+Go's garbage collector waits for every thread that is not in an ordinary system call. But such a call wakes the runtime's monitor thread, which costs a lightly loaded worker 40% more CPU time.
 
 ## Options
 
-| option | result |
-| --- | --- |
-| raw `RWF_NOWAIT` on known file systems | Not built. Whether it starts read-ahead, and so waits for a hung disk's queue, depends on the kernel. |
-| a block cache in the process | Not built. It gains only on hits, and repeats the page cache in volunteers' memory. |
-| ordinary `pread`, inline | 309, 365 and 377 µs of worker CPU time for each query |
-| **`mincore`, and a copy from a mapping** | 265, 271 and 316 µs |
+| option | a hung disk | result |
+| --- | --- | --- |
+| raw `preadv2(RWF_NOWAIT)` | [stalls the process](bug-blocked-read-stalls-worker.md): a miss starts read-ahead, which waits for the disk's queue | the lower bound below |
+| `mincore`, and a copy from a mapping (2745286d) | stalls it if a page is evicted between the two | 265, 271 and 316 µs a query, against 309, 365 and 377 µs with an ordinary `pread` |
+| `mincore`, and the raw call | the same race, less likely | not built |
+| `mlock` around each copy | safe | Not built. It needs four calls for each read, and an ordinary one for each page that is not yet mapped. |
+| a cache of blocks, or of locked pages | safe | Not built. A worker of fleet-1000 holds 12 MB, so nearly every read would hit there, and few at a volunteer's terabyte. |
+| **ordinary `preadv2(RWF_NOWAIT)`** | blocks one goroutine | below |
 
-The runs alternated, with 40 workers at 25 queries/s each, on two cores of a busy machine. About 130 µs of each figure is background work.
+The mapping was chosen first, with the argument that the program's own pages have the same risk. That is wrong for a data disk of its own. Every check that precedes a copy leaves a window, and Linux has no copy that is certain to fail instead of starting I/O. The ordinary call also removed the handling of `SIGBUS` and the accounting of page tables.
 
-`mincore` does not enter the file system, and with `MADV_RANDOM` a fault on a resident page starts no I/O. A miss takes an ordinary read on its own goroutine. So do files of another user, for which `mincore` reports every page as resident. Block checksums are verified after the copy, and a `SIGBUS` after a truncation is a miss.
+`TestBlockedCachedReadDoesNotStallTheProcess` blocks the call by seccomp, and collects garbage meanwhile.
 
 ## Costs
 
-- If a page is evicted in the microseconds between the check and the copy, and the disk hangs at that moment, the process stalls at its next garbage collection. It then looks like a paused worker. The program's own pages have the same risk.
-- Mapped pages count in the resident set size, although the kernel can reclaim them.
-- Page tables take 4 KiB for each 2 MiB that was read. They count toward the 64 MiB of idle copies. A first version charged each read, so that 50 warm copies of 500 MB would have evicted all others; a review found that.
+- With 40 workers under Zipf load, a query takes a worker 175 µs instead of 137 µs (medians of 15 alternating rounds, busy machine). In fleet-1000 the workers take 11.9 cores instead of 8.6 (one run each).
+- If a call does block, the other requests of its connection wait, and the gateway hedges them. The disk monitor sees the call.
+- A file system without `RWF_NOWAIT`, such as tmpfs, gets no inline answers.
+
+I tried to make the monitor thread cheaper. Six groups of 15 workers ran at the same time, at 42 queries/s each. The cells are three samples of 6 s; the groups' shares of the load were not exactly equal.
+
+| variant | ms of CPU time each second | context switches each second |
+| --- | --- | --- |
+| ordinary call | 9.3; 8.8; 10.0 | 214 to 221 |
+| `GODEBUG=schedtrace`, which keeps the monitor from its long sleep | 7.7; 8.8; 9.8 | 166 to 186 |
+| 10 ms of timer slack for the monitor | 8.2; 7.9; 7.5 | 133 to 156 |
+| one processor | 9.1; 6.6; 7.8 | 162 to 197 |
+| raw call | 7.2; 5.6; 7.4 | 87 to 99 |
+| raw call, one processor | 6.5; 5.7; 7.3 | 78 to 87 |
+
+None was kept. The first two rest on undocumented behaviour, and delay the takeover of a processor from a blocked call. One processor would make queries wait for the hashing of downloads. The whole cost is 0.3% of a core, which matters only where hundreds of workers share a machine.
 
 ## The larger cost was in the background
 
