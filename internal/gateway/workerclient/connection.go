@@ -177,7 +177,7 @@ func (c *Connection) AwaitHeaderOrLoss() error {
 func (c *Connection) ReadResponse() (*httpcodec.Response, error) { return c.codec.DecodeHeader() }
 
 // GetField returns a field of the response header, or "".
-func (c *Connection) GetField(name string) string { return string(c.codec.GetField(name)) }
+func (c *Connection) GetField(name string) string { return c.codec.GetField(name) }
 
 // HasBufferedBody reports whether the next Read is certain not to block.
 func (c *Connection) HasBufferedBody() bool { return c.codec.HasBufferedBody() }

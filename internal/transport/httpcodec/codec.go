@@ -1,5 +1,5 @@
 // Package httpcodec encodes requests and decodes responses for HTTP/1.1 clients
-// that do their own I/O. fasthttp processes the headers, almost without allocation.
+// that do their own I/O. Unlike http.ReadResponse alone, it can resume the wait for a header after a timeout.
 package httpcodec
 
 import (
@@ -9,9 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httputil"
-
-	"github.com/valyala/fasthttp"
 )
 
 // maxHeaderSize limits a response header, and is the size of a Codec's buffer.
@@ -34,22 +31,19 @@ type Response struct {
 	StatusCode int
 	// ContentLength is negative if it is unknown. Unless IsChunked is set, the body
 	// then ends with the connection.
-	ContentLength             int64
-	IsChunked                 bool
-	ContentType, ContentRange string
+	ContentLength int64
+	IsChunked     bool
+	ContentType   string
 }
 
 // Codec holds one exchange at a time, which Reset starts.
 type Codec struct {
-	reader         *bufio.Reader
-	requestHeader  fasthttp.RequestHeader
-	responseHeader fasthttp.ResponseHeader
+	reader  *bufio.Reader
+	encoded bytes.Buffer
 
+	// parsed is nil until DecodeHeader has succeeded.
+	parsed   *http.Response
 	response Response
-	// remaining counts the unread bytes of a body with a Content-Length.
-	remaining int64
-	// chunks is nil unless the body is chunked.
-	chunks io.Reader
 	// isComplete is set once the response has been read to its end.
 	isComplete bool
 }
@@ -60,26 +54,24 @@ func (c *Codec) Reset(source io.Reader) {
 		c.reader = bufio.NewReaderSize(nil, maxHeaderSize)
 	}
 	c.reader.Reset(source)
-	c.response, c.chunks, c.isComplete = Response{}, nil, false
+	c.parsed, c.response, c.isComplete = nil, Response{}, false
 }
 
 // EncodeHeader returns bytes that are valid until the next call.
 func (c *Codec) EncodeHeader(host string, request *Request) []byte {
-	header := &c.requestHeader
-	header.Reset()
-	header.SetNoDefaultContentType(true)
-	header.SetMethod(request.Method)
-	header.SetRequestURI(request.URI)
-	header.SetHost(host)
+	c.encoded.Reset()
+	fmt.Fprintf(&c.encoded, "%s %s HTTP/1.1\r\nHost: %s\r\n", request.Method, request.URI, host)
 	for _, field := range request.Fields {
 		if field.Value != "" {
-			header.Set(field.Name, field.Value)
+			// This replaces line breaks, and a bytes.Buffer does not fail.
+			_ = http.Header{field.Name: {field.Value}}.Write(&c.encoded)
 		}
 	}
 	if request.Method == http.MethodPost {
-		header.SetContentLength(len(request.Body))
+		fmt.Fprintf(&c.encoded, "Content-Length: %d\r\n", len(request.Body))
 	}
-	return header.Header()
+	c.encoded.WriteString("\r\n")
+	return c.encoded.Bytes()
 }
 
 // AwaitHeader waits until the whole response header is buffered. It consumes
@@ -101,31 +93,20 @@ func (c *Codec) AwaitHeader() error {
 
 // DecodeHeader parses the header that AwaitHeader has buffered. The result is valid until Reset.
 func (c *Codec) DecodeHeader() (*Response, error) {
-	header := &c.responseHeader
-	header.SetNoDefaultContentType(true)
-	if err := header.Read(c.reader); err != nil {
+	parsed, err := http.ReadResponse(c.reader, nil) //nolint:bodyclose // Close would read the rest, and the caller owns the connection.
+	if err != nil {
 		return nil, err
 	}
-	const chunkedLength = -1
-	c.response = Response{
-		StatusCode: header.StatusCode(), ContentLength: int64(header.ContentLength()), IsChunked: header.ContentLength() == chunkedLength,
-		ContentType: string(header.ContentType()),
+	c.parsed, c.isComplete = parsed, parsed.Body == http.NoBody
+	c.response = Response{StatusCode: parsed.StatusCode, ContentType: c.GetField("Content-Type")}
+	if !c.isComplete {
+		c.response.ContentLength, c.response.IsChunked = parsed.ContentLength, len(parsed.TransferEncoding) > 0
 	}
-	switch status := c.response.StatusCode; {
-	case status == http.StatusPartialContent:
-		c.response.ContentRange = string(header.Peek("Content-Range"))
-	case status < http.StatusOK || status == http.StatusNoContent || status == http.StatusNotModified:
-		c.response.ContentLength, c.response.IsChunked = 0, false
-	}
-	if c.response.IsChunked {
-		c.chunks = httputil.NewChunkedReader(c.reader)
-	}
-	c.remaining, c.isComplete = c.response.ContentLength, c.response.ContentLength == 0
 	return &c.response, nil
 }
 
-// GetField returns a field of the response header. The bytes are valid until Reset.
-func (c *Codec) GetField(name string) []byte { return c.responseHeader.Peek(name) }
+// GetField returns a field of the header that DecodeHeader has parsed, or "".
+func (c *Codec) GetField(name string) string { return c.parsed.Header.Get(name) }
 
 // HasBufferedBytes reports whether received bytes are waiting to be decoded.
 func (c *Codec) HasBufferedBytes() bool { return c.reader.Buffered() > 0 }
@@ -140,32 +121,12 @@ func (c *Codec) GetContentLength() int64 { return c.response.ContentLength }
 
 // Read reads the body. It returns io.EOF only at the regular end of the body.
 func (c *Codec) Read(buffer []byte) (count int, err error) {
-	switch {
-	case c.isComplete:
-		return 0, io.EOF
-	case c.chunks != nil:
-		count, err = c.chunks.Read(buffer)
-		if errors.Is(err, io.EOF) {
-			err = c.responseHeader.ReadTrailer(c.reader)
-			c.isComplete = err == nil
-		}
-	case c.remaining >= 0:
-		count, err = c.reader.Read(buffer[:min(int64(len(buffer)), c.remaining)])
-		c.remaining -= int64(count)
-		c.isComplete = c.remaining == 0
-	default:
-		return c.reader.Read(buffer)
-	}
-	switch {
-	case c.isComplete:
-		return count, io.EOF
-	case errors.Is(err, io.EOF):
-		return count, io.ErrUnexpectedEOF
-	}
+	count, err = c.parsed.Body.Read(buffer)
+	c.isComplete = err == io.EOF
 	return count, err
 }
 
 // IsReusable reports whether the connection is ready for another request.
 func (c *Codec) IsReusable() bool {
-	return c.isComplete && !c.responseHeader.ConnectionClose() && c.response.StatusCode >= http.StatusOK && c.reader.Buffered() == 0
+	return c.isComplete && !c.parsed.Close && c.response.StatusCode >= http.StatusOK && c.reader.Buffered() == 0
 }

@@ -88,3 +88,15 @@ func TestEncodedRequestHasOnlyItsOwnFields(t *testing.T) {
 	assert.Equal(t, "POST worker /a?b=c", request.Method+" "+request.Host+" "+request.RequestURI)
 	assert.Equal(t, http.Header{"Accept": {"a  Injected: 1"}, "Content-Length": {"4"}}, request.Header)
 }
+
+func BenchmarkExchange(b *testing.B) {
+	const response = "HTTP/1.1 200 OK\r\nDate: Sat, 09 Jan 2027 20:00:00 GMT\r\nCache-Control: no-store\r\nChunksched-Proven: true\r\nChunksched-Snapshot: 1234\r\n" +
+		"Chunksched-Worker: worker-1\r\nContent-Type: application/x-ndjson\r\nContent-Length: 6\r\n\r\nanswer"
+	var codec httpcodec.Codec
+	b.ReportAllocs()
+	for b.Loop() {
+		codec.EncodeHeader("gateway", &httpcodec.Request{Method: http.MethodGet, URI: "/v1/datasets/rows/rows?from=1&to=2"})
+		_, err := decodeBody(&codec, strings.NewReader(response))
+		require.NoError(b, err)
+	}
+}

@@ -73,10 +73,10 @@ func (c *connection) get(ctx context.Context, target, byteRange string, deadline
 	if err != nil {
 		return nil, err
 	}
-	served.Snapshot, _ = strconv.ParseUint(string(c.codec.GetField("Chunksched-Snapshot")), 10, 64) // An error may have none.
-	served.Stale = string(c.codec.GetField("Chunksched-Stale")) == "true"
+	served.Snapshot, _ = strconv.ParseUint(c.codec.GetField("Chunksched-Snapshot"), 10, 64) // An error may have none.
+	served.Stale = c.codec.GetField("Chunksched-Stale") == "true"
 	if c.Site != "" {
-		c.worker = string(c.codec.GetField("Chunksched-Worker"))
+		c.worker = c.codec.GetField("Chunksched-Worker")
 	}
 	body := &c.codec
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
