@@ -43,8 +43,8 @@ type cachingCodec struct {
 	*connectproto.BinaryCodec
 	cache         *deltaCache
 	receivedBytes *atomic.Int64
-	// last is the update that the stream is delivering.
-	last *cachedUpdate
+	// unapplied maps each *pb.SnapshotDelta that the stream has received to its *cachedUpdate.
+	unapplied sync.Map
 }
 
 func (c *cachingCodec) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
@@ -73,13 +73,20 @@ func (c *cachingCodec) UnmarshalRead(ctx context.Context, source io.Reader, mess
 		}
 	}
 	entry.decodeOnce.Do(decode)
-	c.last, update.Update = entry, entry.update.Update
+	if update.Update = entry.update.Update; update.GetDelta() != nil {
+		c.unapplied.Store(update.GetDelta(), entry)
+	}
 	return entry.decodeErr
 }
 
-// applyDelta is gatewaycore.Config.Apply for the last update.
+// applyDelta is gatewaycore.Config.Apply.
 func (c *cachingCodec) applyDelta(base *snapshot.Snapshot, delta *pb.SnapshotDelta) (*snapshot.Snapshot, error) {
-	entry := c.last
+	value, isCached := c.unapplied.LoadAndDelete(delta)
+	if !isCached {
+		// It was joined from fragments.
+		return base.Apply(delta)
+	}
+	entry := value.(*cachedUpdate)
 	entry.mutex.Lock()
 	defer entry.mutex.Unlock()
 	baseChecksum := base.Checksum()

@@ -21,8 +21,10 @@ const (
 
 // chunkBlock holds up to maxBlockLength visible chunks in key order, in immutable arrays without pointers.
 type chunkBlock struct {
-	// descriptions has the number of chunks in one byte, their packedColumns, and the two digests of each.
+	// descriptions has the number of chunks in one byte, and their packedColumns.
 	descriptions []byte
+	// digests has the SHA-256 and the root of each. Those of a full block fill a size class of the allocator.
+	digests []byte
 	// replicas has, for each chunk, a length in bytes and then the differences of its worker IDs, all
 	// as varints. It is separate, because most deltas change nothing else.
 	replicas []byte
@@ -40,11 +42,12 @@ func newChunkBlock(chunks []Chunk) chunkBlock {
 		replicas = appendReplicaList(replicas, chunk.Replicas)
 	}
 	block := chunkBlock{replicas: cloneBytes(replicas)}
-	descriptions := appendColumns(append(buffer[:0], byte(count)), values[:chunkColumnCount*count], count)
+	block.descriptions = cloneBytes(appendColumns(append(buffer[:0], byte(count)), values[:chunkColumnCount*count], count))
+	digests := buffer[:0]
 	for index := range chunks {
-		descriptions = append(append(descriptions, chunks[index].SHA256[:]...), chunks[index].Root[:]...)
+		digests = append(append(digests, chunks[index].SHA256[:]...), chunks[index].Root[:]...)
 	}
-	block.descriptions = cloneBytes(descriptions)
+	block.digests = cloneBytes(digests)
 	return block
 }
 
@@ -94,7 +97,7 @@ func (b *chunkBlock) findIndex(key int64) int {
 
 // readDescription sets the fields of chunk other than its dataset and replicas.
 func (b *chunkBlock) readDescription(chunk *Chunk, index int) {
-	columns, digests := b.getColumns(), b.descriptions[len(b.descriptions)-(b.getLength()-index)*2*digestSize:]
+	columns, digests := b.getColumns(), b.digests[index*2*digestSize:]
 	chunk.SHA256, chunk.Root = [digestSize]byte(digests), [digestSize]byte(digests[digestSize:])
 	chunk.End, chunk.Version = columns.getValue(endColumn, index), uint64(columns.getValue(versionColumn, index))
 	chunk.Start, chunk.Size = chunk.End-columns.getValue(lengthColumn, index), columns.getValue(sizeColumn, index)
@@ -104,7 +107,7 @@ func (b *chunkBlock) readDescription(chunk *Chunk, index int) {
 // replaceReplicas returns a block that shares the descriptions of b.
 func (b *chunkBlock) replaceReplicas(index int, ids []uint32) chunkBlock {
 	rest := skipReplicaLists(b.replicas, index)
-	return chunkBlock{b.descriptions, slices.Concat(b.replicas[:len(b.replicas)-len(rest)], appendReplicaList(make([]byte, 0, 64), ids), skipReplicaLists(rest, 1))}
+	return chunkBlock{b.descriptions, b.digests, slices.Concat(b.replicas[:len(b.replicas)-len(rest)], appendReplicaList(make([]byte, 0, 64), ids), skipReplicaLists(rest, 1))}
 }
 
 // findPosition returns the block and the index of the visible chunk that contains key. The block is nil if there is none.

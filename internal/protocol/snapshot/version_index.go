@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
 )
 
 const maxIndexBlockLength = 96
@@ -133,11 +134,22 @@ func (s *Snapshot) IsExpired(id uint64) bool {
 func (e *editor) indexAllChunks() error {
 	// Sorting the locations of runLength chunks at a time, and packing them, bounds the temporary memory.
 	const runLength = 1 << 16
-	var runs []locationRun
+	const maxSorterCount = 4
+	runs, runCount := make([]locationRun, (e.totals.versionCount+runLength-1)/runLength), 0
+	var sorters sync.WaitGroup
+	freeBuffers := make(chan []versionLocation, maxSorterCount+1)
+	for range maxSorterCount {
+		freeBuffers <- nil
+	}
 	locations := make([]versionLocation, 0, min(e.totals.versionCount, runLength))
 	endRun := func() {
-		if len(locations) > 0 {
-			runs, locations = append(runs, newLocationRun(locations)), locations[:0]
+		if unsorted, run := locations, runCount; len(unsorted) > 0 {
+			sorters.Go(func() {
+				runs[run] = newLocationRun(unsorted)
+				freeBuffers <- unsorted[:0]
+			})
+			runCount++
+			locations = slices.Grow(<-freeBuffers, min(max(e.totals.versionCount-runCount*runLength, 0), runLength))
 		}
 	}
 	addLocation := func(location versionLocation) {
@@ -156,6 +168,7 @@ func (e *editor) indexAllChunks() error {
 		}
 	}
 	endRun()
+	sorters.Wait()
 	return e.mergeRuns(runs)
 }
 

@@ -54,7 +54,7 @@ func NewGatewayStream(client *Client, handler Handler[*pb.GatewayUpdate]) *Gatew
 		handler: handler,
 		open: func(ctx context.Context, service chunkschedv1connect.NodeServiceClient) (rpcStream[*pb.GatewayMessage, *pb.GatewayUpdate], error) {
 			stream, err := service.StreamGateway(ctx)
-			return &fragmentJoiner{rpcStream: stream}, err
+			return &pagePrefetcher{rpcStream: &fragmentJoiner{rpcStream: stream}}, err
 		},
 		getSettings: func(update *pb.GatewayUpdate) *pb.Settings {
 			return cmp.Or(update.GetWelcome().GetSettings(), update.GetDelta().GetSettings())
