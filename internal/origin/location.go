@@ -85,11 +85,10 @@ func validateKey(key string) error {
 
 // hidesSegment reports whether some server could find one of the lower-case names in one segment of a key.
 func hidesSegment(segment string, names ...string) bool {
-	decoded := strings.ToLower(segment)
-	if !strings.ContainsAny(decoded, `%/\;`) {
-		return slices.Contains(names, decoded)
+	if isPlainSegment(segment) {
+		return slices.Contains(names, segment)
 	}
-	decoded = separatorDecoder.Replace(decoded)
+	decoded := separatorDecoder.Replace(strings.ToLower(segment))
 	for part := range strings.FieldsFuncSeq(decoded, func(character rune) bool { return character == '/' || character == '\\' }) {
 		if name, _, _ := strings.Cut(part, ";"); slices.Contains(names, name) {
 			return true
@@ -97,6 +96,24 @@ func hidesSegment(segment string, names ...string) bool {
 	}
 	return false
 }
+
+// isPlainSegment reports whether a segment is in lower case and has no escape or separator. It may miss some.
+func isPlainSegment(segment string) bool {
+	for index := range len(segment) {
+		if !isPlainByte[segment[index]] {
+			return false
+		}
+	}
+	return true
+}
+
+// isPlainByte replaces comparisons, which the digits of a hash would make unpredictable.
+var isPlainByte = func() (table [256]bool) {
+	for _, character := range []byte("abcdefghijklmnopqrstuvwxyz0123456789-_.=") {
+		table[character] = true
+	}
+	return table
+}()
 
 var separatorDecoder = strings.NewReplacer("%2e", ".", "%2f", "/", "%5c", `\`, "%3b", ";")
 

@@ -47,7 +47,9 @@ var uploadNamePattern = regexp.MustCompile(`^[0-9a-f]{64}(-[0-9]+)?\.[a-z2-7]{26
 
 // HasUploadName reports whether some cluster has registered the object, and so may collect it.
 func HasUploadName(objectURL string) bool {
-	return uploadNamePattern.MatchString(GetObjectName(objectURL))
+	const hashLength = 64
+	name := GetObjectName(objectURL)
+	return len(name) > hashLength && (name[hashLength] == '.' || name[hashLength] == '-') && uploadNamePattern.MatchString(name)
 }
 
 // trimUploadName removes the name of an upload, because a rerun may upload the same bytes under another.
