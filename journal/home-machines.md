@@ -9,7 +9,7 @@ A worker counted for its `--capacity`, whatever its file system had. It wrote un
 | option | result |
 | --- | --- |
 | refuse to start if the flag exceeds the free space | Other programs take space later, and a full disk must not stop a worker from serving. Not built. |
-| register again with each new value, as `worker set` does | A registration makes the worker ineligible until its inventory and a probe: 1 to 2 s in the runs below. Workers that share a disk would do that together. Not built. |
+| register again with each new value, as `worker set` does | A registration makes the worker ineligible until its inventory and a probe: 1 to 2 s in the run on exFAT. Workers that share a disk would do that together. Not built. |
 | **a capacity in each report, and one operation that commits it** | The session stays. Chosen. |
 
 - The capacity is the lower of the flag and *stored bytes + available bytes - reserve*, measured each second. The reserve is 5%, and at most 2 GB, so that a large disk loses little and a system disk can still be updated.
@@ -35,6 +35,9 @@ A new disk and an unmounted one both show an empty directory. No rule on that di
 
 If that path is above the data directory and is no mount point now, the worker stores no credentials, and waits for a mount. A replaced or emptied disk has the same mount point, and returns by itself with a warning.
 So does a directory that was only renamed, which no input distinguishes from a reinstalled machine.
+
+A dead worker's record is removed after 30 repair delays, which one night exceeds. So its [usage account](accounting.md) keeps the hash too.
+A tester (a model) found that a data directory behind a dangling link ended the worker with "file exists". It now waits for the link's target.
 
 The worker leaves its empty directories under the bare mount point. Deleting them could race with the mount, and delete the real ones.
 

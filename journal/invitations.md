@@ -8,7 +8,7 @@ The count must be exact under concurrent joins, and a join is retried often: a w
 
 | a use belongs to | fault |
 | --- | --- |
-| each issued certificate | One join took up to three. |
+| each issued certificate | One join could take three. |
 | a key that the worker stores before it joins | A replaced disk takes another use, and a worker without its disk would join under a new name, where the [check of its mount point](home-machines.md) knows nothing. |
 | **a name** | Chosen. The catalog stores each invitation's names, and `Apply` refuses a further one. |
 
@@ -36,3 +36,4 @@ The same commit revokes the names of its registered workers, because liveness, r
 ## Check
 
 `TestInvitationAdmitsExactlyItsUsesAcrossAFailoverAndARecovery` starts eight workers on three uses, kills the leader, and later deletes all three scheduler disks. Three join, and the count stands afterwards.
+In one run of 60 real processes on 40 uses, 40 had joined and 20 were refused after 0.4 s.
