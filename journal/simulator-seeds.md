@@ -1,11 +1,12 @@
 # What new seeds of the random clusters found
 
-CI runs seeds 1 to 800. A sweep of 18,000 others, from 20,000 and from 30,000 on, had seven failures with three causes. None was a wrong answer or a loss.
+CI runs seeds 1 to 800. Sweeps of 30,000 others, from 20,000, 30,000 and 50,000 on, had eleven failures with four causes, if 50674 is like 35396. None was a wrong answer or a loss.
 
 | seeds | failure | cause | fix |
 | --- | --- | --- | --- |
 | 2018, 20577, 20681, 23269, 25869 | a gateway stays stale | the check | it derives the time of a renewal from the network |
 | 20013, 32060 | P11: a decided change is not published | the scheduler | an empty state assumes no witness lease |
+| 54652, 56120, 59881 | P3: a recovery joins with too few copies | the check, just tightened | it counts inventories in the state |
 | 35396 | small changes never start | the planner | a join that cannot fit reserves nothing |
 
 **The stale gateway** served the newest snapshot throughout. The network's delays are drawn for the scenario's heartbeat of 400 ms, and the random operator then halved it, with a grace window of 1.2 s.
@@ -17,11 +18,16 @@ So it needs a heartbeat below the default, and a loss within 20 s of a start. Th
 **The blocked changes** were in a fleet 94% full, with two joins that lacked an operator. A join reserves its copies if some worker would have space after all deletions. The only such worker was filled by the other join's
 confirmed copy, which is never deleted. Confirmed copies now count as lasting for that question.
 
+Seed 50674 also had two stuck joins and blocked changes, on a build without that fix. It passes since, which was not traced to the fix.
+
+**Wrong guess.** The tightened check of a recovery's join first counted live workers in the snapshot. But the scheduler rightly counts the inventories of silent workers too, and a snapshot lists no replica during a recovery.
+So the former check had accepted any join before the end of a recovery. A planted `<=` for `<` in `repeatLostJoins` now fails at seed 157.
+
 ## Checks that parts had eased
 
 | check | why it had failed | now |
 | --- | --- | --- |
 | retired parts of lagging workers: 80,270 bytes against 78,000 | the bound assumed three copies of a part, and most get a spare. No record outlived the retention by more than 20 ms | four copies, in every second instead of the last, and a limit on the age of each record |
 | F2's mutation: 114 MB retired, against at least 130 | parts took 24 MB of the same free space | the former limits, on whole copies and parts together: 77 MB unmutated, 138 MB mutated |
-| a join that a recovery repeats | a recovery promises no floor | the floor, or more whole copies than the rarest part has. As many used to pass |
+| a join that a recovery repeats | a recovery promises no floor | the floor, or more whole copies in the inventories than the rarest part has. As many used to pass |
 | space in the check of convergence | a join's copies are not listed | only those count. The confirmed copies of pending changes had counted too, and could excuse a stall |

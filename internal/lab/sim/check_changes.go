@@ -110,18 +110,6 @@ func (c *checker) checkSubmissions(changes []*trackedChange, outcomes []catalog.
 	}
 }
 
-// checkJoin requires the floor, unless a recovery repeats the join: a recovery promises no floor,
-// and may serve fewer whole copies only if more operators have one than have the rarest part.
-func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk) {
-	floor := c.newestState.Dataset(joined.Dataset()).Replicas()
-	if c.publications[previous.Number()].isRestoring {
-		for _, part := range previous.Parts(previous.Version(joined.Version)) {
-			floor = min(floor, c.countHolderOperators(c.newest.Version(part.Version))+1)
-		}
-	}
-	c.checkFloor(joined, floor)
-}
-
 // checkVisibility checks the versions that a delta shows and hides.
 func (c *checker) checkVisibility(previous *snapshot.Snapshot, delta *pb.SnapshotDelta) {
 	var touched []*trackedChange

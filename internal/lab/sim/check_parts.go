@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // registerPart learns the ID of a part, which the cluster chooses.
@@ -33,4 +36,33 @@ func (c *checker) checkFloors(chunk *snapshot.Chunk) {
 	if offset != chunk.Size {
 		c.addViolation("P3", "the parts of version %d in snapshot %d have %d bytes, expected %d", chunk.Version, c.newest.Number(), offset, chunk.Size)
 	}
+}
+
+// checkJoin requires the floor, unless a recovery repeats the join. A recovery promises no floor: the inventories must
+// have whole copies at more operators than the rarest part, and live workers must have them at no fewer.
+func (c *checker) checkJoin(previous *snapshot.Snapshot, joined *snapshot.Chunk) {
+	floor := c.newestState.Dataset(joined.Dataset()).Replicas()
+	if c.publications[previous.Number()].isRestoring {
+		inventoryFloor := floor
+		for _, part := range previous.Parts(previous.Version(joined.Version)) {
+			inventoryFloor = min(inventoryFloor, c.countRecordedOperators(part.Version)+1)
+			floor = min(floor, c.countHolderOperators(c.newest.Version(part.Version)))
+		}
+		if count := c.countRecordedOperators(joined.Version); count < inventoryFloor {
+			c.addViolation("P3", "a recovery joined version %d with whole copies at %d operators, expected at least %d", joined.Version, count, inventoryFloor)
+		}
+	}
+	c.checkFloor(joined, floor)
+}
+
+// countRecordedOperators includes silent workers. It reads the state, because a snapshot lists no replica during a recovery.
+func (c *checker) countRecordedOperators(version uint64) int {
+	var operators []string
+	for replica := range c.newestState.Version(version).Replicas() {
+		host := c.s.workersByName[replica.Worker().Name()]
+		if replica.State() != placement.Assigned && c.canCountCopy(host, version) && !slices.Contains(operators, host.Operator) {
+			operators = append(operators, host.Operator)
+		}
+	}
+	return len(operators)
 }

@@ -206,8 +206,7 @@ func (c *checker) canCountCopy(host *workerHost, version uint64) bool {
 	return isLost && !lost.isKnown
 }
 
-// checkFloor checks P3 for a version that has just become visible. A worker that
-// has crashed counts until a commit shows that the scheduler has noticed.
+// countHolderOperators counts a worker that has crashed until a commit shows that the scheduler has noticed.
 func (c *checker) countHolderOperators(chunk *snapshot.Chunk) int {
 	var operators []string
 	for _, id := range chunk.Replicas {
@@ -219,6 +218,7 @@ func (c *checker) countHolderOperators(chunk *snapshot.Chunk) int {
 	return len(operators)
 }
 
+// checkFloor checks P3 for a version that has just become visible.
 func (c *checker) checkFloor(chunk *snapshot.Chunk, floor int) {
 	if count := c.countHolderOperators(chunk); count < floor {
 		c.addViolation("P3", "version %d became visible in snapshot %d with complete copies at %d operators, and its floor is %d",
