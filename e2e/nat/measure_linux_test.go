@@ -122,7 +122,8 @@ func measureReads(hub *host, homeLink, readerLink linkModel, size int) {
 		c.waitForWorkers(index + 1)
 		_, _ = rand.Read(data)
 		require.NoError(t, os.WriteFile(filepath.Join(c.directory, "chunk.bin"), data, 0o600))
-		c.runCommand("dataset create %s --replicas 1 --parts=false", kind)
+		c.runCommand("dataset create %s --replicas 1", kind)
+		c.runCommand("dataset set %s --parts=false", kind)
 		c.runCommand("chunk put %s chunk.bin --range 0:1 --format opaque --wait", kind)
 		require.Equal(t, [][]string{{kind}}, c.listHolders(kind))
 		var list strings.Builder

@@ -155,4 +155,3 @@ func TestWorkerThatLacksEveryCopyIsReported(t *testing.T) {
 	}
 	assert.True(t, isReported)
 }
-

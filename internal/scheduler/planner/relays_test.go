@@ -54,7 +54,7 @@ func TestNoRelayCarriesEveryReplicaOfANewChunk(t *testing.T) {
 func TestBalanceFillsRelayedJoinersAndLeavesEachChunkAnotherPath(t *testing.T) {
 	h := newHarness(t)
 	versions := h.addChunks(60, h.addCurrentWorkers(6, "", 60*chunkSize, 500))
-	joiners := h.addCurrentWorkers(6, "", 60*chunkSize, 500)
+	joiners := h.addCurrentWorkers(6, "", 110*chunkSize, 500)
 	h.setRelays(joiners, "a", "b")
 	h.runCycles(2000)
 	for _, joiner := range joiners {
