@@ -86,9 +86,9 @@ func TestRelayedReads(t *testing.T) {
 		home, reader linkModel
 		size         int
 	}{
-		"20ms_100Mbit":         {home: linkModel{20 * time.Millisecond, 12.5e6}, size: 32 << 20},
-		"100ms_1Gbit":          {home: linkModel{100 * time.Millisecond, 125e6}, size: 96 << 20},
-		"20ms_1Gbit_far_relay": {home: linkModel{20 * time.Millisecond, 125e6}, reader: linkModel{80 * time.Millisecond, 125e6}, size: 96 << 20},
+		"20ms_100Mbit":         {home: linkModel{20 * time.Millisecond, 12.5e6}, size: 24 << 20},
+		"100ms_1Gbit":          {home: linkModel{100 * time.Millisecond, 125e6}, size: 64 << 20},
+		"20ms_1Gbit_far_relay": {home: linkModel{20 * time.Millisecond, 125e6}, reader: linkModel{80 * time.Millisecond, 125e6}, size: 64 << 20},
 		"unlimited":            {size: 256 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -133,17 +133,19 @@ func measureReads(hub *host, homeLink, readerLink linkModel, size int) {
 		paths[kind], _, _ = strings.Cut(path, `"`)
 	}
 	for _, gateway := range gateways {
-		for run := range 4 {
+		latencies, rates := map[string][]string{}, map[string][]string{}
+		for range 4 {
 			for _, kind := range []string{"direct", "relayed"} {
-				var latencies []time.Duration
-				for range 21 {
-					latencies = append(latencies, gateway.timeRead(paths[kind], "bytes=0-4095"))
+				var samples []time.Duration
+				for range 11 {
+					samples = append(samples, gateway.timeRead(paths[kind], "bytes=0-4095"))
 				}
 				duration := gateway.timeRead(paths[kind], fmt.Sprint("bytes=0-", size-1))
-				t.Logf("gateway %s, run %d, %s: 4 KiB in %.2f ms at first, %.2f ms in the median; %.1f MB/s", gateway.name, run, kind,
-					latencies[0].Seconds()*1e3, slices.Sorted(slices.Values(latencies))[10].Seconds()*1e3, float64(size)/duration.Seconds()/1e6)
+				latencies[kind] = append(latencies[kind], fmt.Sprintf("%.2f", slices.Sorted(slices.Values(samples))[5].Seconds()*1e3))
+				rates[kind] = append(rates[kind], fmt.Sprintf("%.1f", float64(size)/duration.Seconds()/1e6))
 			}
 		}
+		t.Logf("%s at %s: ms for 4 KiB %v; MB/s %v", t.Name(), gateway.name, latencies, rates)
 	}
 }
 

@@ -78,7 +78,7 @@ func (c *Client) getSession(relay *pb.Relay) *clientSession {
 
 // runSession outlives the call that has started it, so that a caller with a short timeout succeeds at its next attempt.
 func (c *Client) runSession(relay *pb.Relay, entry *clientSession) {
-	entry.session, entry.err = c.node.dialSession(c.ctx, relay, callerProtocol, c.node.newSessionConfig(maxAnswerWindow, 0))
+	entry.session, entry.err = c.node.dialSession(c.ctx, relay, callerProtocol, c.node.newSessionConfig(answerWindow, 0))
 	close(entry.dialed)
 	if entry.err != nil {
 		return

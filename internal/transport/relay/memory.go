@@ -19,15 +19,19 @@ type windowBudget struct {
 // hasRoom refuses a connection before the limit does, because yamux then ends a whole session.
 func (b *windowBudget) hasRoom() bool { return b.reserved.Load() <= b.limit-b.limit/8 }
 
-func (b *windowBudget) newReservation() (yamux.MemoryManager, error) {
-	return &windowReservation{budget: b}, nil
+func (b *windowBudget) newManager(window windowRange) func() (yamux.MemoryManager, error) {
+	return func() (yamux.MemoryManager, error) {
+		return &windowReservation{budget: b, initialSize: int(window.initial)}, nil
+	}
 }
 
 // windowReservation is the window of one stream.
 type windowReservation struct {
 	budget *windowBudget
-	size   atomic.Int64
-	isDone atomic.Bool
+	// initialSize replaces the first request, which ignores the configured window.
+	initialSize int
+	size        atomic.Int64
+	isDone      atomic.Bool
 }
 
 // ReserveMemory implements yamux.MemoryManager.
@@ -35,6 +39,8 @@ func (r *windowReservation) ReserveMemory(size int, _ uint8) error {
 	limit := r.budget.limit
 	if isGrowth := r.size.Load() > 0; isGrowth {
 		limit /= 2
+	} else {
+		size = r.initialSize
 	}
 	if r.budget.reserved.Add(int64(size)) > limit {
 		r.budget.reserved.Add(-int64(size))

@@ -95,7 +95,7 @@ func (s *Server) superviseSession(ctx context.Context, session *yamux.Session, p
 
 // serveTunnel replaces the worker's earlier tunnel, which may come from a former address.
 func (s *Server) serveTunnel(ctx context.Context, secured *tls.Conn, worker pki.Identity) {
-	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(maxAnswerWindow, 0), s.budget.newReservation)
+	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(answerWindow, 0), s.budget.newManager(answerWindow))
 	if err != nil {
 		return
 	}
@@ -132,8 +132,7 @@ func (s *Server) serveCaller(ctx context.Context, secured *tls.Conn, caller pki.
 		s.refusalCount.Add(1)
 		return
 	}
-	// Requests are short, so their windows need not grow.
-	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(initialWindow, limit.streamCount), s.budget.newReservation)
+	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(requestWindow, limit.streamCount), s.budget.newManager(requestWindow))
 	if err != nil {
 		return
 	}

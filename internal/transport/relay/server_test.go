@@ -71,7 +71,7 @@ func TestStalledReadersFillNoMoreThanTheMemoryLimit(t *testing.T) {
 		}
 		stalled = append(stalled, connection)
 	}
-	assert.LessOrEqual(t, len(stalled), memoryLimit/(2*initialWindow))
+	assert.LessOrEqual(t, len(stalled), memoryLimit/int(requestWindow.initial+answerWindow.initial))
 	assert.LessOrEqual(t, server.budget.reserved.Load(), int64(memoryLimit))
 	requireEcho(t, established)
 

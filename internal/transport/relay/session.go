@@ -17,14 +17,22 @@ import (
 )
 
 const (
-	// initialWindow is fixed by the yamux protocol.
-	initialWindow = 256 << 10
-	// maxAnswerWindow is what the window for a worker's answers may grow to: 80 MB/s at a round trip of 100 ms.
-	maxAnswerWindow = 16 << 20
 	// maxFrameSize includes a frame's header. It bounds the delay that one stream causes to the others.
 	maxFrameSize = 64 << 10
+	// maxRecordSize is the payload of a TLS record.
+	maxRecordSize = 16 << 10
 	// minTimeout keeps a short heartbeat interval from ending the sessions of a busy process.
 	minTimeout = 4 * time.Second
+)
+
+// windowRange holds the first and the greatest size of a stream's receive window.
+type windowRange struct{ initial, maximum uint32 }
+
+var (
+	// requestWindow is the least that yamux allows.
+	requestWindow = windowRange{256 << 10, 256 << 10}
+	// answerWindow, for what a worker sends, allows 80 MB/s at a round trip of 100 ms.
+	answerWindow = windowRange{256 << 10, 16 << 20}
 )
 
 // Node is what each end of a session needs.
@@ -38,10 +46,11 @@ type Node struct {
 func (n Node) getTimeout() time.Duration { return max(n.GetSettings().SilenceTimeout(), minTimeout) }
 
 // newSessionConfig pings after an idle heartbeat interval. That keeps a NAT's mapping, and finds that it has changed.
-func (n Node) newSessionConfig(maxWindow, maxIncomingStreams uint32) *yamux.Config {
+func (n Node) newSessionConfig(window windowRange, maxIncomingStreams uint32) *yamux.Config {
 	config := yamux.DefaultConfig()
 	config.KeepAliveInterval, config.ConnectionWriteTimeout = n.GetSettings().HeartbeatInterval, n.getTimeout()
-	config.MaxStreamWindowSize, config.MaxIncomingStreams, config.MaxMessageSize = maxWindow, maxIncomingStreams, maxFrameSize
+	config.InitialStreamWindowSize, config.MaxStreamWindowSize = window.initial, window.maximum
+	config.MaxIncomingStreams, config.MaxMessageSize = maxIncomingStreams, maxFrameSize
 	config.LogOutput = io.Discard
 	return config
 }
@@ -74,9 +83,18 @@ func (n Node) dialSession(ctx context.Context, relay *pb.Relay, protocol string,
 // sessionConn is the connection below a session.
 type sessionConn struct{ *tls.Conn }
 
+// Read fetches many TLS records with one system call while frames are long, and holds no buffer otherwise.
+func (c sessionConn) Read(buffer []byte) (int, error) {
+	if plain, canReadAhead := c.NetConn().(*socket.Conn); canReadAhead && len(buffer) > maxRecordSize {
+		plain.BeginReadAhead()
+	} else if canReadAhead && plain.Buffered() == 0 {
+		plain.EndReadAhead()
+	}
+	return c.Conn.Read(buffer)
+}
+
 // Write sends all TLS records of a frame with one system call.
 func (c sessionConn) Write(frame []byte) (int, error) {
-	const maxRecordSize = 16 << 10
 	plain, canBatch := c.NetConn().(*socket.Conn)
 	if !canBatch || len(frame) <= maxRecordSize {
 		return c.Conn.Write(frame)

@@ -190,7 +190,7 @@ func (t *Tunnels) startTunnel(ctx context.Context, tasks *sync.WaitGroup, entry 
 
 // runTunnel returns why the tunnel has ended.
 func (t *Tunnels) runTunnel(ctx context.Context, entry *tunnel, relay *pb.Relay) error {
-	session, err := t.node.dialSession(ctx, relay, tunnelProtocol, t.node.newSessionConfig(initialWindow, maxTunnelStreams))
+	session, err := t.node.dialSession(ctx, relay, tunnelProtocol, t.node.newSessionConfig(requestWindow, maxTunnelStreams))
 	if err != nil {
 		return err
 	}
