@@ -21,7 +21,7 @@ import (
 // This file lets the router use relays, and be one.
 
 const (
-	// relayMemoryLimit allows about 3,500 connections. It is only filled if their readers stall.
+	// relayMemoryLimit allows about 2,400 connections. It is only filled if their readers stall.
 	relayMemoryLimit = 2 << 30
 	// routeRetryInterval separates the searches for the interface that leads to the schedulers.
 	routeRetryInterval = time.Second

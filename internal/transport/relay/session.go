@@ -31,8 +31,9 @@ type windowRange struct{ initial, maximum uint32 }
 var (
 	// requestWindow is the least that yamux allows.
 	requestWindow = windowRange{256 << 10, 256 << 10}
-	// answerWindow, for what a worker sends, allows 80 MB/s at a round trip of 100 ms.
-	answerWindow = windowRange{256 << 10, 16 << 20}
+	// answerWindow is for what a worker sends. When yamux v5.1.0 doubles a window, it omits the consumed bytes from that
+	// update, so only half of the initial size is ever in flight while an update travels (journal/relays.md).
+	answerWindow = windowRange{512 << 10, 16 << 20}
 )
 
 // Node is what each end of a session needs.
