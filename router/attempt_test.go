@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -22,7 +23,11 @@ func startWorker(t *testing.T, handler http.HandlerFunc) (*httptest.Server, *wor
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.ServerName = "127.0.0.1"
 	pool := workerclient.NewPool(8, func(target workerclient.Target) (*workerclient.Connection, error) {
-		return workerclient.Dial(context.Background(), target, config)
+		plain, err := net.Dial("tcp", target.Address)
+		if err != nil {
+			return nil, err
+		}
+		return workerclient.Handshake(context.Background(), plain, target, config)
 	})
 	t.Cleanup(pool.Close)
 	return server, pool, &Worker{Name: "worker", Address: server.Listener.Addr().String()}

@@ -16,6 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// The schedulers are the first nodes of a cluster.
+const schedulerCount = 3
+
 // cluster has its schedulers and its origin on the hub.
 type cluster struct {
 	t         *testing.T
@@ -38,7 +41,7 @@ func startCluster(hub *host, settings ...string) *cluster {
 	c := &cluster{t: hub.t, hub: hub, directory: hub.t.TempDir()}
 	hub.t.Cleanup(c.logOutput)
 	var addresses, peers []string
-	for number := 1; number <= 3; number++ {
+	for number := 1; number <= schedulerCount; number++ {
 		addresses = append(addresses, fmt.Sprintf("%s:741%d", hubAddress, number))
 		peers = append(peers, fmt.Sprintf("scheduler-%d=%s", number, addresses[number-1]))
 	}

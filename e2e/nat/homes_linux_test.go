@@ -2,6 +2,8 @@ package nat
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -116,16 +118,36 @@ func TestNoQueryFailsWhileARelayIsPausedOrTheSchedulersAreDown(t *testing.T) {
 
 		// A change shows that the reader has the snapshot with the new relays.
 		require.NoError(t, f.mixed.publishChunk(0))
-		for _, member := range f.nodes {
-			if strings.HasPrefix(member.name, "scheduler") {
-				member.kill()
-			}
+		for _, scheduler := range f.nodes[:schedulerCount] {
+			scheduler.kill()
 		}
 		for _, worker := range f.homeWorkers {
 			worker.kill()
 			worker.start()
 		}
 		f.onlyRelayed.checkAllChunks(f.reader)
+	})
+}
+
+func TestNoQueryFailsWhileSchedulersRecoverARelayedFleet(t *testing.T) {
+	runInHub(t, func(hub *host) {
+		f := startHomeFleet(hub)
+		f.waitForTunnels(nil)
+		f.onlyRelayed.startQueries(f.reader, f.relays[0])
+		holders := f.listHolders("relayed")
+		for _, scheduler := range f.nodes[:schedulerCount] {
+			scheduler.kill()
+			require.NoError(t, os.RemoveAll(filepath.Join(f.directory, scheduler.name)))
+		}
+		for _, scheduler := range f.nodes[:schedulerCount] {
+			scheduler.start()
+		}
+		f.waitForTunnels(nil)
+		require.NoError(t, f.mixed.publishChunk(0))
+		for index, recovered := range f.listHolders("relayed") {
+			assert.ElementsMatch(t, holders[index], recovered)
+		}
+		f.onlyRelayed.checkAllChunks(f.relays...)
 	})
 }
 

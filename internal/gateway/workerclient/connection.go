@@ -35,7 +35,7 @@ type Connection struct {
 	plain   net.Conn
 	// multiplexer, if not nil, replaces the methods for an exchange.
 	multiplexer *multiplexer
-	// Both are measured by Dial.
+	// Both are measured by Handshake.
 	handshakeDuration, roundTrip time.Duration
 
 	pool        *Pool
@@ -53,15 +53,6 @@ type Connection struct {
 	stopWatching  func() bool
 	hasDeadline   bool
 	writeDeadline time.Time
-}
-
-// Dial connects to the target's address and completes the handshake.
-func Dial(ctx context.Context, target Target, config *tls.Config) (*Connection, error) {
-	plain, err := socket.Connect(ctx, target.Address)
-	if err != nil {
-		return nil, err
-	}
-	return Handshake(ctx, plain, target, config)
 }
 
 // Handshake takes ownership of a connection from package workerdial.
