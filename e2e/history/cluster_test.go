@@ -56,6 +56,8 @@ type cluster struct {
 	revokedNames   []string
 	// hasRewrites selects a larger fleet, and publishers of chunks that are placed in parts.
 	hasRewrites bool
+	// hasRelays means that half of the workers accept no connection.
+	hasRelays bool
 	// contents maps the SHA-256 of each submitted file to its bytes.
 	contents sync.Map
 	// revisions maps the SHA-256 of each file of fileDatasets to its revision.
@@ -156,6 +158,9 @@ func startCluster(t *testing.T, program, store string, options ...func(*cluster)
 		if n.role == roleWorker {
 			n.arguments += fmt.Sprintf(" --capacity %dB --download-budget %dB/s --advertise-address %s", n.capacityBytes, budgetBytesPerSecond, n.proxyAddress)
 		}
+	}
+	if c.hasRelays = c.hasRelays && c.upgradeProgram == ""; c.hasRelays {
+		c.configureRelays()
 	}
 	c.hasPreconditions = bytes.Contains(c.requireCommand("chunk put --help").stdout, []byte("--based-on"))
 	c.startNodes(c.listNodes()...)

@@ -240,7 +240,7 @@ func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []
 	for index := 0; sleepFor(ctx, 2*time.Second); index++ {
 		targets, name := []*node{chooseElement(random, nodes)}, names[index%len(names)]
 		if c.hasRewrites && nodes[0].role == roleWorker {
-			targets = c.findNewestHolders(*holderCount)
+			targets = findNewestHolders(slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.isRelayed && name == faultForging }), *holderCount)
 		}
 		var group sync.WaitGroup
 		for _, n := range targets {

@@ -149,10 +149,10 @@ func (c *checker) checkFiles() {
 	c.checkRule(rulePermanentPart, len(c.RemainingParts) == 0, "%v", c.RemainingParts)
 }
 
-// findNewestHolders returns up to count workers with the file, of a rewritten chunk or of a part, whose download has finished last.
-func (c *cluster) findNewestHolders(count int) []*node {
-	holder, name, newest := c.workers[rand.IntN(len(c.workers))], "", time.Time{}
-	for _, worker := range c.workers {
+// findNewestHolders returns up to count of workers with the file, of a rewritten chunk or of a part, whose download has finished last.
+func findNewestHolders(workers []*node, count int) []*node {
+	holder, name, newest := workers[rand.IntN(len(workers))], "", time.Time{}
+	for _, worker := range workers {
 		for _, path := range worker.listFiles("chunks") {
 			if info, err := os.Stat(path); err == nil && info.Size() > rewritePaddingBytes/2 && info.ModTime().After(newest) {
 				holder, name, newest = worker, info.Name(), info.ModTime()
@@ -160,7 +160,7 @@ func (c *cluster) findNewestHolders(count int) []*node {
 		}
 	}
 	holders := []*node{holder}
-	for _, worker := range c.workers {
+	for _, worker := range workers {
 		if _, err := os.Stat(worker.getPath("disk/data/chunks/" + name)); err == nil && worker != holder && len(holders) < count {
 			holders = append(holders, worker)
 		}

@@ -64,7 +64,7 @@ func TestHistoryOfPartsKeepsPromises(t *testing.T) {
 	runHistories(t, []string{storeFile, storeS3, storeFile, storeFile}, enableRewrites)
 }
 
-// runHistories distributes each seed's faults among one cluster for each of stores.
+// runHistories distributes each seed's faults among one cluster for each of stores. Every other one has relays.
 // A seed fixes the faults and their order, but not the timing.
 func runHistories(t *testing.T, stores []string, options ...func(*cluster)) {
 	t.Parallel()
@@ -78,7 +78,7 @@ func runHistories(t *testing.T, stores []string, options ...func(*cluster)) {
 			share := faults[index*len(faults)/clusterCount : (index+1)*len(faults)/clusterCount]
 			t.Run(fmt.Sprintf("seed-%d-%d-%s", seed, index, stores[index]), func(t *testing.T) {
 				t.Parallel()
-				c := startCluster(t, program, stores[index], options...)
+				c := startCluster(t, program, stores[index], append(slices.Clip(options), func(c *cluster) { c.hasRelays = (seed+uint64(index))%2 == 0 })...)
 				c.recordRun(rand.New(rand.NewPCG(seed, uint64(index+1))), share)
 				c.requireValidHistory()
 			})
@@ -169,6 +169,9 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	if c.hasRewrites {
 		c.recordRemainingParts()
 		c.logPatchedCopies()
+	}
+	if c.hasRelays {
+		c.requireRelayedBytes()
 	}
 	stopReaders()
 	readers.Wait()

@@ -32,6 +32,8 @@ type node struct {
 	// generation counts the replacements of the disk.
 	generation    int
 	capacityBytes int64
+	// isRelayed means that no node dials proxyAddress.
+	isRelayed bool
 	// isForging makes the proxy alter a worker's answers on new connections.
 	isForging atomic.Bool
 	// isReleased holds until the first restart of a gateway of 43b8777.

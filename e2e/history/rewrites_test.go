@@ -65,7 +65,7 @@ type fileDataset struct {
 var fileDatasets = []fileDataset{
 	{tablesDataset, "zip", (*cluster).packTables},
 	{"blobs", "opaque", func(_ *cluster, revision int) []byte {
-		return chunk{Job: pinnedChunk.Job - revision, Slots: slotRange{0, 1}, PaddingBytes: 100_000 + 2*rand.IntN(10_000)}.buildRows(slotRange{0, 1})
+		return chunk{Job: pinnedChunk.Job - revision, Slots: slotRange{0, 1}, PaddingBytes: 100_000 + 1234*(revision%16)}.buildRows(slotRange{0, 1})
 	}},
 	{"columns", "parquet", func(c *cluster, revision int) []byte { return c.encodeParquet(buildTableRows("", revision, 2000)) }},
 }
@@ -83,8 +83,10 @@ func (c *cluster) runFileRewriter(ctx context.Context, random *rand.Rand, datase
 		if dataset.name == editedDataset.name {
 			c.requireCommand("dataset set %s --parts=false", dataset.name)
 		}
+		// Even the shortest run then reads each format.
+		c.waitUntil(dataset.name+" has a chunk", func() bool { return c.putRevision(dataset, 1).ExitStatus == 0 })
 	}
-	for round, revision := 0, 1; sleepFor(ctx, chooseElement(random, []time.Duration{time.Second, 4 * time.Second})); round++ {
+	for round, revision := 0, 2; sleepFor(ctx, chooseElement(random, []time.Duration{time.Second, 4 * time.Second})); round++ {
 		dataset := datasets[round%len(datasets)]
 		outcome := c.putRevision(dataset, revision)
 		revision++
