@@ -29,7 +29,7 @@ const (
 	ruleWrongParquet     = "P1, P6: a Parquet reader gets the submitted rows"
 	ruleWrongSnapshot    = "an answer to snapshot=N shows that snapshot"
 	ruleLostSnapshot     = "snapshot=N works for max_query_duration, unless a recovery intervenes"
-	ruleMixedTables      = "the tables of one snapshot have one revision"
+	ruleMixedTables      = "the tables of one snapshot, and filters of them, show one revision"
 	ruleForgedAnswer     = "P10: a forging worker neither falsifies nor fails a read"
 	ruleFloor            = "P3: a version becomes visible only at its floor"
 	ruleBudget           = "P5: a worker stays within its budget"

@@ -36,6 +36,28 @@ func (c *cluster) runFeedReader(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// runFollower waits for changes, on any gateway. After an error it starts again from a listing.
+func (c *cluster) runFollower(ctx context.Context, random *rand.Rand) {
+	var position string
+	for sleepFor(ctx, 20*time.Millisecond) {
+		gateway := chooseElement(random, c.gateways)
+		if position == "" {
+			position = fmt.Sprint("since=", c.queryGateway(gateway, slotRange{0, 1}, true, true).Snapshot)
+		}
+		var answer read
+		var feed struct {
+			feedRead
+			NextCursor string `json:"next_cursor"`
+		}
+		body := c.sendQuery(&answer, gateway, "/v1/datasets/events/changes?wait=2s&"+position)
+		if position = ""; answer.Failure == "" {
+			c.checkError(json.Unmarshal(body, &feed))
+			position = "cursor=" + feed.NextCursor
+			appendRecord(c, &c.history.FeedReads, feed.feedRead)
+		}
+	}
+}
+
 func (c *checker) checkFeed() {
 	for _, feed := range c.FeedReads {
 		for slot, writes := range c.writes {

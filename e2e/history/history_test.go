@@ -131,6 +131,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	startTask(&readers, func(random *rand.Rand) { c.runVersionReader(readContext, random) })
 	startTask(&readers, func(random *rand.Rand) { c.runFeedReader(readContext, random) })
 	startTask(&readers, func(random *rand.Rand) { c.runSnapshotReader(readContext, random) })
+	startTask(&readers, func(random *rand.Rand) { c.runFollower(readContext, random) })
 	readers.Go(func() { c.runObserver(readContext) })
 	for _, worker := range c.workers {
 		c.scanDisk(worker)

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -59,7 +60,7 @@ type revisionRead struct {
 	HasSubmittedContent bool
 }
 
-// runTableReader joins tables like an indexer: it reads each from any gateway, at the snapshot of one listing.
+// runTableReader joins tables like an indexer: it reads or filters each on any gateway, at the snapshot of one listing.
 func (c *cluster) runTableReader(ctx context.Context, random *rand.Rand) {
 	for sleepFor(ctx, 200*time.Millisecond) {
 		var first read
@@ -71,7 +72,11 @@ func (c *cluster) runTableReader(ctx context.Context, random *rand.Rand) {
 			for _, table := range tableNames {
 				c.sleepUpTo(random, 300*time.Millisecond)
 				r := revisionRead{Read: read{AllowStale: true}, Dataset: tablesDataset, Requested: first.Snapshot, ListedAt: first.Start}
-				c.readTableFile(&r, chooseElement(random, c.gateways), table, revision)
+				if gateway := chooseElement(random, c.gateways); random.IntN(3) == 0 {
+					c.readTableFile(&r, gateway, table, revision)
+				} else {
+					c.readFilteredRows(random, &r, gateway, table, revision)
+				}
 				appendRecord(c, &c.history.RevisionReads, r)
 			}
 		}
@@ -86,6 +91,20 @@ func (c *cluster) readTableFile(r *revisionRead, gateway *node, table string, re
 		file := c.sendQuery(&r.Read, gateway, r.Path)
 		r.HasSubmittedContent = len(file) == listing.Chunks[0].Size && bytes.Equal(file, c.encodeTable(table, revision))
 	}
+}
+
+func (c *cluster) readFilteredRows(random *rand.Rand, r *revisionRead, gateway *node, table string, revision int) {
+	from, to := random.Int64N(tableKeyCount/2), tableKeyCount-random.Int64N(tableKeyCount/2)
+	addresses := []string{fmt.Sprint("address-", random.IntN(addressCount)), fmt.Sprint("address-", random.IntN(2*addressCount))}
+	r.Path = fmt.Sprintf("/v1/datasets/%s/rows?table=%s&snapshot=%d&allow_stale=true&from=%d&to=%d&where=address:%s&fields=padding,revision,key",
+		r.Dataset, table, r.Requested, from, to, strings.Join(addresses, ","))
+	var expected []byte
+	for _, row := range buildTableRows(table, revision, tablePaddingBytes) {
+		if from <= row.Key && row.Key < to && slices.Contains(addresses, row.Address) {
+			expected = fmt.Appendf(expected, `{"padding":%q,"revision":%d,"key":%d}`+"\n", row.Padding, row.Revision, row.Key)
+		}
+	}
+	r.HasSubmittedContent = bytes.Equal(c.sendQuery(&r.Read, gateway, r.Path), expected) && r.Read.Snapshot == r.Requested
 }
 
 func (c *checker) checkRevisionReads() {
