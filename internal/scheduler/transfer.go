@@ -59,6 +59,15 @@ func (t *transfer) getPage(index int) (page *pb.GatewayUpdate, isLast bool) {
 	return t.pages[min(index, len(t.pages)-1)], t.isComplete && index >= len(t.pages)-1
 }
 
+// lacksPage is false while another goroutine is building a page.
+func (t *transfer) lacksPage(index int) bool {
+	if !t.mutex.TryLock() {
+		return false
+	}
+	defer t.mutex.Unlock()
+	return index >= len(t.pages)
+}
+
 // sharePages fails if a page has been discarded.
 func (t *transfer) sharePages() bool {
 	t.mutex.Lock()
@@ -108,11 +117,16 @@ func (s *server) sendPages(ctx context.Context, key transferKey, firstPage int, 
 	}
 	shared := s.transfers.acquireTransfer(key, &s.applyMutex)
 	defer s.transfers.releaseTransfer(key, shared)
+	var building sync.WaitGroup
+	defer building.Wait()
 	for index := firstPage; ; index++ {
 		if err := s.pageSlots.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		page, isLast := shared.getPage(index)
+		if !isLast && shared.lacksPage(index+1) {
+			building.Go(func() { shared.getPage(index + 1) })
+		}
 		timer := time.AfterFunc(pageSlotTimeout, func() { s.pageSlots.Release(1) })
 		err := send(page)
 		if timer.Stop() {

@@ -8,11 +8,11 @@ import (
 	"iter"
 	"maps"
 	"math/bits"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/base/parallel"
 )
 
 const (
@@ -194,20 +194,15 @@ func (t *Table[T]) IterateShard(shard, shardCount int) iter.Seq[T] {
 
 // ConvertTable returns a table with the IDs and references of source. It calls convert on several cores.
 func ConvertTable[S, T any](source *Table[S], convert func(S, Reference) T) Table[T] {
-	const minPagesPerShard = 16
+	const minPagesPerCore = 16
 	result := Table[T]{pages: make([]*page[T], len(source.pages)), freeIndexes: slices.Clone(source.freeIndexes), indexes: maps.Clone(source.indexes), length: source.length}
-	shardCount := min(runtime.GOMAXPROCS(0), len(source.pages)/minPagesPerShard+1)
-	var group sync.WaitGroup
-	for shard := range shardCount {
-		group.Go(func() {
-			for index := len(source.pages) * shard / shardCount; index < len(source.pages)*(shard+1)/shardCount; index++ {
-				if current := source.pages[index]; current != nil {
-					result.pages[index] = convertPage(current, Reference(index*pageLength), convert)
-				}
+	parallel.RunRanges(len(source.pages), minPagesPerCore, func(start, end int) {
+		for index := start; index < end; index++ {
+			if current := source.pages[index]; current != nil {
+				result.pages[index] = convertPage(current, Reference(index*pageLength), convert)
 			}
-		})
-	}
-	group.Wait()
+		}
+	})
 	for number := range source.ordered.Scan {
 		result.ordered.Load(number, result.pages[result.indexes[number]])
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/settings"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -108,6 +109,12 @@ func BenchmarkState(b *testing.B) {
 				})
 				measureStep("collect", runtime.GC)
 				measureStep("routing", func() { machine = schedulercore.NewMachine(state) })
+				measureStep("transfer", func() {
+					for page := range machine.NewFullSnapshot().Pages(new(sync.Mutex), true) {
+						_, err := proto.Marshal(page)
+						require.NoError(b, err)
+					}
+				})
 				measureStep("encode", func() { require.NoError(b, checkpoint.Encode(io.Discard, state.BeginCheckpoint(), &sync.Mutex{})) })
 				runtime.KeepAlive(machine)
 			}

@@ -37,7 +37,7 @@ func (s *State) readRoutingEntry(entry *routingEntry, v Version) {
 	entry.replicas = slices.Grow(entry.replicas, len(v.replicas))
 	for replica := range v.Replicas() {
 		if replica.State() == served {
-			entry.replicas = append(entry.replicas, replica.Worker().id)
+			entry.replicas = append(entry.replicas, s.context.workerIDs[replica.getSlot()])
 		}
 	}
 	slices.Sort(entry.replicas)

@@ -44,7 +44,9 @@ type versionLinks struct {
 // replicaContext decodes the replicaRows of one state.
 type replicaContext struct {
 	// workers is by slot, and zero at freeSlots.
-	workers    []Worker
+	workers []Worker
+	// workerIDs is by slot too. It fits the CPU's cache, unlike the workers' rows.
+	workerIDs  []uint32
 	freeSlots  []uint32
 	epochStart uint64
 	emptyLinks versionLinks
@@ -59,9 +61,9 @@ func newReplicaContext(epochStart uint64) *replicaContext {
 func (c *replicaContext) addWorker(worker Worker) {
 	if count := len(c.freeSlots); count > 0 {
 		worker.slot, c.freeSlots = c.freeSlots[count-1], c.freeSlots[:count-1]
-		c.workers[worker.slot] = worker
+		c.workers[worker.slot], c.workerIDs[worker.slot] = worker, worker.id
 	} else {
-		worker.slot, c.workers = uint32(len(c.workers)), append(c.workers, worker)
+		worker.slot, c.workers, c.workerIDs = uint32(len(c.workers)), append(c.workers, worker), append(c.workerIDs, worker.id)
 	}
 }
 

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/fathom-archive/chunksched/internal/base/parallel"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -36,14 +37,18 @@ func (s *State) buildSnapshotDelta(base uint64) *pb.SnapshotDelta {
 }
 
 func (s *State) buildAssignmentDeltas() []WorkerAssignment {
-	deltas := make([]WorkerAssignment, 0, len(s.transaction.workers))
-	for _, worker := range s.transaction.workers {
-		deltas = append(deltas, WorkerAssignment{
-			Worker:        worker,
-			Assignment:    s.BuildAssignment(worker, worker.delta.versions),
-			StatusChanged: worker.delta.statusChanged,
-		})
+	const minEntriesPerCore = 8192
+	workers, entryCount := s.transaction.workers, 0
+	for _, worker := range workers {
+		entryCount += len(worker.delta.versions)
 	}
+	deltas := make([]WorkerAssignment, len(workers))
+	parallel.RunRanges(len(workers), len(workers)*minEntriesPerCore/(entryCount+1)+1, func(start, end int) {
+		for index := start; index < end; index++ {
+			worker := workers[index]
+			deltas[index] = WorkerAssignment{Worker: worker, Assignment: s.BuildAssignment(worker, worker.delta.versions), StatusChanged: worker.delta.statusChanged}
+		}
+	})
 	return deltas
 }
 

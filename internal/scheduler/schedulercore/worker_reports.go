@@ -1,23 +1,16 @@
 package schedulercore
 
 import (
-	"iter"
 	"slices"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/timeline"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file turns workers' reports into operations of the next cycle.
-
-// maxOrphanRecords bounds the state that one worker's copies of versions outside the catalog
-// can occupy. Further ones are recorded once these are deleted.
-const maxOrphanRecords = 50_000
 
 // receiveWorkerReport marks the worker as lagging if it has not applied expectedNumber.
 func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSource, expectedNumber uint64, now time.Duration) {
@@ -175,13 +168,13 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 	isDead := l.workers.byName[worker.Name()].liveness == placement.Dead
 	// Unknown copies come first, because a removal makes the report too old for them.
 	var listed []uint64
-	for unknown, version := range l.iterateRecordableCopies(worker, report.GetUnknown()) {
-		switch {
-		case isDead || applied < worker.LastRemoval():
-		case l.state.IsRestoring() && !version.IsZero() && version.Phase() == catalog.Visible:
-			listed = append(listed, version.ID())
-		default:
-			add(placement.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize())
+	if !isDead && applied >= worker.LastRemoval() {
+		for unknown, kind := range l.iterateRecordableCopies(worker, report.GetUnknown()) {
+			if kind == copyOfVisibleVersion && l.state.IsRestoring() {
+				listed = append(listed, unknown.GetVersion())
+			} else {
+				add(placement.OpRecordUnknown, unknown.GetVersion(), unknown.GetSize())
+			}
 		}
 	}
 	if len(listed) > 0 {
@@ -209,48 +202,6 @@ func (l *leader) addReportOperations(step *planner.Step, worker placement.Worker
 	}
 }
 
-// iterateRecordableCopies yields the unknown copies that still lack a record, each with its version or zero.
-func (l *leader) iterateRecordableCopies(worker placement.Worker, copies []*pb.UnknownCopy) iter.Seq2[*pb.UnknownCopy, placement.Version] {
-	return func(yield func(*pb.UnknownCopy, placement.Version) bool) {
-		// orphanCount includes the existing records from the first new orphan on.
-		orphanCount := 0
-		ids := make([]uint64, len(copies))
-		for index, unknown := range copies {
-			ids[index] = unknown.GetVersion()
-		}
-		for index, version := range l.state.LookUpVersions(ids) {
-			id, unknown := ids[index], copies[index]
-			if id == 0 || id > l.state.LastVersion() || !version.IsZero() && (!version.FindReplica(worker).IsZero() || isOtherObject(version, unknown)) {
-				continue
-			}
-			if version.IsZero() {
-				if orphanCount == 0 {
-					orphanCount = countOrphanRecords(worker)
-				}
-				if orphanCount++; orphanCount > maxOrphanRecords {
-					continue
-				}
-			}
-			if !yield(unknown, version) {
-				return
-			}
-		}
-	}
-}
-
-func countOrphanRecords(worker placement.Worker) (count int) {
-	for version := range worker.Versions() {
-		if version.Dataset().IsZero() {
-			count++
-		}
-	}
-	return count
-}
-
-func hasOtherCapacity(worker placement.Worker, report *pb.WorkerReport) bool {
-	return report.GetCapacity() > 0 && report.GetCapacity() != worker.Spec().GetCapacity() && report.GetCapacity() <= worker.Spec().GetOfferedCapacity()
-}
-
 // getDrainOperation returns the operation, if any, that the worker's request to leave or its withdrawal needs.
 func getDrainOperation(worker placement.Worker, report *pb.WorkerReport) pb.OperationKind {
 	switch {
@@ -260,11 +211,4 @@ func getDrainOperation(worker placement.Worker, report *pb.WorkerReport) pb.Oper
 		return placement.OpUndrainWorker
 	}
 	return pb.OperationKind_OPERATION_KIND_UNSPECIFIED
-}
-
-// isOtherObject detects a copy from a history that was lost with its archive, and
-// whose ID has been issued again. It is never recorded, so its worker stays
-// unreconciled: the copy is neither served as this version nor deleted.
-func isOtherObject(version placement.Version, unknown *pb.UnknownCopy) bool {
-	return !version.Dataset().IsZero() && nodeprotocol.ComputeDigestFingerprint(version.SHA256()) != unknown.GetFingerprint()
 }
