@@ -113,6 +113,7 @@ func runDev(command *cobra.Command, options devOptions) (err error) {
 }
 
 func (o devOptions) updateSavedSpec(command *cobra.Command, spec *localcluster.NodeSpec) {
+	spec.IsRelay = spec.Role == localcluster.RoleGateway
 	if spec.Role == localcluster.RoleWorker && command.Flags().Changed("capacity") {
 		spec.Capacity = o.worker.Capacity
 	}
@@ -144,7 +145,7 @@ func prepareDevCluster(command *cobra.Command, cluster *localcluster.Cluster, op
 	}
 	if _, err := cluster.AddNodes(slices.Concat(
 		listMissing("workers", options.worker, options.workerCount),
-		listMissing("gateways", localcluster.NodeSpec{Role: localcluster.RoleGateway, Arguments: []string{"--relay-listen", "127.0.0.1:0"}}, options.gatewayCount))...); err != nil {
+		listMissing("gateways", localcluster.NodeSpec{Role: localcluster.RoleGateway, IsRelay: true}, options.gatewayCount))...); err != nil {
 		return err
 	}
 

@@ -210,7 +210,11 @@ func (c *Cluster) createNodes(specs []NodeSpec) ([]*Node, error) {
 func (c *Cluster) assignAddresses(nodes []*Node) (err error) {
 	var unassigned []*string
 	for _, node := range nodes {
-		for _, address := range []*string{&node.Address, &node.MetricsAddress} {
+		addresses := []*string{&node.Address, &node.MetricsAddress}
+		if node.IsRelay {
+			addresses = append(addresses, &node.RelayAddress)
+		}
+		for _, address := range addresses {
 			if !c.ports.Reclaim(*address) {
 				unassigned = append(unassigned, address)
 				if node.Role == RoleScheduler && *address != "" {

@@ -118,6 +118,9 @@ func (b commandBuilder) buildMemberArguments(node *Node) ([]string, error) {
 	if node.Site != "" {
 		arguments = append(arguments, "--site", node.Site)
 	}
+	if node.IsRelay {
+		arguments = append(arguments, "--relay-listen", node.RelayAddress)
+	}
 	if node.Role != RoleWorker {
 		return arguments, nil
 	}

@@ -40,6 +40,8 @@ type NodeSpec struct {
 	DownloadBudget float64 `json:"download_budget,omitempty"`
 	// QueryCapacity is in chunk reads per second. Zero selects the cluster's setting.
 	QueryCapacity float64 `json:"query_capacity,omitempty"`
+	// IsRelay gives a gateway --relay-listen.
+	IsRelay bool `json:"is_relay,omitempty"`
 	// Arguments are appended to the command.
 	Arguments []string `json:"arguments,omitempty"`
 }
@@ -52,6 +54,8 @@ type Node struct {
 	Address string `json:"address"`
 	// MetricsAddress serves /healthz, /readyz and /metrics over plain HTTP.
 	MetricsAddress string `json:"metrics_address"`
+	// RelayAddress is empty unless IsRelay is set.
+	RelayAddress string `json:"relay_address,omitempty"`
 	// FormerURLs are an origin's earlier URLs, which stored chunks still name.
 	FormerURLs    []string `json:"former_urls,omitempty"`
 	DataDirectory string   `json:"-"`
