@@ -71,3 +71,19 @@ Most of the remaining allocations are those of `net/http`, about 5 kB for each r
 ## After admission and cheaper repairs
 
 At 0c5a0d8, the p99 with killed workers was 2.7 and 3.2 ms at under 5 s of steal time, and 26 and 60 ms at 89 and 218 s. Before, it was 6.6 to 8.8 ms at 23 to 67 s. These runs did not alternate, so they show neither a gain nor a loss.
+
+## With frames and parts
+
+The fleet on a dedicated VM, in phases within one run of each build, without churn. The cells are the query p99 of single seconds, in ms, in which the host withheld less than a tenth of a core.
+
+| load | copy from a mapping (2745286d) | [ordinary reads](cached-reads.md) |
+| --- | --- | --- |
+| 40,000 queries/s | 2 to 6 | 3 to 7, and single seconds up to 78 |
+| 60,000 queries/s | 6 to 16 | 32 to 241 |
+| 40,000 queries/s, and 1.4 corrections/s | 26 to 72 | 55 to 152 |
+
+A correction is built in parts: 76 workers start a download at the same instant. With the later copies, that cost the workers about 1.5 CPU-seconds, for file creation, flushes and TLS handshakes. So on one machine, corrections set the p99, and reads decide how much room is left for them.
+
+Priorities and affinity were switched within another run, which had all faults. A niceness of 10 for the workers gave 8 to 187 ms, and separate cores for each role 13 to 218 ms, against 51 to 403 ms. Neither reached the target, so the harness is unchanged.
+
+The host matters more than any of this. Whenever it withheld two to five cores, the p99 was 0.1 to 5 s, and at 60,000 queries/s a seventh of the queries failed. The guest then still showed about six idle cores; I did not find out why.

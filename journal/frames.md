@@ -42,7 +42,16 @@ On an idle 32-core VM, with one-pass hashing, against a1e20d2:
 | six workers | 18,400; 19,900; 18,600 | 9,800 | 16,200; 18,800; 18,400 | 50; 44; 39 | 184 |
 | 200 workers, Zipf, one run | 11,300 | 8,300 | | 178 | 388 |
 
-The final build reached only 0.76 to 0.81 of nginx on the busy VM, where the client could not saturate the gateway. It was not measured on the idle one.
+Without it, the busy VM gave 0.76 to 0.81 of nginx. I blamed the client, whose `net/http` could not saturate a frontend. A lighter client raised the gateway's use from 0.5 to 0.9 cores, but nginx's too. Three runs of c95b26c1 on the idle VM, each the median of 9 or 11 alternating rounds, with [ordinary file reads](cached-reads.md):
+
+| queries for each CPU-second | gateway | 43b8777 | nginx | HAProxy |
+| --- | --- | --- | --- | --- |
+| 4 KiB | 12,390; 15,790; 18,690 | 8,130; 10,420; 9,990 | 15,850; 16,070; 17,940 | 8,780; 10,610; 12,510 |
+| 4 KiB, 200 workers | 9,100; 9,660; 9,750 | 7,630; 6,950; 8,260 | void: 900 µs at the workers suggests a handshake for most queries | |
+| 64 KiB | 4,830; 5,190; 4,590 | 5,170; 5,210; 5,100 | 8,130; 8,330; 8,800 | 6,380; 6,620; 6,910 |
+| 8 MiB | 80; 85; 82 | 76; 82; 76 | 69; 88; 69 | 68; 78; 74 |
+
+The workers took 87, 74 and 71 µs for 4 KiB, against 214, 183 and 181 µs. Equivalent gateways differed by up to 15%.
 
 fleet-1000, shortened to 40 s with all its faults, one run each, before the [state file's fix](cached-reads.md#the-larger-cost-was-in-the-background):
 
@@ -65,6 +74,13 @@ The latencies of the first and last rows say more about the host than about the 
 | allocation and garbage collection, before the heap's change | 9% |
 | HTTP parsing, routing, replica selection, admission, timers, metrics and Go's scheduler, none above 4% | 34% |
 
+With the lighter client, sockets and TLS are 42% of the profile, the proof 15%, and Go's scheduler 3%. So even without any other cost, the busy VM's 0.8 of nginx would become only 1.3. The target of 1.2 needs five sixths of the other 40% removed, and no part of it exceeds 3%. With 200 workers, the writes to them grow from 8 to 23%.
+
+| also tried | factor |
+| --- | --- |
+| transparent huge pages for the heap, three runs | 1.05, 1.06 and 0.95; with 200 workers 1.05, 0.96 and 0.99. Not kept. |
+| not reading a socket until it is ready | Not built. It saves about 1%, and Go's poller can lose a pipelined request then. |
+
 I had expected frames to give most of the prototype's factor of three. They gave 1.3: the prototype also lacked the last two rows. With 200 workers few requests share a write, and each write wakes a sleeping process.
 
 ## Which packages still pay
@@ -78,7 +94,20 @@ Gateway CPU time for each query at 1,000 queries/s, with 40 workers, in three al
 | without `rawio` | 278; 278; 309 |
 | without `runtimetuner` | 215; 227; 230 |
 
-All three stay. `httpcodec` has left the path of short reads, and was not measured again. Long reads need its resumable wait for a header, and the load generator shares it.
+And the work of a saturated gateway of one processor, against the whole build, in the three runs on the idle VM:
+
+| build | 4 KiB | 64 KiB |
+| --- | --- | --- |
+| without `fastpath` | 0.71; 0.78; 0.65 | 0.86; 0.81; 1.01 |
+| without `rawio` | 0.94; 1.09; 0.88 | 0.83; 0.80; 0.95 |
+| without `runtimetuner` | 1.05; 1.00; 0.91 | 0.82; 0.88; 1.11 |
+| `net/http`'s parser in `httpcodec` | not used | 0.93; 0.99; 1.13 |
+
+The first three stay, `rawio` and `runtimetuner` for light load. The dependency on fasthttp is deleted: an exchange now takes 2.9 to 4.6 µs instead of 1.3 to 1.6 µs (`BenchmarkExchange`), of the 200 µs of the shortest read that uses it. It costs the load generator 0 to 8% more CPU time. What remains of `httpcodec` is the wait for a header that can be resumed after a timeout, which hedging needs.
+
+## Forged frames
+
+`bench`'s forging proxy offered only HTTP/1.1, so its nine forgeries never reached a frame. It now accepts frames, and `TestForgersAndDeniedWorkersCauseNoWrongOrFailedAnswer` requires each forgery in both protocols. None gave a wrong or failed answer. The test slows the honest workers at first, because the gateway otherwise avoids the proxied ones.
 
 ## Costs
 
