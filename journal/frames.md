@@ -53,6 +53,8 @@ Without it, the busy VM gave 0.76 to 0.81 of nginx. I blamed the client, whose `
 
 The workers took 87, 74 and 71 µs for 4 KiB, against 214, 183 and 181 µs. Equivalent gateways differed by up to 15%.
 
+At 2,000 queries/s on four processors, the gateway gains nothing over 43b8777: 218 to 223 µs against 194 to 229 µs. Few requests share a write then, and a frame is handed from the reading goroutine to the query's, which an HTTP response was not.
+
 fleet-1000, shortened to 40 s with all its faults, one run each, before the [state file's fix](cached-reads.md#the-larger-cost-was-in-the-background):
 
 | build | queries/s | p50; p99, ms | failed | cores of workers; gateways | CPU-seconds that the host withheld |
@@ -79,6 +81,7 @@ With the lighter client, sockets and TLS are 42% of the profile, the proof 15%, 
 | also tried | factor |
 | --- | --- |
 | transparent huge pages for the heap, three runs | 1.05, 1.06 and 0.95; with 200 workers 1.05, 0.96 and 0.99. Not kept. |
+| one processor instead of two, at 2,500 and 3,750 queries/s, two runs each | 0.95 to 1.26, but a p99 of 15 to 69 ms instead of 14 to 18 ms. Not kept. |
 | not reading a socket until it is ready | Not built. It saves about 1%, and Go's poller can lose a pipelined request then. |
 
 I had expected frames to give most of the prototype's factor of three. They gave 1.3: the prototype also lacked the last two rows. With 200 workers few requests share a write, and each write wakes a sleeping process.
