@@ -12,6 +12,8 @@ import (
 
 const (
 	maxChangeWait = 5 * time.Minute
+	// staleCheckInterval is how soon the followers of a stale gateway can fail over.
+	staleCheckInterval = time.Second
 	// maxFollowerCount leaves connections for other queries.
 	maxFollowerCount = httpserver.DefaultMaxConnections * 3 / 4
 )
@@ -30,7 +32,7 @@ type followers struct {
 	watches map[string]*datasetWatch
 }
 
-// datasetWatch ends at a change of its dataset, at the shutdown, or with its last follower.
+// datasetWatch ends at a change of its dataset, when the gateway turns stale or shuts down, or with its last follower.
 type datasetWatch struct {
 	ended         context.Context
 	end           context.CancelFunc
@@ -53,7 +55,7 @@ func (f *followers) joinWatch(name string, number uint64) *datasetWatch {
 		watch = &datasetWatch{}
 		watch.ended, watch.end = context.WithCancel(f.drained)
 		f.watches[name] = watch
-		go f.runWatch(watch, name, number)
+		go f.runWatch(watch, name, number, f.router.CheckReady() == nil)
 	}
 	watch.followerCount++
 	return watch
@@ -71,12 +73,18 @@ func (f *followers) leaveWatch(name string, watch *datasetWatch) {
 	}
 }
 
-func (f *followers) runWatch(watch *datasetWatch, name string, number uint64) {
+func (f *followers) runWatch(watch *datasetWatch, name string, number uint64, wasReady bool) {
 	defer watch.end()
-	for {
-		newest, err := f.router.WaitForSnapshot(watch.ended, number+1)
-		if err != nil {
+	for watch.ended.Err() == nil {
+		ctx, cancel := context.WithTimeout(watch.ended, staleCheckInterval)
+		newest, err := f.router.WaitForSnapshot(ctx, number+1)
+		cancel()
+		isReady := f.router.CheckReady() == nil
+		if wasReady && !isReady {
 			return
+		}
+		if wasReady = isReady; err != nil {
+			continue
 		}
 		if dataset := newest.Dataset(name); dataset == nil || dataset.Deleted || !newest.HasHistory(number) || len(dataset.ListChangedRanges(number)) > 0 {
 			return

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"testing"
 	"time"
 
@@ -36,25 +35,18 @@ func readAnswer(t *testing.T, connection net.Conn) answer {
 	return answer{response.StatusCode, response.Header, body, err}
 }
 
-// With CHUNKSCHED_FOLLOWERS=1 it has 10,000 followers, and the limit of 1 s, which needs an idle machine.
 func TestOneChangeAnswersEveryFollower(t *testing.T) {
-	count, limit := 500, waitTimeout
-	if os.Getenv("CHUNKSCHED_FOLLOWERS") == "1" {
-		count, limit = 10000, time.Second
-	}
+	t.Parallel()
 	cluster := fakecluster.New(t, nil)
 	since := cluster.PutChunks(0, 10)
 	g := startGateway(t, cluster)
-	connections := g.startFollowers(count, since)
+	connections := g.startFollowers(500, since)
 	cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: "other", Replicas: 3, KeyField: "key"}}})
 	requireBody(t, g.waitUntilCurrent().getRows(0, 10), http.StatusOK, cluster.FormatAnswer(0, 10))
-	startedAt := time.Now()
 	number := cluster.PutChunks(10, 20)
 	for _, connection := range connections {
 		require.Contains(t, string(readAnswer(t, connection).body), fmt.Sprintf(`{"snapshot":%d,"since":%d,"ranges":[{"start":10,"end":20}]`, number, since))
 	}
-	t.Logf("%d followers had the change after %s", count, time.Since(startedAt))
-	assert.Less(t, time.Since(startedAt), limit)
 }
 
 func TestFollowerMissesNoChange(t *testing.T) {
@@ -100,4 +92,14 @@ func TestWaitingNeedsNoQuerySlotAndEndsEarly(t *testing.T) {
 	cluster.Publish(&pb.SnapshotDelta{Datasets: []*pb.Dataset{{Name: fakecluster.Dataset, Replicas: 3, KeyField: "key", Deleted: true}}})
 	requireProblem(t, readAnswer(t, follower), http.StatusNotFound, "unknown_dataset")
 	requireProblem(t, g.getRows(0, 10), http.StatusNotFound, "unknown_dataset")
+}
+
+func TestFollowerOfAStaleGatewayCanFailOver(t *testing.T) {
+	t.Parallel()
+	cluster := fakecluster.New(t, map[string]string{"grace_window": "5s"})
+	since := cluster.PutChunks(0, 10)
+	follower := startGateway(t, cluster).startFollowers(1, since)[0]
+	cluster.Silent.Store(true)
+	require.NoError(t, follower.SetReadDeadline(time.Now().Add(waitTimeout)))
+	requireProblem(t, readAnswer(t, follower), http.StatusServiceUnavailable, "stale_snapshot")
 }

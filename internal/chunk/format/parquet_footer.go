@@ -3,6 +3,7 @@ package format
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/deprecated"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -116,8 +117,21 @@ func DecodeFooterAndSchema(footer []byte) (*Footer, SchemaNode, error) {
 	if err != nil {
 		return nil, SchemaNode{}, newParquetError("its footer cannot be decoded: %.200v", err)
 	}
-	schema, err := decodeSchemaTree(footer)
+	schema, err := decodeSchemaTree(cutAfterSchema(footer))
 	return metadata, schema, err
+}
+
+// cutAfterSchema returns a valid footer as a struct that ends with the schema. That spares a second pass over the row groups.
+func cutAfterSchema(footer []byte) []byte {
+	const versionAndSchemaCount = 2
+	checker := limitChecker{reader: new(thrift.CompactProtocol).NewReaderFromBytes(footer)}
+	for range versionAndSchemaCount {
+		// Both follow the preceding field directly, unless the writer uses another order.
+		if field, err := checker.reader.ReadField(); err != nil || field.ID != 1 || !field.Delta || checker.skipValue(field.Type, 1) != nil {
+			return footer
+		}
+	}
+	return append(slices.Clone(footer[:checker.reader.BytesRead()]), byte(thrift.STOP))
 }
 
 // limitChecker traverses Thrift values without storing them.
