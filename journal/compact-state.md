@@ -37,7 +37,7 @@ A page holds up to 256 versions as varints, and pages are decoded in parallel. R
 
 The rows, the pages and S2 were not timed apart.
 
-One run of `bench-control` had `scenarios/dense.yaml` with only 4 gateways, and all processes on six shared cores. The leader peaked at 4.02 GB against a target of 4, a scheduler restarted in 11.1 s against 10, and a failover took 1.7 s against 3. Downloading a checkpoint from the busy leader took 42 s; the cause was not examined.
+One run of `bench-control` had `scenarios/dense.yaml` with only 4 gateways, and all processes on six shared cores. The leader peaked at 4.02 GB against a target of 4, a scheduler restarted in 11.1 s against 10, and a failover took 1.7 s against 3. Downloading a checkpoint from the busy leader took 42 s; `routing-view.md` has the cause.
 
 ## Garbage collection
 
@@ -45,7 +45,18 @@ Go lets the heap double. A scheduler now allows a tenth, or 256 MiB, or four sec
 
 ## History
 
-`-bench AppendsWithMerges` publishes appends with idempotency keys, and merges each thousand. From 0.5 to 2 million appends, the heap went from 240 to 243 MB and the checkpoint from 40.3 to 40.4 MB, beside 1,500 more live chunks. So the history is bounded, but costs 480 bytes for each of its 500,000 changes. The record of each uploaded object still holds its whole URL.
+A first benchmark published appends with idempotency keys, and merged each thousand. From 0.5 to 2 million appends, the heap went from 240 to 243 MB and the checkpoint from 40.3 to 40.4 MB, beside 1,500 more live chunks.
+
+`go test ./internal/scheduler/catalog -run '^$' -bench YearOfAppends -benchtime 1x -timeout 0` adds an upload and a call's receipt to each append, and collects the merged objects. It was stopped after half of its year:
+
+| day | appends, in millions | live chunks | heap | checkpoint |
+| --- | --- | --- | --- | --- |
+| 15 | 1.3 | 1,296 | 354 MB | 50.9 MB |
+| 30 | 2.6 | 2,592 | 367 MB | 53.2 MB |
+| 91 | 7.9 | 7,862 | 375 MB | 53.5 MB |
+| 182 | 15.7 | 15,724 | 382 MB | 53.9 MB |
+
+From day 91 on, that is 930 bytes of heap and 50 of checkpoint for each further live chunk, which has its own page in the tables by ID and the record of its upload. So the history is bounded, at about 365 MB. `TestMergedAppendsLeaveOnlyTheirLiveChunks` checks the same with a thousandth of the limits. Without `origin gc`, the record of each uploaded object stays, as the object does.
 
 ## Wrong guesses
 

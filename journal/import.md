@@ -48,3 +48,21 @@ Only 1,000,000 pending changes in all were refused, so one publisher could lock 
 - A lower limit, such as 10,000, would refuse an import of 2.6 million chunks, in changes of 256.
 - One limit for both priorities would let a publisher's backfill block its own corrections.
 - The limit is policy, so resolution checks it and `Apply` does not. Batches in flight can exceed it: a flood on real processes was refused at 33,153. Another publisher's correction then took 1.1 s, against 0.1 s in an idle cluster.
+
+## Parsing outside the mutex
+
+| idle machine, 32 cores, alternating | seconds | chunks/s |
+| --- | --- | --- |
+| 2745286 | 13.5; 10.7; 11.2 | 74,000 to 93,000 |
+| with the changes below | 9.0; 8.9; 7.5 | 112,000 to 133,000 |
+
+**The target is still missed, by a factor of 1.1 to 1.3.**
+
+- A request is parsed before the mutex is taken, and its effect is encoded afterwards. A dry run encodes nothing.
+- A cluster without uploads builds no URL to look for one. An import into a cluster with uploads does not get that gain, and was not measured.
+- A path segment of plain characters skips the search for hidden separators, and the pattern of an upload's name runs only if its 65th character fits.
+- The versions of a pending change share one record of links.
+
+These were not timed apart. On a busy machine, the first two together left the time at 12 s, although they removed most of the resolution from the mutex. Sixteen and 32 batches in flight took 13.9 s and 12.7 s there, against 12.5 s with eight, so that number stayed.
+
+One timed run there had 0.5 s of sorting and batching in the client, 2.2 s for the dry run, and 9.1 s for the commits. A batch spent 20 ms on its barrier, 132 ms on its four log entries, and 63 ms on the archive. All three logs, their checkpoints and the archive shared one disk. Carrying the checkpoint's pages in the log would halve those bytes, and remains untried.

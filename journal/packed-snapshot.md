@@ -27,9 +27,9 @@ Building the index at the last page needs all locations in the order of their ID
 
 A smaller snapshot alone would still double under Go's default. A gateway now lets its heap grow only by the bytes that the collector scans, and at least 32 MiB.
 
-## The scheduler keeps its copy
+## The scheduler's copy
 
-The plan was to drop it. But a full transfer reads one immutable snapshot for seconds or minutes, outside the core's mutex, while the state changes in place. Without the copy, each transfer would need a versioned view of the state. The copy costs 0.5 GB at 5 million chunks, and its construction is part of each start.
+It stayed at first, because a full transfer reads one immutable snapshot while the state changes in place. `routing-view.md` removes it.
 
 ## Change feed
 

@@ -65,4 +65,4 @@ Now the snapshot has no replicas until the recovery ends, and is then built once
 - The planner's backlog had been what kept a long recovery from ending between two pages of inventories. Progress of an incomplete inventory now does that.
 - Random clusters found a leaked task: a version was reviewed below its floor, and an inventory then settled it unseen.
 
-The target is missed. With all processes on six shared cores, a leader served 38 s after the disks were emptied, having loaded the catalog three times in sequence: from the archive, on the founder and on a follower. It then recorded about 110,000 replicas a second. The run was stopped after six minutes, at two thirds. The leader's profile is mostly cache misses in the two lookups of each entry, which run on one core under its mutex.
+That still missed the target; `inventories.md` continues. With all processes on six shared cores, a leader served 38 s after the disks were emptied, having loaded the catalog three times in sequence: from the archive, on the founder and on a follower. It then recorded about 110,000 replicas a second. The run was stopped after six minutes, at two thirds. The leader's profile is mostly cache misses in the two lookups of each entry, which run on one core under its mutex.

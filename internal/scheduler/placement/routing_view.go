@@ -10,7 +10,6 @@ import (
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fathom-archive/chunksched/internal/base/parallel"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -172,16 +171,14 @@ func (v *RoutingView) readChunks(batch *routingBatch) []pb.RoutingChunk {
 	if count := len(batch.versions); count > len(batch.chunks) {
 		batch.entries, batch.chunks = make([]routingEntry, count+count/8), make([]pb.RoutingChunk, count+count/8)
 	}
-	parallel.RunRanges(len(batch.versions), routingBatchLength/4, func(start, end int) {
-		for offset, version := range iteratePrefetched(batch.versions[start:end]) {
-			entry := v.originals[version]
-			if entry == nil {
-				entry = &batch.entries[start+offset]
-				v.state.readRoutingEntry(entry, version)
-			}
-			entry.writeChunk(&batch.chunks[start+offset])
+	for index, version := range iteratePrefetched(batch.versions) {
+		entry := v.originals[version]
+		if entry == nil {
+			entry = &batch.entries[index]
+			v.state.readRoutingEntry(entry, version)
 		}
-	})
+		entry.writeChunk(&batch.chunks[index])
+	}
 	return batch.chunks[:len(batch.versions)]
 }
 

@@ -3,7 +3,6 @@ package schedulercore
 import (
 	"iter"
 
-	"github.com/fathom-archive/chunksched/internal/base/parallel"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
@@ -47,27 +46,23 @@ func (l *leader) iterateRecordableCopies(worker placement.Worker, copies []*pb.U
 	}
 }
 
-// classifyCopies uses several cores for the page of an inventory.
 func (l *leader) classifyCopies(worker placement.Worker, copies []*pb.UnknownCopy) []copyKind {
-	const minCopiesPerCore = 256
 	kinds, ids := make([]copyKind, len(copies)), make([]uint64, len(copies))
-	parallel.RunRanges(len(copies), minCopiesPerCore, func(start, end int) {
-		for index := start; index < end; index++ {
-			ids[index] = copies[index].GetVersion()
+	for index, unknown := range copies {
+		ids[index] = unknown.GetVersion()
+	}
+	for index, version := range l.state.LookUpVersions(ids) {
+		switch {
+		case ids[index] == 0 || ids[index] > l.state.LastVersion():
+		case version.IsZero():
+			kinds[index] = copyOutsideCatalog
+		case !version.FindReplica(worker).IsZero() || isOtherObject(version, copies[index]):
+		case version.Phase() == catalog.Visible:
+			kinds[index] = copyOfVisibleVersion
+		default:
+			kinds[index] = copyOfOtherVersion
 		}
-		for offset, version := range l.state.LookUpVersions(ids[start:end]) {
-			switch index := start + offset; {
-			case ids[index] == 0 || ids[index] > l.state.LastVersion():
-			case version.IsZero():
-				kinds[index] = copyOutsideCatalog
-			case !version.FindReplica(worker).IsZero() || isOtherObject(version, copies[index]):
-			case version.Phase() == catalog.Visible:
-				kinds[index] = copyOfVisibleVersion
-			default:
-				kinds[index] = copyOfOtherVersion
-			}
-		}
-	})
+	}
 	return kinds
 }
 

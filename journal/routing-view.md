@@ -1,0 +1,42 @@
+# Full snapshots without a second copy
+
+## Problem
+
+Each scheduler kept the gateways' routing snapshot beside its state: 0.5 GB at 5 million chunks, built at every start and again at the end of a recovery. It needed that copy for two things: the checksum of each delta, and a snapshot that stays the same for the seconds or minutes of a transfer.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Build the snapshot when a gateway asks | Not built. The peak stays, and each cold start waits for the build. |
+| The checkpoint's copy-on-write view | Not built. It is in ID order, whereas a gateway builds several times faster in key order. Each commit also pays for each open view, and a view must be released. |
+| An inverse delta in the history, so that any kept number can be sent | Not built. It doubles the history, of up to 100 MB. |
+| **The current state and an undo log** | Chosen. |
+
+A commit already records each version's former entry, to find what its delta must carry. Subtracting that entry's hash and adding the new one gives the checksum. The former entries are also appended to a linked list, of which the state holds only the tail. A view holds the node of its commit, and folds the later nodes into a map when it is read. So a commit costs the same with any number of views, and the collector frees what no view needs. Datasets, workers and settings stay in a snapshot without chunks, so the checksum's rules are written once.
+
+## Results
+
+`go test ./internal/scheduler/checkpoint -run '^$' -bench State -benchtime 1x`, one run each on a busy machine: the step `routing` takes 0.3 s at 5 million chunks and 0.6 s at 6.5 million, and keeps no memory. The rest is in `docs/performance-control.md`.
+
+## Costs
+
+- A scheduler no longer applies its own deltas, which had checked them for overlaps. Gateways make that check. In the simulator, the checker now applies each delta, so it compares two independent computations of the checksum. Two property tests read a view of every commit after all later ones.
+- A transfer reads scattered rows. Encoding 5 million chunks first took 3.6 s, of which 1.2 s were cache misses on the workers' rows, just for their IDs. Those are now an array.
+- While several gateways get one snapshot, its encoded pages are kept: 82 bytes a chunk, as before.
+
+## What failed
+
+**The view first took the core's mutex for each batch.** A leader with 1,900 suspect workers of 15,000 replicas each ran cycles of up to a second back to back, and a transfer got one batch between two. Thirty gateways took 119 s. This also explains the checkpoint download of 42 s in `compact-state.md`. Views conflict only with `Apply`, so they now have a mutex that only `Apply` shares. The overload did not recur in later runs, so that change has no figure of its own.
+
+## The history of deltas
+
+The design asks for the deltas of the retention. They are now kept for that long, but never above the size of a full snapshot, which would be the cheaper answer. Older ones stay up to a quarter of that size.
+
+## The gateway's start
+
+| change | effect at 5 million chunks |
+| --- | --- |
+| A block's digests have their own allocation. With its columns they had taken about 2,400 bytes, in the size class of 2,688. | 100 to 92 bytes a chunk |
+| Four goroutines sort the runs of the version index. | `BenchmarkColdBuild`: 2.7 s to 2.3 s, one run each on a busy machine |
+| The next page is decoded while the last is applied, and built while the last is sent. | not timed apart |
