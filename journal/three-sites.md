@@ -81,3 +81,27 @@ Results:
   After the site returned, 435 of the run's 65,900 queries were read remotely.
 - **The simulator**, with the rates chosen for pass 4, is low by 2% for edits, 5.5% for rewrites, 9.5% for the cut and **23% for undos**.
   For the cut it ran `partition.yaml` with `duration: 46s` and `{at: 45s, action: partition_site, site: asia, duration: 90s}`.
+
+## Rewrites in parts, on one machine
+
+Parts need about 150 workers. Before borrowing machines for them, I ran them in three network namespaces, with a TUN router for the delays (`scenarios/sites/local`). The MTU is 1,500, so slow start has its real length.
+
+| router and machine | seconds until served |
+| --- | --- |
+| one queue for each site, BBR, a machine with a load of 75 | 27 to 31; the schedulers lost their leader behind the queued parts |
+| 16 queues, loads of 58 and 158 | 11 to 14; 12 to 19 |
+| 16 queues, an idle machine | 4.28, 4.73, 5.30; 3.40, 3.72, 5.02; 3.98, 4.22, 5.52 |
+| **the same with Reno** | 3.39 to 3.74; 2.76 to 4.27; 2.98 to 4.33, in three runs of six |
+| the simulator, seeds 34, 1 and 2 | medians 3.10, 3.99 and 3.52; worst 3.56, 4.12 and 3.69 |
+
+With BBR the router took 6 to 10 cores and the workers 14 to 17, so the machine was saturated for three seconds. I attribute that to BBR's short paced packets, and did not count them. The run with Reno also had four chunks instead of two.
+
+In a typical rewrite, the first request reaches the origin after 0.4 to 0.7 s, half of the workers have their last byte after 0.5 to 1.6 s, the change is visible after 2.5 to 4.2 s, and the last gateway's answer arrives 0.3 s later. Each rewrite read a fourth copy of every part from the origin.
+
+**What separate machines could still answer** is the share of that time that is the competition for 32 cores, and what real disks add. They would need an origin that sends 2 GB in a second, which one virtual machine behind a tunnel is unlikely to do. The benchmark's origin is one process, so it must be replicated first, or the run measures that.
+
+## The cost of a part on a shared machine
+
+In `fleet-1000`, a correction starts 76 downloads of 52 kB at once, and costs the workers 1.5 CPU-seconds. With 960 workers on one machine, that burst sets the query p99. A profile of 24 workers, on an overloaded machine, had no dominant cause: 30% context switches, 14% TLS handshakes and 13% file operations.
+
+Connections between workers now use P-256, as a gateway's do; from the profile I estimate 4%, and did not time it. Half as many parts would halve the burst, but the p99 needs a tenth of it, and each halving adds a cycle or more to the correction. So the parts keep their size.
