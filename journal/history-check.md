@@ -145,4 +145,62 @@ A second workload rewrites a JSON Lines chunk and an opaque one on 12 workers, a
 Tried by commands, once each: 11 shapes of file in parts and whole; 14 faults of a split chunk; wrong objects in rewrites and edits; ten states of a gateway's stored snapshot;
 eight damaged checkpoints; read-ahead under failing workers; a flood; and two rolling upgrades from 43b8777. An interrupted full transfer gave no result.
 
-**The final code has no complete run.** In its one run, two of ten clusters found no free port, and in two a scheduler exited with status 0, for an unknown reason.
+The last run of that stage was incomplete: two of ten clusters found no free port, and in two a scheduler exited with status 0.
+By its code, only SIGINT, SIGTERM or SIGHUP causes that. No node ended by itself in the runs below, so the sender remains unknown.
+
+## Relays, tables, filters and exact snapshots
+
+Another model, which also wrote no product code, extended the history and tried each new mechanism as it was merged. Load averages were 30 to 270.
+
+| promise | checked by |
+| --- | --- |
+| Parquet readers see no difference between parts and whole copies | parquet-go decodes a listed URL through range requests, while the chunk is corrected, reverted and joined. |
+| P1 and P10 need one replica | `-holders 2` gives each fault, forgery included, to two holders of the newest file. Forgeries are counted by protocol. |
+| an edit has the submitted bytes | A third publisher changes a quarter of a chunk, with parts off. Only 3 to 14 copies of a cluster came from patches, counted since each worker's last restart. |
+| `snapshot=N` | Any gateway must answer with the model's content for N, unless a recovery intervened or it lacks the schedulers. |
+| the tables of a chunk have one revision; filters are exact | Three tables are read or filtered at one listing's snapshot, on random gateways, and compared with the generator's rows. |
+| long polls | A follower changes gateways with its cursor. Each answer lists exactly the written keys. Its delay is not checked. |
+| relays cost no promise | In every other cluster, half of the workers advertise a closed port. One of the two relays fails throughout. |
+| the rolling upgrade from 43b8777 | `-upgrade` replaces the origin and the schedulers under queries. Each other node keeps the release until its first restart, and can return to a disk of the release. |
+
+The proxies cannot see inside a tunnel, so relayed workers forge nothing, and their uploads are missing from the check of P5.
+Not in the history: engine queries, invitations, usage, and a loss of both relays. The first is in `e2e/audit`; the others were tried by commands.
+
+Each batch ran in its own network namespace, which ended the shortage of ports. Queries exclude the reads of byte ranges.
+
+| commit | options | clusters | scheduler faults | other faults | queries | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2745286 | two rounds; Parquet; `-upgrade`; `-holders 2` | 64 | 482 | 1,104 | 752,924 | no violation |
+| five commits from tables to patches and relays | `-upgrade`; `-holders 2`; no relayed worker | 46 | 236 | 513 | 405,460 | no violation |
+| 0fd80df | relayed workers in each | 10 | 48 | 118 | 75,982 | no violation; one cluster ended before its first Parquet chunk, which the workload now awaits |
+| with filters and long polls | default | 10 | 48 | 100 | 91,865 | no violation |
+| 52d89cf | `-upgrade -holders 2 -wrong-clocks` | 28 | 142 | 364 | 231,996 | seven false reports in one cluster: workers of 43b8777 refused replaced versions to a stale gateway of that release, by its design. The checker now allows that. |
+
+Tried by commands:
+
+| mechanism | trial | result |
+| --- | --- | --- |
+| filters | 2,200 random filters on 28 columns of extreme values, nulls and nested types. Eight layouts of pyarrow, DuckDB and polars had Bloom filters, page indexes, delta encodings and unsorted keys. | Rows and values equal those that Python selects from the decoded files. |
+| | 320 files with random damage; a string of 400 MB; a list of 60 million elements; false `sorting_columns` | No panic and no status 500. Seven answers lacked the row whose key had left the chunk's range; c52de96 makes that an error. |
+| tables | 18 unusual directories | **Find:** a correction could empty one table without `--allow-shrink`. Fixed, and repeated. |
+| long polls; compression | 10,000 followers; aborted gzip and zstd answers | All were told within 0.67 s (one run). No aborted answer decodes as complete. |
+| relays | Only relayed workers: a relay paused in mid-read or revoked; all scheduler disks lost while both relays restart | No wrong or failed read. That recovery took 5 s. |
+| invitations | 16 concurrent joins for five uses, while the leader is killed; two losses of all scheduler disks | Five joined. Uses and revocations survived. |
+| usage | Known reads across a paused leader and a restart of all schedulers | Exact to the byte. |
+| disks | Four workers on one tmpfs of 100 MB, which another program fills; restarts while it is full | No copy was lost. Corrections resumed 1.4 s after the space returned. |
+
+DuckDB 1.5 was a wrong guess as the only oracle. It disagreed in 8 of 542 comparisons, mostly on binary values and floats, and each time the gateway had the rows that pyarrow reads.
+
+Smaller finds were changed by their authors, and not repeated: `snapshot=N` of a deleted dataset; a `--data-dir` that links into an unmounted disk;
+followers that kept waiting on a stale gateway; and the relay ports of `dev`, which changed at each restart.
+A client with 60 unread scans waited over 20 s for its next one, without `too_many_queries`. Other clients were served within 60 ms.
+
+### Changed tests
+
+| test | verdict |
+| --- | --- |
+| `TestEachChunkAppearsOnceUnderFaults` | As strict. The former workload now uses frames, and a second one streams. That one fails if a resumed read starts at offset 0. |
+| `TestStalledCorrectionKeepsTheOldVersionVisible` | As strict. It fails if both the planner and the state accept one replica less. Either check alone keeps the promise. |
+| `FuzzParallelValidationEqualsSequential` | Gone with its mechanism. `TestLargeWritesGiveResultOfSmallOnes` fails if the parallel parser skips an invalid row, but draws only seven kinds of line. |
+| the simulator's lease, retired parts, F2 and joins | At least as strict, by reading the diffs. The lease's bound rises only after `heartbeat_interval` is lowered. |
+| extra replicas for failed links; gateways' verdicts | Gone with their mechanisms. `e2e/nat` requires more of seven topologies: no failed query. **Narrower:** the simulator's schedulers now see a worker's partition from gateways at once, and no topology had a drain at the review. |

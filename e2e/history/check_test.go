@@ -117,6 +117,10 @@ func (c *checker) checkAnswers() {
 // isUnavoidable accepts a failure of the gateway itself, and the end of a lease that could not be renewed.
 // No fault of a worker or of the archive excuses a failed query.
 func (c *checker) isUnavoidable(r read) bool {
+	if r.IsReleased && r.IsStale && c.mayPreventRenewal(r) {
+		// Workers of 43b8777 refuse a replaced version to a stale gateway of that release.
+		return true
+	}
 	if r.Failure == "stale_snapshot" {
 		return !r.AllowStale && c.mayPreventRenewal(r)
 	}

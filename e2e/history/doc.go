@@ -4,10 +4,12 @@
 // disks. The test records what each client sends and receives, and then checks that record.
 //
 // A second workload rewrites chunks that are placed in parts, while their holders fail or forge
-// answers. It also records the workers' files and traffic, to check floors, capacities and budgets.
+// answers. It also records the workers' files and traffic, to check floors, capacities and budgets,
+// and reads Parquet files, tables and filters. In every other cluster, half of the workers need relays.
 //
 // It uses only the binary, HTTP and files, and shares no logic with the product. It needs Linux.
 //
 //	go test ./e2e/history                                                          # each fault once
 //	go test ./e2e/history -v -timeout 1h -seed 100 -seeds 8 -rounds 2 -wrong-clocks # a review
+//	go test ./e2e/history -timeout 1h -upgrade -holders 2                          # further faults
 package history

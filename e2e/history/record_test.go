@@ -173,6 +173,8 @@ type read struct {
 	Slots                          slotRange
 	IsListing, AllowStale, IsStale bool
 	Snapshot                       uint64
+	// IsReleased means that the gateway ran 43b8777.
+	IsReleased bool `json:",omitempty"`
 	// Failure is the problem code or the transport's error, and empty for a complete answer.
 	Failure, Detail string
 	// SlotHashes has the SHA-256 of the rows of each slot. Together they cover every byte of the answer.

@@ -69,6 +69,6 @@ func (c *cluster) upgradeSchedulers(random *rand.Rand) {
 
 // removeAllowStale adapts a query to a gateway of 43b8777, which has no such parameter, and always allows stale answers.
 func removeAllowStale(r *read, path string) string {
-	r.AllowStale = true
+	r.AllowStale, r.IsReleased = true, true
 	return strings.NewReplacer("&allow_stale=true", "", "&allow_stale=false", "", "?allow_stale=true", "").Replace(path)
 }
