@@ -1,0 +1,12 @@
+# Rewrites on disks that are 85% full.
+name: full-disks
+duration: 25m
+settle: 10m
+network_latency: 40ms
+gateways: 4
+workers:
+  - {name: standard, count: 500, capacity: 200GB, download_budget: 50GB/h, operators: 100}
+datasets:
+  - {name: history, chunks: 56600, chunk_size: 500MB}
+churn: {joins: 12/h, crashes: 10/h, drains: 2/h, restarts: 5/h}
+corrections: {rate: 200/h}
