@@ -37,3 +37,6 @@ and the change 103 s instead of 99 s.
 
 Two delays remain there. A correction of a key in the pending change waits for that change. And one that starts within 7 s of the loss of a tenth of the fleet
 probably has a replica on a lost worker, which is overdue only after 1.5 heartbeats of 5 s: it takes up to 9.7 s.
+
+A tenth of `dense.yaml`, with 300 workers, had a correction p99 of 3.5 s and a repair p99 of 1,929 s in one full run. Its large change took 94 to 96 s on three seeds,
+and 135 s on one in which a worker's repair came first. That repair takes a tenth as long in the full fleet.

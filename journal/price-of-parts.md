@@ -71,3 +71,7 @@ The default is now the median of the worker's pool, and the free cycles count fr
 
 In the last, builds of 6 s were measured as 10 s, because simulated progress came in whole cycles, and a sixth of them were split.
 Deducting half a cycle from each sample brought that to 67 to 79 GB and 6.4 s, and changed none of the other three.
+
+## The worst random fleets
+
+In seven fleets, single corrections of 30 to 125 s had two causes: the limit on the delay of repairs, in fleets of under 70 workers, and a burst of the same author, whose corrections share one queue. Both are intended.
