@@ -51,7 +51,7 @@ Growth stops once half a window lasts four round trips, so the third bounds the 
 | 1 Gbit/s, 20 ms | 103 to 112 | 80 to 85 | 76 to 78 | 77 to 86 |
 | no delay or limit | 350 to 570 | 188 to 217 | 179 to 202 | 252 to 303 |
 
-The last row is bound by CPU time and scheduling delays: each byte is encrypted twice, and passes two more goroutines at each end. Reading ahead on the session's socket showed no gain in it beyond the noise (210 to 227 MB/s before, 188 to 217 after), so the gain is unproven.
+The last row is bound by CPU time and scheduling delays: each byte is encrypted twice, and passes two more goroutines at each end. Reading ahead on the session's socket gained nothing, and was removed: relaying 1 GB took 3.7 to 4.1 CPU seconds with it, and 3.8 to 4.1 without, summed over the three nodes. The table was measured with it.
 
 512 KiB was chosen, because a relay's budget then holds 2,400 connections. With 1 MiB it holds 1,400.
 
@@ -86,4 +86,4 @@ The model gives relays unlimited bandwidth, and has no detours. Its load on work
 
 - A paused relay delays the reads that have no other path by 8 s, until a ping times out.
 - An upload to a peer counts toward the budget when it enters the tunnel, not when it is acknowledged.
-- The memory budget releases a window when the worker resets its stream, although a stalled reader may still hold those bytes.
+- The memory budget counts windows. It omits each session's queue of up to 64 frames, and the overhead of very short frames.

@@ -19,10 +19,8 @@ type windowBudget struct {
 // hasRoom refuses a connection before the limit does, because yamux then ends a whole session.
 func (b *windowBudget) hasRoom() bool { return b.reserved.Load() <= b.limit-b.limit/8 }
 
-func (b *windowBudget) newManager(window windowRange) func() (yamux.MemoryManager, error) {
-	return func() (yamux.MemoryManager, error) {
-		return &windowReservation{budget: b, initialSize: int(window.initial)}, nil
-	}
+func (b *windowBudget) newRequestReservation() (yamux.MemoryManager, error) {
+	return &windowReservation{budget: b, initialSize: int(requestWindow.initial)}, nil
 }
 
 // windowReservation is the window of one stream.
@@ -30,8 +28,10 @@ type windowReservation struct {
 	budget *windowBudget
 	// initialSize replaces the first request, which ignores the configured window.
 	initialSize int
-	size        atomic.Int64
-	isDone      atomic.Bool
+	// outlivesStream leaves the release to releaseAll.
+	outlivesStream bool
+	size           atomic.Int64
+	isDone         atomic.Bool
 }
 
 // ReserveMemory implements yamux.MemoryManager.
@@ -48,7 +48,7 @@ func (r *windowReservation) ReserveMemory(size int, _ uint8) error {
 	}
 	if r.size.Add(int64(size)); r.isDone.Load() {
 		// The reader of a stream that has ended still grows its window.
-		r.Done()
+		r.releaseAll()
 	}
 	return nil
 }
@@ -61,6 +61,12 @@ func (r *windowReservation) ReleaseMemory(size int) {
 
 // Done implements yamux.MemoryManager.
 func (r *windowReservation) Done() {
+	if !r.outlivesStream {
+		r.releaseAll()
+	}
+}
+
+func (r *windowReservation) releaseAll() {
 	r.isDone.Store(true)
 	r.budget.reserved.Add(-r.size.Swap(0))
 }

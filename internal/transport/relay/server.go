@@ -46,13 +46,13 @@ type Server struct {
 	connectionCount, refusalCount, byteCount atomic.Int64
 
 	mutex         sync.Mutex
-	tunnels       map[string]*yamux.Session
+	tunnels       map[string]*serverTunnel
 	sessionCounts map[string]int
 }
 
 // NewServer returns a server that has no listener until Register.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, budget: windowBudget{limit: config.MemoryLimit}, tunnels: map[string]*yamux.Session{}, sessionCounts: map[string]int{}}
+	return &Server{config: config, budget: windowBudget{limit: config.MemoryLimit}, tunnels: map[string]*serverTunnel{}, sessionCounts: map[string]int{}}
 }
 
 // Register lets server, which must have a TLSConfig from the credentials, accept sessions until its shutdown.
@@ -95,21 +95,22 @@ func (s *Server) superviseSession(ctx context.Context, session *yamux.Session, p
 
 // serveTunnel replaces the worker's earlier tunnel, which may come from a former address.
 func (s *Server) serveTunnel(ctx context.Context, secured *tls.Conn, worker pki.Identity) {
-	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(answerWindow, 0), s.budget.newManager(answerWindow))
-	if err != nil {
+	tunnel := &serverTunnel{budget: &s.budget, opening: make(chan struct{}, 1)}
+	var err error
+	if tunnel.Session, err = yamux.Server(sessionConn{secured}, s.config.newSessionConfig(answerWindow, 0), tunnel.takeReservation); err != nil {
 		return
 	}
 	s.mutex.Lock()
 	earlier := s.tunnels[worker.Name]
-	s.tunnels[worker.Name] = session
+	s.tunnels[worker.Name] = tunnel
 	s.mutex.Unlock()
 	if earlier != nil {
 		_ = earlier.Close()
 	}
-	s.superviseSession(ctx, session, worker)
+	s.superviseSession(ctx, tunnel.Session, worker)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.tunnels[worker.Name] == session {
+	if s.tunnels[worker.Name] == tunnel {
 		delete(s.tunnels, worker.Name)
 	}
 }
@@ -132,14 +133,14 @@ func (s *Server) serveCaller(ctx context.Context, secured *tls.Conn, caller pki.
 		s.refusalCount.Add(1)
 		return
 	}
-	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(requestWindow, limit.streamCount), s.budget.newManager(requestWindow))
+	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(requestWindow, limit.streamCount), s.budget.newRequestReservation)
 	if err != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		// A reset frees a stream's place in the session, but does not end a dial that it has started.
+		// A reset frees a stream's slot in the session, but does not end a dial that it has started.
 		slots := make(chan struct{}, limit.streamCount)
 		for {
 			accepted, err := session.AcceptStream()
@@ -205,12 +206,7 @@ func (s *Server) Connect(ctx context.Context, workerName string, mode Mode) (net
 	case !s.budget.hasRoom():
 		return nil, errNoMemory
 	case tunnel != nil:
-		connection, err := openStream(ctx, tunnel, nil)
-		if errors.Is(err, errNoMemory) {
-			// yamux has not freed this stream's place among those that are being opened.
-			_ = tunnel.Close()
-		}
-		return connection, err
+		return tunnel.connectWorker(ctx)
 	case mode == ModeForward:
 		return s.config.Forward(ctx, workerName)
 	}

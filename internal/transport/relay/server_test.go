@@ -139,3 +139,20 @@ func TestWorkerHoldsOnlyItsShareOfARelay(t *testing.T) {
 	assert.Error(t, err)
 	requireEcho(t, f.connect(f.newClient(pki.RoleGateway, "gateway"), server, "worker"))
 }
+
+func TestUnreadAnswerOfAWorkerThatHasClosedStaysReserved(t *testing.T) {
+	const size = 200 << 10
+	f := newFixture(t)
+	server := f.startRelay(&pb.Relay{Name: "relay"}, testMemoryLimit)
+	f.startWorker("worker", "", func(connection net.Conn) { _, _ = connection.Write(make([]byte, size)) }, server)
+	f.waitUntil(func() bool { return server.countTunnels() == 1 })
+	connection, err := server.Connect(t.Context(), "worker", ModeTunnel)
+	require.NoError(t, err)
+	f.waitUntil(func() bool { return connection.(*stream).inner.Session().NumStreams() == 0 })
+	assert.GreaterOrEqual(t, server.budget.reserved.Load(), int64(size))
+	answer, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	assert.Len(t, answer, size)
+	require.NoError(t, connection.Close())
+	f.waitUntil(func() bool { return server.budget.reserved.Load() == 0 })
+}

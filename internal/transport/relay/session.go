@@ -84,16 +84,6 @@ func (n Node) dialSession(ctx context.Context, relay *pb.Relay, protocol string,
 // sessionConn is the connection below a session.
 type sessionConn struct{ *tls.Conn }
 
-// Read fetches many TLS records with one system call while frames are long, and holds no buffer otherwise.
-func (c sessionConn) Read(buffer []byte) (int, error) {
-	if plain, canReadAhead := c.NetConn().(*socket.Conn); canReadAhead && len(buffer) > maxRecordSize {
-		plain.BeginReadAhead()
-	} else if canReadAhead && plain.Buffered() == 0 {
-		plain.EndReadAhead()
-	}
-	return c.Conn.Read(buffer)
-}
-
 // Write sends all TLS records of a frame with one system call.
 func (c sessionConn) Write(frame []byte) (int, error) {
 	plain, canBatch := c.NetConn().(*socket.Conn)
@@ -111,15 +101,19 @@ func (c sessionConn) Write(frame []byte) (int, error) {
 // Close omits the TLS alert, whose write blocks on a failed link.
 func (c sessionConn) Close() error { return c.NetConn().Close() }
 
-// openStream sends request, and returns the stream once the other end has accepted it.
 func openStream(ctx context.Context, session *yamux.Session, request []byte) (net.Conn, error) {
 	opened, err := session.OpenStream(ctx)
 	if err != nil {
 		return nil, err
 	}
-	connection := &stream{inner: opened}
+	return startStream(ctx, &stream{inner: opened}, request)
+}
+
+// startStream sends request, and returns the stream once the other end has accepted it.
+func startStream(ctx context.Context, connection *stream, request []byte) (net.Conn, error) {
 	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	if _, err = connection.Write(request); err == nil {
+	_, err := connection.Write(request)
+	if err == nil {
 		err = readAnswer(connection)
 	}
 	if !stopWatching() {

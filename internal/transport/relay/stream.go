@@ -14,6 +14,8 @@ import (
 // stream gives a yamux stream the behavior that crypto/tls and net/http expect of a TCP connection.
 type stream struct {
 	inner *yamux.Stream
+	// onClose, if not nil, runs once inner has ended after Close.
+	onClose func()
 
 	mutex        sync.Mutex
 	readDeadline time.Time
@@ -93,6 +95,9 @@ func (s *stream) Close() error {
 		// They fail only if the stream has already ended.
 		_ = s.inner.CloseWrite()
 		_ = s.inner.Reset()
+		if s.onClose != nil {
+			s.onClose()
+		}
 	}()
 	return nil
 }
