@@ -86,4 +86,18 @@ A correction is built in parts: 76 workers start a download at the same instant.
 
 Priorities and affinity were switched within another run, which had all faults. A niceness of 10 for the workers gave 8 to 187 ms, and separate cores for each role 13 to 218 ms, against 51 to 403 ms. Neither reached the target, so the harness is unchanged.
 
-The host matters more than any of this. Whenever it withheld two to five cores, the p99 was 0.1 to 5 s, and at 60,000 queries/s a seventh of the queries failed. The guest then still showed about six idle cores; I did not find out why.
+Whenever the host withheld two to five cores, the p99 was 0.1 to 5 s.
+
+### Both targets are missed
+
+The final build, shortened to 48 s with all faults. One run each, in which the host withheld under 5 CPU-seconds.
+
+| scenario | query p50; p99, ms | failed | cores of workers; gateways; harness; schedulers |
+| --- | --- | --- | --- |
+| fleet-1000 | 7.2; 316 | 0 | 13.3; 7.6; 3.7; 0.7 |
+| without corrections | 1.2; 47 | 0 | 11.5; 9.2; 4.0; 0.7 |
+| fleet-1000-peak | 4,950; 10,000 | 336,405 of 3.3 million | 14.4; 8.1; 3.5; 0.7 |
+
+The peak is worse than [with the first frames](frames.md#together), when no query failed. Ordinary reads have since added about three cores, and parts about two.
+
+Two things are unexplained. Without corrections, about half of the seconds had a p99 of 4 to 12 ms, and the others 28 to 91 ms; the run without churn above had few such seconds. And the machine saturates with about six of its 32 cores idle. I suspected the admission limit, but an overloaded eighth of the fleet on four cores had a p99 of 2.5 and 3.5 s with its floor of 16, and 3.2 and 2.3 s with 256. The kernel's placement of woken threads is the next suspect.
