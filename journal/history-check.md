@@ -150,7 +150,7 @@ By its code, only SIGINT, SIGTERM or SIGHUP causes that. No node ended by itself
 
 ## Relays, tables, filters and exact snapshots
 
-Another model, which also wrote no product code, extended the history and tried each new mechanism as it was merged. Load averages were 30 to 270.
+Another model, which also wrote no product code, extended the history and tried each new mechanism as it was merged. Load averages were 30 to 320.
 
 | promise | checked by |
 | --- | --- |
@@ -175,6 +175,14 @@ Each batch ran in its own network namespace, which ended the shortage of ports. 
 | 0fd80df | relayed workers in each | 10 | 48 | 118 | 75,982 | no violation; one cluster ended before its first Parquet chunk, which the workload now awaits |
 | with filters and long polls | default | 10 | 48 | 100 | 91,865 | no violation |
 | 52d89cf | `-upgrade -holders 2 -wrong-clocks` | 28 | 142 | 364 | 231,996 | seven false reports in one cluster: workers of 43b8777 refused replaced versions to a stale gateway of that release, by its design. The checker now allows that. |
+| 8bfb26c, the last | `-upgrade -holders 2` | 28 | 142 | 328 | 246,177 | no loss or wrong answer; one failed read, below |
+
+**Open, during an upgrade:** a gateway of 43b8777 failed one read of a replaced version, with "no listed replica". Two of its holders were cut off from the schedulers during a recovery, and the third had been emptied.
+That is find 2 above: only this release's gateways keep the holders that a recovery has not listed. The checker does not excuse it, so `-upgrade` reported it in one of 28 such clusters.
+
+```sh
+go test ./e2e/history -v -timeout 1h -run TestHistory -seed 9000 -seeds 2 -upgrade -holders 2 -parallel 9   # the last batch; about 4 minutes
+```
 
 Tried by commands:
 
@@ -200,7 +208,7 @@ A client with 60 unread scans waited over 20 s for its next one, without `too_ma
 | test | verdict |
 | --- | --- |
 | `TestEachChunkAppearsOnceUnderFaults` | As strict. The former workload now uses frames, and a second one streams. That one fails if a resumed read starts at offset 0. |
-| `TestStalledCorrectionKeepsTheOldVersionVisible` | As strict. It fails if both the planner and the state accept one replica less. Either check alone keeps the promise. |
+| `TestStalledCorrectionKeepsTheOldVersionVisible` | As strict. It fails if both the planner and the state accept one replica less. It passes if only the state's check is weakened. |
 | `FuzzParallelValidationEqualsSequential` | Gone with its mechanism. `TestLargeWritesGiveResultOfSmallOnes` fails if the parallel parser skips an invalid row, but draws only seven kinds of line. |
 | the simulator's lease, retired parts, F2 and joins | At least as strict, by reading the diffs. The lease's bound rises only after `heartbeat_interval` is lowered. |
 | extra replicas for failed links; gateways' verdicts | Gone with their mechanisms. `e2e/nat` requires more of seven topologies: no failed query. **Narrower:** the simulator's schedulers now see a worker's partition from gateways at once, and no topology had a drain at the review. |

@@ -55,6 +55,7 @@ func StartSeaweedFS(t *testing.T) (origin.S3Config, *minio.Client) {
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
 	command.Env = []string{"HOME=" + directory, "TMPDIR=" + directory}
+	command.SysProcAttr = getProcessAttributes()
 	require.NoError(t, command.Start())
 	exited := make(chan struct{})
 	go func() { _ = command.Wait(); close(exited) }()
