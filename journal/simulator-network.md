@@ -12,7 +12,7 @@ one request, so the old model would have shown it arriving from 180 ms away in 0
 | ranges | the real worker's 16 to 64 in each cycle; one that stands for them | one, with 16 congestion windows. Both give 1.5 to 1.7 s for a cold part at 180 ms, and a test compares them |
 | when a range's bytes arrive | at its end; in pieces of a quarter of the budget; in pieces of 1/16 cycle on the link | the last. By calculation the first idles the budget for another 125 ms in each cycle, and measurements show about 50 ms |
 | idle connections | the worker's 90 s; 20 s, as is reported of S3 | 20 s, so nearly every part is cold |
-| a scheduler's link | shared between streams; one queue for messages, which pass bulk transfers | one queue. That is wrong for very large deltas: see [simulator-scale.md](simulator-scale.md) |
+| a scheduler's link | shared between streams; one queue for messages, which pass bulk transfers | one queue at first, which is wrong for very large deltas. Streams now take turns in it: see [simulator-scale.md](simulator-scale.md) |
 
 The piece size was chosen with the following measurements known, so they are a calibration. Seconds for 500 MB at 50 GB/h, simulated and (measured):
 

@@ -1,6 +1,6 @@
 # What new seeds of the random clusters found
 
-CI runs seeds 1 to 800. Sweeps of 30,000 others, from 20,000, 30,000 and 50,000 on, had eleven failures with four causes, if 50674 is like 35396. None was a wrong answer or a loss.
+CI runs seeds 1 to 800. Sweeps of 30,000 others, from 20,000, 30,000 and 50,000 on, had eleven failures with four causes, if 50674 is like 35396. None was a wrong answer or a loss. After the fixes, 8,000 seeds from 70,000 on and 5,000 from 90,000 on passed.
 
 | seeds | failure | cause | fix |
 | --- | --- | --- | --- |
