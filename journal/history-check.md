@@ -211,4 +211,5 @@ A client with 60 unread scans waited over 20 s for its next one, without `too_ma
 | `TestStalledCorrectionKeepsTheOldVersionVisible` | As strict. It fails if both the planner and the state accept one replica less. It passes if only the state's check is weakened. |
 | `FuzzParallelValidationEqualsSequential` | Gone with its mechanism. `TestLargeWritesGiveResultOfSmallOnes` fails if the parallel parser skips an invalid row, but draws only seven kinds of line. |
 | the simulator's lease, retired parts, F2 and joins | At least as strict, by reading the diffs. The lease's bound rises only after `heartbeat_interval` is lowered. |
-| extra replicas for failed links; gateways' verdicts | Gone with their mechanisms. `e2e/nat` requires more of seven topologies: no failed query. **Narrower:** the simulator's schedulers now see a worker's partition from gateways at once, and no topology had a drain at the review. |
+| extra replicas for failed links; gateways' verdicts | Gone with their mechanisms. `e2e/nat` requires more of seven topologies: no failed query. **Narrower:** the simulator's schedulers now see a worker's partition from gateways at once. The drain during a failed link had lost its test: it passed once in all seven topologies, and is now `TestDrainBehindAFailedLinkFailsNoQuery`. |
+| `TestForgersAndDeniedWorkersCauseNoWrongOrFailedAnswer` | Stricter, by reading the diff: each kind of forgery must now occur both in frames and over HTTP. Slowing the honest workers sends more reads to the forgers. |

@@ -29,6 +29,8 @@ type linkFault struct {
 	// forwarder, if not empty, is a gateway that must carry detours.
 	forwarder      string
 	expectsTunnels bool
+	// drainedWorker, if not empty, is drained while the links are down.
+	drainedWorker string
 }
 
 func listLinks(first, second []string) (links [][2]string) {
@@ -61,6 +63,11 @@ func TestFailedLinkFailsNoQueryAndMovesNoReplica(t *testing.T) {
 	}
 }
 
+func TestDrainBehindAFailedLinkFailsNoQuery(t *testing.T) {
+	gateways := []string{"east1", "east2"}
+	runInHub(t, linkFault{gateways: gateways, failedLinks: listLinks(gateways, []string{"holders", "others"}), drainedWorker: "holders-0"}.runTest)
+}
+
 func (f linkFault) runTest(hub *host) {
 	t, c := hub.t, startCluster(hub, "heartbeat_interval=1s", "pause_rebalance=true", fmt.Sprint("repair_delay=", repairDelay))
 	hosts, gateways := map[string]*host{}, []*node{}
@@ -91,6 +98,10 @@ func (f linkFault) runTest(hub *host) {
 	corrected.waitForProgress()
 
 	hub.runScript("nft '%s'", f.buildRules(hosts))
+	if f.drainedWorker != "" {
+		require.Contains(t, fmt.Sprint(initialHolders), f.drainedWorker)
+		c.runCommand("node drain %s", f.drainedWorker)
+	}
 	for endsAt := time.Now().Add(2 * repairDelay); time.Now().Before(endsAt); {
 		corrected.waitForProgress()
 		fixed.checkAllChunks(gateways...)
@@ -99,7 +110,11 @@ func (f linkFault) runTest(hub *host) {
 		}
 	}
 	assert.Less(t, time.Duration(fixed.slowestQuery.Load()), attemptTimeout, "a read has waited for a dial that cannot succeed")
-	assert.Equal(t, initialHolders, c.listHolders("fixed"))
+	if f.drainedWorker == "" {
+		assert.Equal(t, initialHolders, c.listHolders("fixed"))
+	} else {
+		waitUntil(t, "the drain has moved every replica", func() bool { return !strings.Contains(fmt.Sprint(c.listHolders("fixed")), f.drainedWorker) })
+	}
 	if f.forwarder != "" {
 		assert.Positive(t, gateways[slices.Index(f.gateways, f.forwarder)].getMetric("chunksched_relay_bytes_total"))
 	}
