@@ -23,6 +23,8 @@ The rule is unchanged: every entry's fingerprint is checked, and every record is
 
 One run of `bench-control scenarios/dense.yaml` on an idle 32-core machine then took **115 s**: 7 s to load the archive, 3 s to seal it, 10 s for the founder and a follower to load the new state, 74 s of inventories, and 21 s of transfers. The leader peaked at 5.0 GB, against 3.1 GB in the steady state.
 
+`scenarios/tenfold.yaml`, whose recovery had never finished either, took 159 s in one run. Its 1,000 gateways got 412 GB, which alone takes about 90 s there.
+
 ## What failed
 
 **Checking each page on eight cores** gave no gain that I could measure. At a load average of 100, a recovery of 15 million replicas took 162 s, and I blamed the sixty joins of each cycle. That was wrong too: side by side at a load average of 250, 6 million took 128 s with the joins and 127 s without. The simpler form stayed, and neither was run on an idle machine against the other. A recovery is slow on a leader without a free core, because its work is serial.

@@ -40,3 +40,9 @@ The design asks for the deltas of the retention. They are now kept for that long
 | A block's digests have their own allocation. With its columns they had taken about 2,400 bytes, in the size class of 2,688. | 100 to 92 bytes a chunk |
 | Four goroutines sort the runs of the version index. | `BenchmarkColdBuild`: 2.7 s to 2.3 s, one run each on a busy machine |
 | The next page is decoded while the last is applied, and built while the last is sent. | not timed apart |
+
+## What stops the remaining targets
+
+- **The leader's 3 GB at `tenfold.yaml`:** it has 3.2 GB, against 3.8 before. The state is 1.5 GB. A node's stream takes about 95 kB, half of it the stacks of five goroutines, and a scheduler has 5,000 to 11,000. Delivering reports on the receiving goroutine would save one, but a busy core would then get every outdated report. Not tried.
+- **A gateway's empty start in 3 s:** 3.6 s, as before. Applying the pages takes about 2.3 s on one core. The overlap of decoding gained nothing that one run shows, or only made up for the slower source. All 1,000 gateways took 92 s against 78 s, in one run each, and the first of those runs waited for its host's CPUs.
+- **The leader's CPU time at Fathom's size:** in three pairs of simultaneous runs of `soak.yaml` on a busy machine, 0.47, 0.40 and 0.47 cores against 0.42, 0.36 and 0.38 at 673dc45. The core's mutex has 15% of the profile, of which the committee is a third. The rest is the goroutines and system calls of HTTP/2. `GOMAXPROCS=1` used 0.24 cores against 0.30, but its slowest commit took 2.3 s to reach the gateways. Rejected.
