@@ -35,3 +35,5 @@ Two threads, for the scheduler and for the workers, were rejected by calculation
 All five full-size runs passed at 30bbb44f. F2 in parts split 35,088 of its 39,872 corrections, had a correction p99 of 38.7 s, and used at most 17% of the free space for parts.
 It took 55 minutes at low priority on the overloaded machine. On an idle one it should take 18 to 20, which is extrapolated from five simulated minutes, and makes it about as long as the rest of CI.
 That rest took 22.1 minutes in one run on the overloaded machine.
+
+That extrapolation was wrong. On the idle machine the rest of CI took 16.6 minutes, and F2 in parts was still running after 28. So CI again runs it for 45 simulated minutes, and `-full-f2` selects its whole length. F3 in parts, and both without parts, stay at full length.

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"flag"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -10,10 +12,16 @@ import (
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
+// F2 in parts takes about half an hour of one core at full length (journal/simulator-speed.md). Set the flag
+// after a change to parts or retention. Otherwise it runs for shortF2Duration, which exceeds the retention.
+var isF2AtFullLength = flag.Bool("full-f2", false, "run f2-laggards in parts at full length")
+
+const shortF2Duration = 45 * time.Minute
+
 // The limits are the targets of docs/performance.md. A scenario with corrections also runs without parts.
 func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 	if !testenv.IsEveryTestRequired() {
-		t.Skip("it simulates 2,000 workers for 39 hours; set CHUNKSCHED_REQUIRE_PROGRAMS=1")
+		t.Skip("it simulates 2,000 workers for over 30 hours; set CHUNKSCHED_REQUIRE_PROGRAMS=1")
 	}
 	t.Parallel()
 	const terabyte int64 = 1e12
@@ -44,6 +52,9 @@ func TestNamedFailuresDoNotOccurAtFullSize(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			spec := loadScenario(t, name)
+			if name == "f2-laggards" && !*isF2AtFullLength {
+				spec.Duration = shortF2Duration
+			}
 			assert.Equal(t, spec.Corrections.Rate > 0, checkScenario(t, spec).Parts.ChunkCount > 0)
 		})
 		if spec := loadScenario(t, name); spec.Corrections.Rate > 0 {
