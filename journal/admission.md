@@ -40,7 +40,7 @@ That design failed `stalls` at 700/s on four cores with 2,019 avoidable failures
 | an answer above 16 MiB yields after each write | `downloads` on a busy machine: from 3,208 refusals to none. In both runs no download completed, which fails the test |
 | a client is exempt from refusals below 3/4 of the mean queue, not 1/2 | not measured on an idle machine; `flood` still failed on a busy one |
 
-A third class for 1 to 16 MiB was tried again ([a patch](admission-medium-class.patch) for `a53586a`). No small query then failed in `stalls`, but `silences` had 6,441 avoidable failures and `pauses` 4,359.
+A third class for 1 to 16 MiB was tried again ([a patch](patches/admission-medium-class.patch) for `a53586a`). No small query then failed in `stalls`, but `silences` had 6,441 avoidable failures and `pauses` 4,359.
 
 ## Measurements of the second gate
 

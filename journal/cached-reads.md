@@ -9,7 +9,7 @@ Go's garbage collector waits for every thread that is not in an ordinary system 
 
 | option | a hung disk | result |
 | --- | --- | --- |
-| raw `preadv2(RWF_NOWAIT)` | [stalls the process](bug-blocked-read-stalls-worker.md): a miss starts read-ahead, which waits for the disk's queue | the lower bound below |
+| raw `preadv2(RWF_NOWAIT)` | [stalls the process](bugs/blocked-read-stalls-worker.md): a miss starts read-ahead, which waits for the disk's queue | the lower bound below |
 | `mincore`, and a copy from a mapping (2745286d) | stalls it if a page is evicted between the two | 265, 271 and 316 µs a query, against 309, 365 and 377 µs with an ordinary `pread` |
 | `mincore`, and the raw call | the same race, less likely | not built |
 | `mlock` around each copy | safe | Not built. It needs four calls for each read, and an ordinary one for each page that is not yet mapped. |

@@ -1,6 +1,6 @@
 # Runs of the open-loop audit
 
-These runs found [the causes](bug-gateway-short-of-cpu.md) of failures on saturated cores. No rule, workload or seed was changed.
+These runs found [the causes](bugs/gateway-short-of-cpu.md) of failures on saturated cores. No rule, workload or seed was changed.
 The 32-core VM was shared, at load averages of 35 to 540, and a core's speed varied by about a factor of two. So only large effects show, and no run is from an idle machine.
 Except for [one](#at-58e39e3-with-less-other-load), no run violated a rule other than the four that depend on speed.
 
@@ -9,7 +9,7 @@ Except for [one](#at-58e39e3-with-less-other-load), no run violated a rule other
 | before | 3acaff2 | |
 | gate | overtaking, stalled clients, failures, and the limit under overload | No measurable change of the pass rate on two or three cores. |
 | cached | f028538 | |
-| last | also [lost engine requests](bug-engine-request-waits-for-tcp.md) | |
+| last | also [lost engine requests](bugs/engine-request-waits-for-tcp.md) | |
 | excess 512 | four times `maxExcessPerProcessor` | Not kept: `TestOverloadKeepsTheGoodputAndEndsWithinASecond` demands the earlier refusal. |
 | A | the limit does not grow while all queued queries are blocked | With B, about 25% more answers in the first 3 s after an outage, and 7 of 8 passes against 4 of 8. Not kept: an outage of 15 to 30 s would fail reads that now succeed. |
 | L | A only above 300 queued queries, and until they near 15 s | No gain. |
@@ -123,7 +123,7 @@ With the seeds 9101, 2 and 3, 26 of 30 recorded configurations passed, and 3 of 
 
 | scenario | cores | runs | cause |
 | --- | --- | --- | --- |
-| `silences` | 4 | 9101: 32 deadline, 16 avoidable; 3: 3 avoidable | Probably [the client's collector](bug-open-loop-client-stalls.md). These runs had no trace. |
+| `silences` | 4 | 9101: 32 deadline, 16 avoidable; 3: 3 avoidable | Probably [the client's collector](bugs/open-loop-client-stalls.md). These runs had no trace. |
 | `pauses` | 4 | 3: 5 deadline | Likewise. |
 | `silences` | 3 | 9101: 5 deadline; 2: 69 deadline, 316 avoidable | Also capacity. In a traced run, the 3 s after an outage had 910 answers/s against 950 arrivals, so a wait of 7.5 s could not shrink. |
 | `pauses` | 3 | 9101: 3 deadline, 46 avoidable; 2: 176 avoidable | Likewise. |

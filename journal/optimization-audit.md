@@ -7,7 +7,7 @@ Fathom's gateways serve 133 queries/s. A package stays only if it alone gains 10
 
 ## Method
 
-[A patch](optimization-audit.patch) for `e3bf9ee` switches each one by an environment variable; its `ablation.sh` runs twelve variants at once on a 32-core VM that runs nothing else.
+[A patch](patches/optimization-audit.patch) for `e3bf9ee` switches each one by an environment variable; its `ablation.sh` runs twelve variants at once on a 32-core VM that runs nothing else.
 Each has six workers and verifies every byte. The open loops ask a gateway of four processors for 4 KiB; the closed loops saturate one of one processor.
 Cells are medians of three runs, as µs of gateway / worker CPU time per query. The open loops varied by under 10% between runs, the closed loops by up to 18%.
 

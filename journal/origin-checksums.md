@@ -2,7 +2,7 @@
 
 ## Problem
 
-Workers build an edit from a patch, so none reads its object. A [wrong object must not become visible](bug-unverified-object-visible.md), so the leader hashed each one. On 1 Gbit/s that is 4 s for 500 MB, and 2.2 hours for 2,000 edits.
+Workers build an edit from a patch, so none reads its object. A [wrong object must not become visible](bugs/unverified-object-visible.md), so the leader hashed each one. On 1 Gbit/s that is 4 s for 500 MB, and 2.2 hours for 2,000 edits.
 
 ## Which checksum
 

@@ -4,7 +4,7 @@
 
 The [third gate](admission.md#the-third-gate) guesses whether a queue will drain. Rows 36, 42 and 43 of the known issues of 43b8777 are its wrong guesses: a passing excess and a lasting one start as the same input. The plan was to promise only that a query waits at most `--queue-timeout`, and to delete the detector, the overtaking and the refusal debt, provided that the open-loop runs got no worse.
 
-**They got worse, so the detector stays, and `--queue-timeout` only bounds the wait.** [queue-timeout-only.patch](queue-timeout-only.patch) has the other gate, without its tests. Its environment variables select the variants.
+**They got worse, so the detector stays, and `--queue-timeout` only bounds the wait.** [patches/queue-timeout-only.patch](patches/queue-timeout-only.patch) has the other gate, without its tests. Its environment variables select the variants.
 
 ## Measurements
 

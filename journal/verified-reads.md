@@ -115,7 +115,7 @@ Not kept:
 - `GOGC=400`: 1 point. Fixed concurrency limits of 8 and 16: 13 and 8 points worse.
 - A cache of verified upper nodes, not built: about 1 µs, and only for hot chunks.
 - A vectorized check of line ends, not built: at most 6% of a large read.
-- [A GC percentage that falls as the heap grows](gateway-garbage.patch): 96 MB instead of 116 to 127 for a gateway of 200,000 chunks, for a computed 5 µs a query. It gains no time, which is the rule of [optimization-audit.md](optimization-audit.md), and `GOGC=35` gives 94 MB.
+- [A GC percentage that falls as the heap grows](patches/gateway-garbage.patch): 96 MB instead of 116 to 127 for a gateway of 200,000 chunks, for a computed 5 µs a query. It gains no time, which is the rule of [optimization-audit.md](optimization-audit.md), and `GOGC=35` gives 94 MB.
 
 Wrong guess: that 256 KiB buffers had ruled out the size of a write. Every power of two from 64 KiB on has the same remainder packet.
 

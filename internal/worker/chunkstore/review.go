@@ -12,7 +12,7 @@ import (
 )
 
 // An I/O error does not show that a copy's bytes are lost. It only makes the copy suspect,
-// and later verifications decide (journal/bug-read-error-deletes-copy.md).
+// and later verifications decide (journal/bugs/read-error-deletes-copy.md).
 
 const (
 	// The delay before each verification of a suspect copy doubles within these limits.

@@ -7,7 +7,7 @@ import (
 )
 
 // A range holds its budget until its bytes arrive. This file keeps a slow or silent source
-// from holding what other sources and uploads could use (journal/bug-slow-origin-stops-repairs.md).
+// from holding what other sources and uploads could use (journal/bugs/slow-origin-stops-repairs.md).
 
 const (
 	// While there is other demand, the ranges of one slow source hold 1/slowShareDivisor of the budget.
