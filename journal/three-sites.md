@@ -105,3 +105,13 @@ In a typical rewrite, the first request reaches the origin after 0.4 to 0.7 s, h
 In `fleet-1000`, a correction starts 76 downloads of 52 kB at once, and costs the workers 1.5 CPU-seconds. With 960 workers on one machine, that burst sets the query p99. A profile of 24 workers, on an overloaded machine, had no dominant cause: 30% context switches, 14% TLS handshakes and 13% file operations.
 
 Connections between workers now use P-256, as a gateway's do; from the profile I estimate 4%, and did not time it. Half as many parts would halve the burst, but the p99 needs a tenth of it, and each halving adds a cycle or more to the correction. So the parts keep their size.
+
+## Questions for separate machines
+
+One machine leaves three questions. Each needs the fleet of 150 workers that parts need, so they share one cluster of 27 machines: 15 with ten workers each, and four mirrors of the origin (`internal/lab/originmirror`).
+
+1. Does a rewrite take 5 s when the nodes have their own cores, real disks and real links?
+2. Is every listed part, and every acknowledged change, on disk after a power loss? A killed process keeps its page cache, so one machine cannot tell.
+3. Do the schedulers recover from the archive when their three machines are destroyed, and the archive's loses power at the same time?
+
+A fourth needs another cluster: one machine saturates at 54,000 queries/s, so it cannot show whether 1,000 workers answer 125,000 while a tenth of them and the leader are lost.

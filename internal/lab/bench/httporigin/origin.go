@@ -25,6 +25,7 @@ import (
 
 const (
 	userAgentPrefix = "chunksched-worker/"
+	objectPattern   = "GET /objects/{seed}/{id}"
 	patchSuffix     = "/patch"
 	// Above maxKeptConnections, each response closes its connection. The idle ones of a
 	// large fleet would otherwise use up the process's file descriptors.
@@ -92,8 +93,9 @@ func Start(address string, store *chunkdata.Store, firstByteDelay time.Duration,
 		store: store, onDownload: onDownload, firstByteDelay: firstByteDelay, routes: http.NewServeMux(),
 		url: "http://" + listener.Addr().String(), links: map[string]link{}, tunnels: http.NotFoundHandler(),
 	}
-	origin.routes.HandleFunc("GET /objects/{seed}/{id}", origin.serveObject)
-	origin.routes.HandleFunc("GET /objects/{seed}/{id}"+patchSuffix, origin.serveObject)
+	origin.routes.HandleFunc(objectPattern, origin.serveObject)
+	origin.routes.HandleFunc(objectPattern+patchSuffix, origin.serveObject)
+	origin.acceptMirrors()
 	origin.server = &http.Server{
 		Handler: http.HandlerFunc(origin.routeRequest), ConnState: origin.countConnection,
 		ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0),
