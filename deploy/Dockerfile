@@ -1,4 +1,4 @@
-# From the repository root, which must be a Git checkout for `version` to be stamped:
+# From the repository root, which must be a Git checkout for `version` to name the commit:
 #   docker build --file deploy/Dockerfile --tag chunksched .
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /src

@@ -268,13 +268,13 @@ func TestNodesOfEarlierReleasesAreRefusedWithTheUpgradeStep(t *testing.T) {
 			origin, schedulers := dev.listNodes("origin")[0], dev.listNodes("scheduler")
 			w.upgradeNode(&origin)
 			first := w.upgradeNode(&schedulers[0])
-			waitUntil(t, "the scheduler refuses its peers", func() bool { return first.hasOutput("upgrade the cluster to 43b8777 first") })
+			waitUntil(t, "the scheduler refuses its peers", func() bool { return first.hasOutput("upgrade the cluster to v0.3.0 first") })
 			w.upgradeNode(&schedulers[1])
 			w.upgradeNode(&schedulers[2])
 			for _, target := range append(dev.listNodes("worker"), dev.listNodes("gateway")...) {
 				waitUntil(t, target.Name+" is refused", func() bool {
 					output, _ := os.ReadFile(w.getPath("cluster", "logs", target.Name+".log"))
-					return strings.Contains(string(output), "older than 43b8777: upgrade it")
+					return strings.Contains(string(output), "older than v0.3.0: upgrade it")
 				})
 				w.upgradeNode(&target)
 				waitUntilNodeIsReady(t, target)

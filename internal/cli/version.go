@@ -8,12 +8,32 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// getVersion returns the module version that the go command stamped into the binary.
+// releaseVersion is the newest version in CHANGELOG.md.
+const releaseVersion = "v0.4.0"
+
 func getVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return releaseVersion
 	}
-	return "(devel)"
+	return formatVersion(info.Settings)
+}
+
+// formatVersion appends the commit that the go command stamped, if any, as SemVer build metadata.
+func formatVersion(settings []debug.BuildSetting) string {
+	var commit, suffix string
+	for _, setting := range settings {
+		switch {
+		case setting.Key == "vcs.revision":
+			commit = fmt.Sprintf("+%.7s", setting.Value)
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			suffix = ".dirty"
+		}
+	}
+	if commit == "" {
+		return releaseVersion
+	}
+	return releaseVersion + commit + suffix
 }
 
 func newVersionCommand() *cobra.Command {

@@ -31,7 +31,7 @@ func (n *Node) GetAppliedIndex() uint64 { return n.agreement.getNewestDigest().I
 
 func (n *Node) checkPeerVersion(p *peer, version uint32) error {
 	if version < n.config.MinPeerCommandVersion {
-		return fmt.Errorf("scheduler %q has command version %d, and %q needs at least %d: upgrade the cluster to 43b8777 first, or upgrade all its nodes at once",
+		return fmt.Errorf("scheduler %q has command version %d, and %q needs at least %d: upgrade the cluster to v0.3.0 first, or upgrade all its nodes at once",
 			p.name, version, n.config.Name, n.config.MinPeerCommandVersion)
 	}
 	return nil

@@ -1,4 +1,4 @@
-// Package migrate opens what the releases b376605, 673dc45 and 43b8777 stored: logs, checkpoints and
+// Package migrate opens what the releases v0.1.0, v0.2.0 and v0.3.0 stored: logs, checkpoints and
 // backups of command versions 1 to 3. No other package knows those versions.
 //
 // A Machine replays such a log on the frozen state machine. One entry, which every earlier
@@ -31,7 +31,7 @@ const (
 	optionsPrefix = "restore 2\n"
 )
 
-// MinPeerCommandVersion is that of 43b8777, the oldest release whose schedulers can run beside this one.
+// MinPeerCommandVersion is that of v0.3.0, the oldest release whose schedulers can run beside this one.
 const MinPeerCommandVersion = frozen.CommandVersion
 
 // Machine takes the entries and checkpoints of a log until its conversion. The zero value is inactive.
@@ -73,7 +73,7 @@ func (m *Machine) Apply(term uint64, data []byte) (*placement.State, error) {
 		return nil, err
 	}
 	if m.state.NeedsReplay(command) {
-		return nil, errors.New("the log that this scheduler has just received builds on the results of 673dc45: start it again, to replay the log by those rules")
+		return nil, errors.New("the log that this scheduler has just received builds on the results of v0.2.0: start it again, to replay the log by those rules")
 	}
 	if m.storedLog.HasRaiseToVersion2 {
 		m.state.UseSecondReleaseRules()
@@ -152,7 +152,7 @@ func (m *Machine) GetHeartbeatInterval() time.Duration { return m.state.Settings
 // CheckConvertible refuses a state whose publication has stopped until an administrator decides about lost commits.
 func (m *Machine) CheckConvertible() error {
 	if m.state.HasLostCommits() {
-		return fmt.Errorf("start release 43b8777 again, and resolve this first: %s", m.state.DescribeLostCommits())
+		return fmt.Errorf("start release v0.3.0 again, and resolve this first: %s", m.state.DescribeLostCommits())
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 		return nil, catalog.Errorf(catalog.Conflict, "node %q is too old: it speaks protocol version %d, and the scheduler needs at least %d",
 			name, hello.GetProtocolVersion(), nodeprotocol.MinProtocolVersion)
 	case hello.GetFeatureLevel() < nodeprotocol.MinFeatureLevel:
-		return nil, catalog.Errorf(catalog.Conflict, "the release of node %q is older than 43b8777: upgrade it, and keep its data directory", name)
+		return nil, catalog.Errorf(catalog.Conflict, "the release of node %q is older than v0.3.0: upgrade it, and keep its data directory", name)
 	}
 	if err := c.checkRevocation(name); err != nil {
 		return nil, err

@@ -9,7 +9,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file keeps parts from the gateways of 43b8777, which would find no replica of a split chunk. The
+// This file keeps parts from the gateways of v0.3.0, which would find no replica of a split chunk. The
 // leader commits the switch when a change could first use parts, unless such a gateway may still be
 // running. Safety rests only on their refusal after the switch.
 
@@ -39,7 +39,7 @@ func (l *leader) explainPartsSwitch(now time.Duration) string {
 	if l.state.Catalog().ArePartsEnabled() || !l.oldGateway.wasSeen || remaining <= 0 {
 		return ""
 	}
-	return fmt.Sprintf("off until no gateway of release 43b8777 has been in contact for another %s", remaining.Round(time.Second))
+	return fmt.Sprintf("off until no gateway of release v0.3.0 has been in contact for another %s", remaining.Round(time.Second))
 }
 
 func (l *leader) isPartsSwitchDue(now time.Duration) bool {
@@ -50,7 +50,7 @@ func (l *leader) isPartsSwitchDue(now time.Duration) bool {
 
 func (c *Core) checkPartsSupport(name string, lacksParts bool) error {
 	if lacksParts && c.state.Catalog().ArePartsEnabled() {
-		return catalog.Errorf(catalog.Conflict, "this cluster serves chunks in parts, which gateway %q of release 43b8777 cannot read: upgrade it", name)
+		return catalog.Errorf(catalog.Conflict, "this cluster serves chunks in parts, which gateway %q of release v0.3.0 cannot read: upgrade it", name)
 	}
 	return nil
 }

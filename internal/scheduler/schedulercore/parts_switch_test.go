@@ -39,7 +39,7 @@ func TestPartsWaitForTheRetentionAfterTheLastOldGateway(t *testing.T) {
 	h.core.BecomeLeader(1, h.now)
 	h.runFor(h.machine.State().Retention()/2 - time.Minute)
 	require.False(t, h.getStatus().GetParts().GetEnabled())
-	assert.Contains(t, h.getStatus().GetParts().GetWaitingReason(), "43b8777")
+	assert.Contains(t, h.getStatus().GetParts().GetWaitingReason(), "v0.3.0")
 	h.runFor(2 * time.Minute)
 	assert.True(t, h.getStatus().GetParts().GetEnabled())
 }
