@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
@@ -35,8 +34,8 @@ func PackTables(directory fs.FS) (content *os.File, size int64, err error) {
 	return content, size, nil
 }
 
-// refuseSmallerTables is refuseSmallerObject for each table, because a truncated small one hardly changes
-// the total. A replaced object that cannot be read is no reference: a correction must be able to replace it.
+// refuseSmallerTables makes the leader's comparison of each table's size before the upload.
+// A replaced object that cannot be read is no reference: a correction must be able to replace it.
 func (c *Client) refuseSmallerTables(ctx context.Context, replaced replacedChunks, chunk *pb.ChunkSpec, content File, onWarning func(string)) error {
 	if chunk.Format != format.Zip {
 		return nil
@@ -60,17 +59,10 @@ func (c *Client) refuseSmallerTables(ctx context.Context, replaced replacedChunk
 	if err := cmp.Or(readErrs...); err != nil && onWarning != nil {
 		onWarning(fmt.Sprintf("the sizes of the tables are not compared with those that they replace: %v", err))
 	}
-	for _, table := range tables {
-		var former []*pb.ChunkSpec
-		for index, info := range listed {
-			if found := slices.IndexFunc(formerTables[index], func(other format.Table) bool { return other.GetFileName() == table.GetFileName() }); found >= 0 {
-				former = append(former, &pb.ChunkSpec{Start: info.Chunk.Start, End: info.Chunk.End, Size: formerTables[index][found].Size})
-			}
-		}
-		added := []*pb.ChunkSpec{{Start: chunk.Start, End: chunk.End, Size: table.Size}}
-		if shrinkages := replacement.New(added, nil).CompareWith(former); len(shrinkages) > 0 {
-			return fmt.Errorf("table %q: %w", table.Name, shrinkages[0].BuildError())
-		}
+	added, former := replacement.TableSizes{}, replacement.TableSizes{}
+	added.AddChunk(chunk, tables)
+	for index, info := range listed {
+		former.AddChunk(info.Chunk, formerTables[index])
 	}
-	return nil
+	return added.CompareWith(former)
 }

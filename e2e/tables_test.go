@@ -1,17 +1,23 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/format/formattest"
 	"github.com/fathom-archive/chunksched/internal/cli/localcluster"
 )
@@ -56,6 +62,53 @@ func TestPutPublishesADirectoryAsTables(t *testing.T) {
 
 	w.runCommand("dataset create files --replicas 1 --format opaque")
 	assert.Contains(t, w.runFailingCommand("chunk put files new --range 0:2000"), "has the format opaque")
+}
+
+func TestImportCannotTruncateATable(t *testing.T) {
+	w := newWorkspace(t)
+	origin := httptest.NewServer(http.FileServer(http.Dir(w.getPath("objects"))))
+	t.Cleanup(origin.Close)
+	cluster, gateway := w.openCluster(localcluster.Config{OriginURL: origin.URL})
+	addNode(t, cluster, newWorkerSpec())
+	w.runCommand("dataset create events --replicas 1")
+	// describeObject returns the record of a chunk whose table blocks ends at blocksEnd.
+	describeObject := func(start, end, blocksEnd, revision int) string {
+		var object bytes.Buffer
+		require.NoError(t, format.PackTables(&object, fstest.MapFS{
+			"logs.jsonl":   {Data: []byte(formattest.BuildRandomRows(start, end, 1))},
+			"blocks.jsonl": {Data: []byte(buildRows(start, blocksEnd, revision))},
+		}))
+		name := fmt.Sprint(start, "-", end, "-", blocksEnd, "-", revision)
+		w.writeFile("objects/"+name, object.String())
+		return fmt.Sprintf("%d,%d,%s/%s\n", start, end, origin.URL, name)
+	}
+	writeManifest := func(records ...string) {
+		w.writeFile("list.csv", "start,end,url\n"+strings.Join(records, ""))
+		w.writeFile("manifest.jsonl", w.runCommand("chunk manifest list.csv --jobs 1"))
+	}
+	const importCommand = "chunk import events manifest.jsonl --force --wait"
+	writeManifest(describeObject(0, 2000, 20, 0))
+	w.runCommand(importCommand)
+
+	writeManifest(describeObject(0, 2000, 2, 1))
+	for _, flags := range []string{"", " --allow-schema-change"} {
+		assert.Contains(t, w.runFailingCommand("%s%s", importCommand, flags), `table "blocks": only`)
+	}
+	writeManifest(describeObject(0, 1000, 2, 1), describeObject(1000, 2000, 1002, 1))
+	assert.Contains(t, w.runFailingCommand(importCommand+" --atomic --replace 0:2000"), `table "blocks": only`)
+	assert.Equal(t, buildRows(0, 20, 0), requireResponse(t, "GET", getTableURL(t, gateway, "events", "blocks"), "", 200))
+
+	// The chunks of a split count together, so the second one may have no block.
+	writeManifest(describeObject(0, 1000, 20, 1), describeObject(1000, 2000, 1000, 1))
+	w.runCommand(importCommand + " --atomic --replace 0:2000")
+	writeManifest(describeObject(0, 1000, 2, 2))
+	w.runCommand(importCommand + " --allow-shrink")
+	assert.Equal(t, buildRows(0, 2, 2), requireResponse(t, "GET", getTableURL(t, gateway, "events", "blocks"), "", 200))
+
+	// A missing object is no reference.
+	require.NoError(t, os.Remove(w.getPath("objects", "0-1000-2-2")))
+	writeManifest(describeObject(0, 1000, 0, 3))
+	w.runCommand(importCommand)
 }
 
 func TestExampleIndexerFollowsAReorganization(t *testing.T) {

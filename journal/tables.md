@@ -22,4 +22,4 @@ Only the last was built. Its cost is that a gateway must read a chunk's director
 
 ## Find
 
-The first version applied the rule of half the former size only to the whole file. A correction whose small table was truncated to nothing passed. `chunk put` now reads the directories of up to 32 replaced chunks from the origin, and applies the rule to each table. `chunk import` still compares only totals, and an empty Parquet table can pass if the former one was hardly larger than its footer.
+The first version applied the rule of half the former size only to the whole file. A correction whose small table was truncated to nothing passed. `chunk put` now reads the directories of up to 32 replaced chunks from the origin, and applies the rule to each table. The leader [now does the same](bugs/import-truncates-table.md) for every publisher. An empty Parquet table can pass if the former one was hardly larger than its footer.

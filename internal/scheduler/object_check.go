@@ -13,6 +13,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
@@ -75,7 +76,7 @@ func (s *server) checkObject(ctx context.Context, check schedulercore.ObjectChec
 }
 
 func isContentsError(err error) bool {
-	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, errOtherSchema)
+	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, errOtherSchema) || errors.Is(err, replacement.ErrShrink)
 }
 
 // isInconclusive returns pb.ObjectReport.Inconclusive.
@@ -142,7 +143,7 @@ func (s *server) readObject(ctx context.Context, check schedulercore.ObjectCheck
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
 		report.State = catalog.ObjectPresent
-		if check.ComparesSchema {
+		if check.ComparesSchema || len(check.AddedChunks) > 0 {
 			return s.checkSchema(ctx, check, report)
 		}
 		if check.DetectsFormat && object.Size > 0 {

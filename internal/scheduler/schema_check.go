@@ -56,18 +56,31 @@ func (s apiService) CheckSchema(ctx context.Context, request *pb.CheckSchemaRequ
 
 // checkSchema sets report.AcceptedSchema, unless it fails.
 func (s *server) checkSchema(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
-	schema, err := s.readSchema(ctx, check.Spec)
-	if err == nil {
-		err = s.compareSchemas(ctx, schema, check.SchemaReferences)
+	accepted := &pb.AcceptSchema{Version: check.Version, HadReferences: len(check.SchemaReferences) > 0}
+	if check.ComparesSchema {
+		schema, err := s.readSchema(ctx, check.Spec)
+		if err != nil {
+			return err
+		}
+		if err := s.compareSchemas(ctx, schema, check.SchemaReferences); err != nil {
+			return err
+		}
+		accepted.SchemaHash = schema.ComputeHash()
 	}
-	if err == nil {
-		report.AcceptedSchema = &pb.AcceptSchema{Version: check.Version, SchemaHash: schema.ComputeHash(), HadReferences: len(check.SchemaReferences) > 0}
+	if err := s.compareTableSizes(ctx, check); err != nil {
+		return err
 	}
-	return err
+	report.AcceptedSchema = accepted
+	return nil
 }
 
-// compareSchemas requires that schema is that of one of references. A missing or invalid
-// object is no reference, because a correction must be able to replace it.
+// isUnusableReference reports whether err is that of a missing or invalid object, which a correction must be able to replace.
+func isUnusableReference(err error) bool {
+	kind := origin.GetKind(err)
+	return format.IsInvalid(err) || kind == origin.KindObject || kind == origin.KindAccess
+}
+
+// compareSchemas requires that schema is that of one of references.
 func (s *server) compareSchemas(ctx context.Context, schema format.Schema, references []*pb.ChunkSpec) error {
 	var readErr, differenceErr error
 	for _, reference := range references {
@@ -76,7 +89,7 @@ func (s *server) compareSchemas(ctx context.Context, schema format.Schema, refer
 		if !isCached {
 			var err error
 			if expected, err = s.readSchema(ctx, reference); err != nil {
-				if kind := origin.GetKind(err); !format.IsInvalid(err) && kind != origin.KindObject && kind != origin.KindAccess {
+				if !isUnusableReference(err) {
 					// A wrapped error would be taken for a fault of the added object.
 					readErr = fmt.Errorf("read the schema of chunk %d:%d: %s", reference.GetStart(), reference.GetEnd(), err.Error())
 				}

@@ -297,6 +297,7 @@ func (r *resolver) validateAdditions(change Change) error {
 	if request.GetAllowShrink() || len(change.adds) == 0 || len(change.removes) == 0 {
 		return nil
 	}
+	change.requireTableChecks()
 	for _, shrinkage := range replacement.New(describeSizes(change.adds), nil).CompareWith(describeSizes(change.removes)) {
 		if !request.GetAllowEmpty() || !shrinkage.HasOnlyEmptyChunks() {
 			return Errorf(Conflict, "%v", shrinkage.BuildError())

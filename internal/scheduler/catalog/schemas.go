@@ -11,7 +11,10 @@ import (
 // holds only hashes of schemas. Unless one of them matches, the leader compares the files' footers.
 
 // AwaitsSchemaCheck reports whether the version cannot become visible before a pb.AcceptSchema.
-func (v Version) AwaitsSchemaCheck() bool {
+func (v Version) AwaitsSchemaCheck() bool { return v.AwaitsColumnCheck() || v.AwaitsTableCheck() }
+
+// AwaitsColumnCheck reports whether that check includes a comparison with ListSchemaReferences.
+func (v Version) AwaitsColumnCheck() bool {
 	return v.phase == Pending && v.needsSchemaCheck && chunkformat.HasSchema(v.Format())
 }
 
@@ -61,7 +64,10 @@ func (v Version) indexPendingSchema() {
 
 // CanAcceptSchema is false if the version had no reference at its check, and now has one that may differ.
 func (v Version) CanAcceptSchema(result *pb.AcceptSchema) bool {
-	return v.AwaitsSchemaCheck() && (result.GetHadReferences() || IsKnownSchema(result.GetSchemaHash(), v.dataset.ListSchemaReferences(v.start, v.end)))
+	if !v.AwaitsColumnCheck() {
+		return v.AwaitsTableCheck()
+	}
+	return result.GetHadReferences() || IsKnownSchema(result.GetSchemaHash(), v.dataset.ListSchemaReferences(v.start, v.end))
 }
 
 func (c *Catalog) applyAcceptSchema(effect *pb.AcceptSchema) error {
@@ -70,8 +76,10 @@ func (c *Catalog) applyAcceptSchema(effect *pb.AcceptSchema) error {
 		return Errorf(Conflict, "version %d awaits no check of its schema, or another one", effect.GetVersion())
 	}
 	c.updateVersion(version, func() {
-		version.setSchemaHash(effect.GetSchemaHash())
-		version.needsSchemaCheck = false
+		if version.needsSchemaCheck {
+			version.setSchemaHash(effect.GetSchemaHash())
+		}
+		version.needsSchemaCheck, version.needsTableCheck = false, false
 	})
 	return nil
 }

@@ -151,7 +151,7 @@ func (v Version) fillRecord(record *pb.CatalogVersion) {
 		Id: v.id, Start: v.start, End: v.end, Size: v.size, Url: v.URL(), Sha256: v.sha256[:], Format: v.Format(),
 		RootSource: v.RootSource(), Patch: v.Patch().ToProto(), ObjectState: v.Object(), SchemaHash: v.SchemaHash(), NeedsSchemaCheck: v.needsSchemaCheck,
 		Phase: uint32(v.phase), VisibleFrom: v.visibleFrom, ReplacedAt: v.ReplacedAt(), Stamp: v.stamp.number, StampChange: v.stamp.change,
-		Details: v.getDetails(),
+		Details: v.getDetails(), NeedsTableCheck: v.needsTableCheck,
 	}
 	if v.HasRoot() {
 		record.Root = v.root[:]
@@ -166,7 +166,8 @@ func DecodeVersion(record *pb.CatalogVersion, dataset Dataset) (version Version,
 	version = Version{&versionRow{
 		id: record.GetId(), start: record.GetStart(), end: record.GetEnd(), size: record.GetSize(), dataset: dataset, phase: Phase(record.GetPhase()),
 		format: packEnum(record.GetFormat()), rootSource: packEnum(record.GetRootSource()), object: packEnum(record.GetObjectState()),
-		needsSchemaCheck: record.GetNeedsSchemaCheck(), visibleFrom: record.GetVisibleFrom(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
+		needsSchemaCheck: record.GetNeedsSchemaCheck(), needsTableCheck: record.GetNeedsTableCheck(),
+		visibleFrom: record.GetVisibleFrom(), stamp: stamp{record.GetStamp(), record.GetStampChange()},
 	}}
 	digest, root := record.GetSha256(), record.GetRoot()
 	if len(digest) != len(version.sha256) || len(root) != 0 && len(root) != len(version.root) || record.GetPhase() > uint32(Expired) {

@@ -12,6 +12,8 @@ import (
 // This file defines pb.CatalogCheckpointRecord.version_page, which is a stored format. A page
 // holds versions without rare fields, and is decoded independently of all others.
 
+const schemaCheckBit, tableCheckBit = 1, 2
+
 // pageGroup is stored once in each page, after the index in the first row that has it.
 type pageGroup struct {
 	dataset Dataset
@@ -34,14 +36,17 @@ func appendVersionPage(page []byte, rows []versionRow) []byte {
 			page = varints.Append(page, uint64(len(groups)), row.dataset.id, common.schemaHash, uint64(len(common.urlPrefix)))
 			page, groups = append(page, common.urlPrefix...), append(groups, group)
 		}
-		var needsSchemaCheck uint64
+		var checkBits uint64
 		if row.needsSchemaCheck {
-			needsSchemaCheck = 1
+			checkBits |= schemaCheckBit
+		}
+		if row.needsTableCheck {
+			checkBits |= tableCheckBit
 		}
 		// The exclusive or of two close numbers is small.
 		page = varints.Append(page, row.id^previous.id, uint64(row.start^previous.end), uint64(row.end-row.start), uint64(row.size),
 			row.visibleFrom^previous.visibleFrom, row.stamp.number^row.visibleFrom, row.stamp.change^previous.stamp.change,
-			uint64(row.phase), uint64(row.format), uint64(row.object), uint64(row.rootSource), needsSchemaCheck, uint64(row.urlHashIndex), uint64(len(row.urlSuffix)))
+			uint64(row.phase), uint64(row.format), uint64(row.object), uint64(row.rootSource), checkBits, uint64(row.urlHashIndex), uint64(len(row.urlSuffix)))
 		page, previous = append(append(append(page, row.urlSuffix...), row.sha256[:]...), row.root[:]...), row
 	}
 	return page
@@ -67,7 +72,9 @@ func (c *Catalog) decodeVersionPage(page []byte) ([]Version, error) {
 		row.end, row.size, row.visibleFrom = row.start+int64(reader.ReadUint()), int64(reader.ReadUint()), reader.ReadUint()^previous.visibleFrom
 		row.stamp = stamp{reader.ReadUint() ^ row.visibleFrom, reader.ReadUint() ^ previous.stamp.change}
 		row.phase, row.format, row.object, row.rootSource = Phase(reader.ReadUint()), uint8(reader.ReadUint()), uint8(reader.ReadUint()), uint8(reader.ReadUint())
-		row.needsSchemaCheck, row.urlHashIndex, row.urlSuffix = reader.ReadUint() != 0, uint16(reader.ReadUint()), string(reader.ReadBytes(reader.ReadUint()))
+		checkBits := reader.ReadUint()
+		row.needsSchemaCheck, row.needsTableCheck = checkBits&schemaCheckBit != 0, checkBits&tableCheckBit != 0
+		row.urlHashIndex, row.urlSuffix = uint16(reader.ReadUint()), string(reader.ReadBytes(reader.ReadUint()))
 		copy(row.sha256[:], reader.ReadBytes(uint64(len(row.sha256))))
 		copy(row.root[:], reader.ReadBytes(uint64(len(row.root))))
 		if row.phase > Expired || int(row.urlHashIndex) > len(row.urlSuffix)+1 {

@@ -27,7 +27,7 @@ func FuzzVersionSurvivesItsRowAndItsPage(f *testing.F) {
 		for index := range uint64(3) {
 			records = append(records, &pb.CatalogVersion{
 				Id: number + index, Dataset: 3, Start: start, End: end, Size: 9, Url: strings.ReplaceAll(objectURL, "HASH", hex.EncodeToString(hash[:])), Sha256: hash[:], Root: root[:],
-				Format: pb.ChunkFormat_CHUNK_FORMAT_PARQUET, RootSource: pb.RootSource_ROOT_SOURCE_ORIGIN, ObjectState: ObjectAdopted, Phase: uint32(Visible), NeedsSchemaCheck: index == 1,
+				Format: pb.ChunkFormat_CHUNK_FORMAT_PARQUET, RootSource: pb.RootSource_ROOT_SOURCE_ORIGIN, ObjectState: ObjectAdopted, Phase: uint32(Visible), NeedsSchemaCheck: index == 1, NeedsTableCheck: index == 0,
 				VisibleFrom: number + 5*index, Stamp: number + 6, StampChange: 7 * index, SchemaHash: index % 2,
 			})
 			version, err := DecodeVersion(records[index], dataset)

@@ -29,8 +29,8 @@ type versionRow struct {
 	phase        Phase
 	// These are a pb.ChunkFormat, a pb.ObjectState and a pb.RootSource.
 	format, object, rootSource uint8
-	// needsSchemaCheck is described in pb.CatalogVersion.
-	needsSchemaCheck bool
+	// These are described in pb.CatalogVersion.
+	needsSchemaCheck, needsTableCheck bool
 
 	id         uint64
 	size       int64

@@ -46,6 +46,8 @@ type ObjectCheck struct {
 	// ComparesSchema, without ReadsContents, requires the schema of one of SchemaReferences.
 	ComparesSchema   bool
 	SchemaReferences []*pb.ChunkSpec
+	// AddedChunks, without ReadsContents, must have no table that is much smaller than in RemovedChunks.
+	AddedChunks, RemovedChunks []*pb.ChunkSpec
 	// NeedsRows is as in pb.DownloadOrder.
 	NeedsRows bool
 	// IsBackground means that the version is visible, so that no change waits for the check.

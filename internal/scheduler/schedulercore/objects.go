@@ -280,8 +280,12 @@ func (l *leader) startObjectChecks() {
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			}
 			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
-			if version := task.version; version.AwaitsSchemaCheck() {
+			if version := task.version; version.AwaitsColumnCheck() {
 				check.ComparesSchema, check.SchemaReferences = true, DescribeVersions(version.Dataset().ListSchemaReferences(version.Start(), version.End()))
+			}
+			if task.version.AwaitsTableCheck() {
+				adds, removes := task.version.ListConnectedVersions()
+				check.AddedChunks, check.RemovedChunks = DescribeVersions(adds), DescribeVersions(removes)
 			}
 			l.core.output.CheckObject(check)
 		}

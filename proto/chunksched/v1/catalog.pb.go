@@ -2400,8 +2400,10 @@ type CatalogVersion struct {
 	SchemaHash uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
 	// If it is Parquet, it awaits an AcceptSchema.
 	NeedsSchemaCheck bool `protobuf:"varint,171,opt,name=needs_schema_check,json=needsSchemaCheck,proto3" json:"needs_schema_check,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If it is a ZIP file, its AcceptSchema also awaits a comparison of its tables' sizes with those that they replace.
+	NeedsTableCheck bool `protobuf:"varint,172,opt,name=needs_table_check,json=needsTableCheck,proto3" json:"needs_table_check,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogVersion) Reset() {
@@ -2570,6 +2572,13 @@ func (x *CatalogVersion) GetSchemaHash() uint64 {
 func (x *CatalogVersion) GetNeedsSchemaCheck() bool {
 	if x != nil {
 		return x.NeedsSchemaCheck
+	}
+	return false
+}
+
+func (x *CatalogVersion) GetNeedsTableCheck() bool {
+	if x != nil {
+		return x.NeedsTableCheck
 	}
 	return false
 }
@@ -3595,7 +3604,7 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	" \x01(\x03H\x01R\n" +
 	"writtenEnd\x88\x01\x01B\x19\n" +
 	"\x17_frozen_hash_generationB\x0e\n" +
-	"\f_written_end\"\xb8\x05\n" +
+	"\f_written_end\"\xe5\x05\n" +
 	"\x0eCatalogVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\x04R\adataset\x12\x14\n" +
@@ -3620,7 +3629,8 @@ const file_chunksched_v1_catalog_proto_rawDesc = "" +
 	"\adetails\x18\x14 \x01(\v2\x1d.chunksched.v1.VersionDetailsR\adetails\x12 \n" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
 	"schemaHash\x12-\n" +
-	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheckJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfd\x01\n" +
+	"\x12needs_schema_check\x18\xab\x01 \x01(\bR\x10needsSchemaCheck\x12+\n" +
+	"\x11needs_table_check\x18\xac\x01 \x01(\bR\x0fneedsTableCheckJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xfd\x01\n" +
 	"\x0eVersionDetails\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12<\n" +
