@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/base/runtimetuner"
@@ -69,7 +70,7 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 	if e.request.Method == http.MethodHead {
 		return nil
 	}
-	class := admission.ClassifySize(estimatedSize)
+	class, queuedAt := admission.ClassifySize(estimatedSize), time.Now()
 	if err := e.admitRead(class, e.findFirstVersion(dataset, keys)); err != nil {
 		return err
 	}
@@ -84,7 +85,7 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime,
 			RequiredScopes: listScopes(scanScope, e.client), ReadAheadScopes: listScopes(scanReadAheadScope, e.client),
 		},
-		Filter: filter, From: keys.Start, To: keys.End, KeyField: dataset.KeyField, Write: stream.sendRows,
+		Filter: filter, From: keys.Start, To: keys.End, KeyField: dataset.KeyField, QueuedTime: time.Since(queuedAt), Write: stream.sendRows,
 		Chunks: func(yield func(scan.Chunk) bool) {
 			for chunk := range e.listChunks(dataset, keys) {
 				open := func(ctx context.Context) (scan.Source, error) { return e.openScanSource(ctx, chunk) }

@@ -16,8 +16,9 @@ const (
 	MaxJobMemory = 256 << 20
 	// One scan has separate limits for reading ahead, so that footers cannot displace row groups.
 	maxPlanReadAhead, maxTaskReadAhead = 32 << 20, 128 << 20
-	memoryTimeout                      = 15 * time.Second
-	memoryPollInterval                 = 10 * time.Millisecond
+	// memoryTimeout limits the sum of a scan's waits before its first write, and between two writes.
+	memoryTimeout      = 15 * time.Second
+	memoryPollInterval = 10 * time.Millisecond
 	// Buffers between these sizes are rounded up to a power of two, and reused.
 	minPooledBits, maxPooledBits = 12, 23
 )
@@ -54,17 +55,21 @@ func (j *job) reserveMemory(size int) error {
 		}
 		ticker := time.NewTicker(memoryPollInterval)
 		defer ticker.Stop()
+		var startedAt time.Time
 		var deadline <-chan time.Time
 		for isCurrent := j.isCurrent; !j.tryReserveMemory(growth); {
 			select {
 			case <-isCurrent:
-				isCurrent, deadline = nil, time.After(memoryTimeout)
+				isCurrent, startedAt, deadline = nil, time.Now(), time.After(memoryTimeout-time.Duration(j.scan.waitedTime.Load()))
 			case <-ticker.C:
 			case <-deadline:
 				return ErrNoMemory
 			case <-j.scan.ctx.Done():
 				return j.scan.ctx.Err()
 			}
+		}
+		if deadline != nil {
+			j.scan.waitedTime.Add(int64(time.Since(startedAt)))
 		}
 		return nil
 	})

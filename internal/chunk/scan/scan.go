@@ -58,6 +58,8 @@ type Request struct {
 	Chunks   iter.Seq[Chunk]
 	From, To int64
 	KeyField string
+	// QueuedTime is how long the query has waited for its start. It counts toward the timeout for memory.
+	QueuedTime time.Duration
 	// Write receives whole rows. isLast is set in the call that completes the answer, which may have none.
 	Write func(rows []byte, isLast bool) error
 }
@@ -69,6 +71,8 @@ type scan struct {
 	readSlots  chan struct{}
 	cpuTime    *atomic.Int64
 	jsonFilter *jsonFilter
+	// waitedTime sums the waits for required memory since the last write.
+	waitedTime *atomic.Int64
 
 	// The fields below belong to the goroutine of Run.
 	merger merger
@@ -81,11 +85,12 @@ var errFieldsFound = errors.New("every field has occurred")
 
 // Run writes the complete answer, or returns an error. Errors of the request's functions are wrapped.
 func Run(ctx context.Context, request Request) error {
-	filter, cpuTime := newJSONFilter(request.Filter, request.KeyField), new(atomic.Int64)
+	filter, cpuTime, waitedTime := newJSONFilter(request.Filter, request.KeyField), new(atomic.Int64), new(atomic.Int64)
+	waitedTime.Store(int64(request.QueuedTime))
 	// JSON Lines has no schema, so only the whole range shows that a field is unknown. No row
 	// is written before each field has occurred. If that takes long, a second pass follows.
 	for {
-		s := &scan{Request: &request, readSlots: make(chan struct{}, maxReadCount), cpuTime: cpuTime, jsonFilter: filter}
+		s := &scan{Request: &request, readSlots: make(chan struct{}, maxReadCount), cpuTime: cpuTime, jsonFilter: filter, waitedTime: waitedTime}
 		if err := s.runPass(ctx); !errors.Is(err, errFieldsFound) {
 			return err
 		}
@@ -250,6 +255,7 @@ func (s *scan) writeRow(row []byte) error {
 
 func (s *scan) flushOutput() error {
 	err := s.Write(s.output, false)
+	s.waitedTime.Store(0)
 	if s.output = s.output[:0]; cap(s.output) > 2*outputSize {
 		s.output = nil
 	}

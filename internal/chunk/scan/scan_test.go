@@ -128,6 +128,34 @@ func TestScanWaitsForMemoryUntilItsTimeout(t *testing.T) {
 	})
 }
 
+func TestWaitsForMemoryShareOneTimeout(t *testing.T) {
+	chunks, expected := buildChunks(t, 1)
+	// The first release is enough for the footer, and the second for the row group.
+	const footerMemory = 8 << 10
+	for _, test := range []struct {
+		queuedTime, releaseInterval, expectedDuration time.Duration
+		expectedErr                                   error
+	}{
+		{0, 7 * time.Second, 14 * time.Second, nil},
+		{0, 14 * time.Second, memoryTimeout, ErrNoMemory},
+		{10 * time.Second, 4 * time.Second, 5 * time.Second, ErrNoMemory},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			request, output := newRequest(t, nil, nil, chunks...), ""
+			request.ReadAheadScopes[0].Limit, request.QueuedTime = 0, test.queuedTime
+			request.Write = func(rows []byte, _ bool) error { output += string(rows); return nil }
+			limit, startedAt := request.RequiredScopes[0].Limit, time.Now()
+			require.NoError(t, request.Budget.AddBytes(request.RequiredScopes, limit))
+			time.AfterFunc(test.releaseInterval, func() { request.Budget.RemoveBytes(request.RequiredScopes, footerMemory) })
+			time.AfterFunc(2*test.releaseInterval, func() { request.Budget.RemoveBytes(request.RequiredScopes, limit-footerMemory) })
+			err := Run(t.Context(), request)
+			require.ErrorIs(t, err, test.expectedErr)
+			assert.InDelta(t, test.expectedDuration, time.Since(startedAt), float64(2*memoryPollInterval))
+			assert.Equal(t, err == nil, output == expected)
+		})
+	}
+}
+
 func TestShortScansGetAProcessorFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		processors, order := NewProcessors(2), ""
