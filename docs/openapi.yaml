@@ -5,8 +5,10 @@ info:
   description: >-
     Each answer is complete and from one snapshot, or an explicit error. A failure after the
     first byte aborts the response. Unknown and repeated query parameters are refused.
-    Accept-Encoding selects zstd or gzip for all large answers but the bytes of a version.
-    gateway-api.md is the full reference.
+    Accept-Encoding selects zstd or gzip for all answers but the bytes of a version, unless they
+    are known to be under 16 KiB or the gateway is overloaded. That limits an answer to about 220 MB/s.
+    A cache may keep the bytes of a version for a year, unless they are stale, and no other answer.
+    gateway-api.md explains snapshots, errors and limits.
 servers:
   - url: http://127.0.0.1:8080
 security: []
@@ -64,7 +66,7 @@ paths:
         - {name: limit, in: query, description: The default lists every chunk., schema: {type: integer, minimum: 1, maximum: 10000}}
         - name: cursor
           in: query
-          description: The next_cursor of the previous page, from any gateway. It replaces from, to and allow_gaps.
+          description: The next_cursor of the previous page, from any gateway. It replaces from, to and allow_gaps. It expires with the retention of its snapshot, at a recovery, and for a min_snapshot above it.
           schema: {type: string}
       responses:
         "200":
@@ -84,7 +86,7 @@ paths:
         - $ref: "#/components/parameters/MinSnapshot"
         - $ref: "#/components/parameters/AllowStale"
         - {name: since, in: query, schema: {$ref: "#/components/schemas/Number"}}
-        - {name: cursor, in: query, description: The next_cursor of the previous answer., schema: {type: string}}
+        - {name: cursor, in: query, description: "The next_cursor of the previous answer. Unlike since, it detects a rebuilt cluster.", schema: {type: string}}
         - {name: wait, in: query, description: "Delay an empty answer until the dataset changes, for at most this duration, up to 5m.", schema: {type: string}, example: 30s}
       responses:
         "200":
@@ -181,13 +183,13 @@ paths:
         - $ref: "#/components/parameters/Table"
         - name: where
           in: query
-          description: Conditions of the form FIELD:VALUE[,VALUE...], which must all hold; see filters.md.
+          description: Conditions of the form FIELD:VALUE[,VALUE...], which must all hold; see filters.md. In JSON Lines, a field that no row of the key range has gives unknown_field, and one that cannot be compared gives wrong_type.
           explode: true
           schema: {type: array, maxItems: 16, items: {type: string}}
         - {name: fields, in: query, description: "Top-level fields, separated by commas.", schema: {type: string}}
       responses:
         "200":
-          description: JSON Lines in key order.
+          description: JSON Lines in key order, with equal keys as in the file.
           headers: &streamHeaders
             Chunksched-Snapshot: {$ref: "#/components/headers/Snapshot"}
             Chunksched-Stale: {$ref: "#/components/headers/Stale"}
@@ -210,10 +212,10 @@ paths:
         - $ref: "#/components/parameters/AllowStale"
         - name: require_agreement
           in: query
-          description: Return only bytes on which the engines of two operators agree. With false, one worker can forge the answer.
+          description: Return only bytes on which the engines of two operators agree, in blocks of 32 KiB. A further operator is asked if they fail or differ, or after three heartbeat intervals. With false, one worker can forge the answer.
           schema: {type: boolean, default: true}
       requestBody:
-        description: Passed to each engine unchanged. At most 1 MiB by default.
+        description: Passed to each engine unchanged, with Content-Type and Accept. At most 1 MiB by default, and 4 MiB with --max-query-body.
         content:
           "*/*": {}
       responses:
@@ -271,7 +273,7 @@ components:
     MinSnapshot:
       name: min_snapshot
       in: query
-      description: Wait briefly for this snapshot, then fail with snapshot_behind.
+      description: Wait for this snapshot, 3 s with the default settings, then fail with snapshot_behind.
       schema: {$ref: "#/components/schemas/Number"}
     Snapshot:
       name: snapshot
@@ -281,16 +283,16 @@ components:
     Table:
       name: table
       in: query
-      description: Select this table of each chunk, whose format must be zip.
+      description: Select this table of each chunk, whose format must be zip. A listing then has the url, size and format of a plain file.
       schema: {type: string}
     AllowStale:
       name: allow_stale
       in: query
-      description: Accept a marked answer of a stale gateway instead of stale_snapshot. The gateway's --serve-stale makes it the default.
+      description: Accept a marked answer of a stale gateway instead of stale_snapshot. The gateway's --serve-stale makes it the default. Listed URLs repeat the parameter.
       schema: {type: boolean, default: false}
   headers:
     Snapshot:
-      description: The snapshot of the answer.
+      description: The snapshot of the answer, or of the error.
       schema: {$ref: "#/components/schemas/Number"}
     Stale:
       description: Present if the snapshot is not known to have been the newest within grace_window.
@@ -370,7 +372,7 @@ components:
         format: {type: string, enum: [jsonl, parquet, zip, opaque], description: Absent while the version has no root.}
         sha256: {$ref: "#/components/schemas/SHA256"}
         url: {type: string, format: uri-reference}
-        replicas: {type: array, description: Worker names., items: {type: string}}
+        replicas: {type: array, description: "Worker names. For a chunk that is still in parts, the holders of the first part.", items: {type: string}}
     Problem:
       type: object
       required: [type, title, status, code, detail]

@@ -132,7 +132,14 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Return each dataset to the chunks that it has in a backup of this cluster, by an ordinary change that can be
 reverted. A dataset that the backup lacks is emptied. Settings and revocations stay as they are.
 
-A backup of another cluster replaces this cluster, with its settings and identities.`,
+A backup of another cluster replaces this cluster, with its settings and identities.
+If this cluster has datasets, that needs --force, and cannot be undone.
+
+Only the keys whose contents differ are changed. A concurrent change of those is a conflict,
+as is any pending change that followed the backup.
+
+A chunk whose object is missing needs --force, which leaves its keys as they are. A new
+cluster lists such a chunk in status, and its reads fail unless a worker has a copy.`,
 		Example: "  chunksched restore cluster.backup",
 		Args:    requireArguments("FILE"),
 	}

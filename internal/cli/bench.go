@@ -32,7 +32,14 @@ cluster afterwards. The exit status is not zero if a promise was violated or an
 answer was wrong.
 
 With --origin-listen it uses the running cluster of --config instead, and injects
-no faults. That cluster's origin must be the one that bench serves.`,
+no faults. That cluster's origin must be the one that bench serves. --config must be
+an administrator's and list the gateways. Each --observer-token needs an unused
+name; three of them follow and compare all schedulers.
+
+A line of --faults names a node or a gateway's URL, an effect (down, degraded, forgery,
+disk_loss or clock_step), and Unix seconds, of which "to" is optional:
+
+  {"node": "worker-7", "effect": "down", "from": 1799326800.5, "to": 1799326830}`,
 		Example: `  chunksched bench scenarios/small.yaml --json
   chunksched bench scenarios/chaos.yaml --seed 3 --history chaos.jsonl.gz --logs chaos-logs`,
 		Args: requireArguments("SCENARIO"),

@@ -46,7 +46,8 @@ func newChunkManifestCommand() *cobra.Command {
 Lines file with the fields start, end and url. Any other field of a manifest must match the
 object. The command needs no cluster, and the outputs of all shards can be concatenated.
 
-An invalid object is reported and left out, and the exit status is then 1.`,
+An invalid object is reported and left out, and the exit status is then 1.
+Do not edit a record that has parts. The objects of a cluster's file origin need --local.`,
 		Example: `  chunksched chunk manifest objects.csv --shard 2/8 > manifest-2.jsonl
   chunksched chunk manifest objects.csv --local s3://archive/blocks=/srv/blocks > manifest.jsonl
   chunksched chunk manifest objects.csv --resume manifest.jsonl >> manifest.jsonl`,

@@ -21,7 +21,18 @@ func newChunkImportCommand() *cobra.Command {
 		Short: "Register objects that are already in the origin",
 		Long: `Register the objects listed in MANIFEST (- for standard input), a CSV or JSON Lines
 file with the fields start, end, url, size and sha256. Nothing is submitted unless
-the whole manifest is valid. "chunk diff" gives the optional fields of a patch.
+the whole manifest is valid. It may have up to 1 GiB.
+
+The optional fields are format, blake3, schema_hash, origin_checksum, part_hashes and
+parts_digest, which "chunk manifest" computes, and for a patch from "chunk diff", patch_url,
+patch_size and base_sha256 (up to 64 hashes, separated by spaces).
+
+CSV may be separated by commas, semicolons, tabs or |, and have its fields in any order.
+Text is UTF-8, or UTF-16 with a byte order mark. A title and # comments are skipped. A line
+that may also be a record is refused, so quote a first value that starts with #.
+
+A bad object fails its change. Up to 1,000 chunks get a change each, and beyond that up to
+256 share one. If a concurrent change refuses some, the error counts those that were submitted.
 
 A record that equals the visible chunk is left alone. Any other is in conflict if its keys
 were decided after --based-on, or have another pending change. The exit status is then 3,

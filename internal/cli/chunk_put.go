@@ -33,13 +33,25 @@ and may be compressed with gzip or zstd.
 
 The files NAME.parquet and NAME.jsonl of a DIRECTORY become the tables of one chunk, in
 the format zip. They are placed and corrected together. --base also takes a directory.
+Hidden files and _SUCCESS are ignored. A ZIP file from another writer needs --format zip.
 
 A correction also gets a patch, from which the holders of the old version build the
 new one. The old bytes are read from --base, or else from the origin.
 
 A correction needs --based-on: the snapshot from which its input was read. If its keys
 were decided since, or have another pending change, the exit status is 3. Bytes that are
-already visible are a success.`,
+already visible are a success.
+
+A Parquet footer may have up to 64 MiB. The key column is read if it is floating-point or lacks
+statistics. It may then have 128 MiB in a row group, decode to 64 MiB in a page and 4 GiB in all,
+and have neither NaN, LZO, Hadoop's LZ4 nor a delta encoding of byte arrays. Column order,
+nullability and the encoding of lists and decimals are no change of the schema.
+
+The size check of --allow-shrink applies to each table. The chunks of a split or repartition count
+together, and one is also refused if it has under half its share by keys, and fewer bytes than
+all together have lost.
+
+Pipes, decompressed files and patches use $TMPDIR.`,
 		Example: `  chunksched chunk put blocks part-7.jsonl --range 7000:8000 --wait
   chunksched chunk put blocks fixed.jsonl --range 7000:8000 --based-on 10 --base part-7.jsonl --wait
   chunksched chunk put blocks merged.jsonl --range 0:8000 --replace 0:8000 --based-on 14`,

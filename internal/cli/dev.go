@@ -44,7 +44,12 @@ DIR/cluster.json appear, and client commands find the cluster without flags.
 An existing DIR is reopened with its nodes and data. The flags that are given then
 add nodes, or change the workers' limits and the settings.
 
-A node that dies is not restarted; its command in DIR/cluster.json restarts it.`,
+DIR/client.yaml is an administrator's configuration, and DIR/data/origin/objects has the
+origin's files. DIR/cluster.json lists the nodes, each with name, role, pid, url, metrics_url,
+data_dir, log and command. A node that dies is not restarted. Its command restarts it,
+even with an empty data_dir:
+
+  eval "$(jq -r '.nodes[] | select(.name == "worker-1").command | @sh' DIR/cluster.json)" &`,
 		Example: "  chunksched dev --dir /tmp/cluster --workers 8 --set repair_delay=10s",
 		Args:    requireArguments(),
 	}

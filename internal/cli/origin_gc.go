@@ -15,7 +15,14 @@ func newOriginGCCommand() *cobra.Command {
 		Use:   "gc",
 		Short: "Delete the cluster's unreferenced uploads from the origin",
 		Long: `Delete the objects and patches that this cluster's uploads created, and that nothing has referenced for --older-than.
-Imported objects are never deleted. A revert or a backup works only while its objects exist.`,
+Imported objects are never deleted. A revert or a backup works only while its objects exist.
+Nor are the uploads of v0.1.0, or those that were lost with the archive. An interrupted run can be repeated.
+
+While a version's object is unverified or wrong, the uploads from which it could be rebuilt are kept: those
+with its bytes, the bases of its patch and, once a patched version is visible, those of its whole dataset.
+
+A recovery restarts every age. Time without a leader does not count, and paused deletions stop the collection.
+Another cluster refuses to import this one's uploads without --force. A restored copy can rely on them for --older-than.`,
 		Example: "  chunksched origin gc --older-than 45d --dry-run",
 		Args:    requireArguments(),
 	}

@@ -22,9 +22,16 @@ const defaultShutdownDelay = 5 * time.Second
 
 func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "gateway --join TOKEN --data-dir DIR",
-		Short:   "Run a gateway, which answers queries over HTTP",
-		Long:    "Run a gateway, which answers queries over HTTP. It does not authenticate clients, so by default it listens on loopback only.",
+		Use:   "gateway --join TOKEN --data-dir DIR",
+		Short: "Run a gateway, which answers queries over HTTP",
+		Long: `Run a gateway, which answers queries over HTTP. It does not authenticate clients, so by default it listens on loopback only.
+HTTPS adds HTTP/2, and renewed certificate files are in use within 2 s.
+
+Limits apply to each client address. Behind a --trusted-proxy, that is the last entry of X-Forwarded-For that is
+no trusted proxy. --client-header selects another header, which the proxy must set, and which may hold any ID.
+
+After SIGTERM, /readyz fails. The gateway accepts queries until those that were running have finished and
+--shutdown-delay has passed. It exits within twice max_query_duration, or at a second signal.`,
 		Example: `  chunksched gateway --join "$TOKEN" --data-dir /var/lib/chunksched --listen :443 --tls-cert chain.pem --tls-key key.pem`,
 	}
 	var config gateway.Config

@@ -20,7 +20,9 @@ func newSchedulerCommand() *cobra.Command {
 		Long: `Run one of the three schedulers. All three need the same archive, and the same origins in the same order.
 An s3:// origin takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,
 or else from a web identity or container role, or else from AWS_SHARED_CREDENTIALS_FILE.
-All but the first are refreshed without a restart.`,
+All but the first are refreshed without a restart. --s3-instance-role replaces all three.
+
+An upload whose URL would lie inside the FORMER of a moved origin is refused.`,
 		Example: `  chunksched scheduler --credentials cluster/scheduler-1 --data-dir /var/lib/chunksched \
     --advertise-address s1.example.org:7400 --origin s3://archive/chunks \
     --peers scheduler-2=s2.example.org:7400,scheduler-3=s3.example.org:7400`,

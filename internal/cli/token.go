@@ -39,10 +39,11 @@ without --data-dir needs it at every start.
 For a publisher or admin, write a directory with a certificate and a client.yaml,
 and print the path of that file.
 
-Both are signed with the CA in --dir, and contact no node.
+Both are signed with the CA in --dir, and contact no node, so their lifetime starts by this machine's clock.
 
-With --uses, print an invitation, with which an operator starts that many workers.
-It needs an administrator's credentials and a running cluster, and not the CA.`,
+With --uses, print an invitation, with which an operator starts that many workers, at most 10,000.
+It needs an administrator's credentials and a running cluster, and not the CA. Above about a
+million uses in all, the oldest invitations that are used up, expired or revoked are forgotten.`,
 		Example: `  chunksched token create --role worker --operator alice --uses 10
   chunksched token create --dir cluster --role worker --name alice-1 --operator alice
   chunksched token create --dir cluster --role publisher --name etl --dataset blocks --output etl`,

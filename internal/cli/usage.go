@@ -17,7 +17,15 @@ func newUsageCommand() *cobra.Command {
 		Short: "Show what each worker or operator has contributed",
 		Long: `Show the stored byte-hours, the uptime and the served bytes, as the schedulers and
 gateways saw them. The period starts at a whole UTC hour; beyond a day, at a
-whole day; and beyond 31 days, at a whole month.`,
+whole day; beyond 31 days, at a whole month; and beyond a year, at the beginning.
+
+Uptime and byte-hours count while a worker is alive, reachable and not quarantined.
+Served bytes are those that gateways verified, without test reads, engine answers or
+uploads to peers. They appear within seconds, or 11 minutes in a large fleet.
+
+A gateway that crashes loses the bytes that it has not reported, and a recovery from
+the archive alone loses the current hour. Above 100,000 workers, those that have been
+inactive for longest are summed by operator.`,
 		Example: "  chunksched usage --since 30d --by operator",
 		Args:    requireArguments(),
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +18,8 @@ func TestDocumentsListEveryEndpointAndCode(t *testing.T) {
 	reference, err := os.ReadFile("../../docs/gateway-api.md")
 	require.NoError(t, err)
 	for kind, status := range statusByCode {
-		assert.True(t, strings.Contains(string(reference), fmt.Sprintf("| %d | `%s` |", status, kind)), "gateway-api.md lacks %s", kind)
+		row := regexp.MustCompile(fmt.Sprintf("(?m)^\\| %d \\| [^|]*`%s`", status, kind))
+		assert.True(t, row.Match(reference), "gateway-api.md lacks %s with status %d", kind, status)
 	}
 
 	encoded, err := os.ReadFile("../../docs/openapi.yaml")

@@ -20,44 +20,59 @@ import (
 // Promises are the keys of Report.Violations.
 var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6", "P7", "P8", "P9", "P10", "P11", "P13"}
 
-// Report is the result of a run. docs/scenarios.md defines each field. Durations
-// are in seconds.
+// Report is the result of a run. Durations are in seconds.
 type Report struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"`
 	// Violations has a nil count for a promise that the driver cannot check.
 	Violations map[string]*int `json:"violations"`
 	// ViolationExamples describes the first violations of each promise.
-	ViolationExamples       []string         `json:"violation_examples,omitempty"`
-	CorrectionSeconds       Distribution     `json:"correction_seconds"`
-	EditSeconds             Distribution     `json:"edit_seconds"`
-	RewriteSeconds          Distribution     `json:"rewrite_seconds"`
-	AppendSeconds           Distribution     `json:"append_seconds"`
-	RevertSeconds           Distribution     `json:"revert_seconds"`
-	BurstSeconds            Distribution     `json:"burst_seconds"`
-	TimeOverBound           Distribution     `json:"time_over_bound"`
-	RepairSeconds           Distribution     `json:"repair_seconds"`
-	UnfinishedChanges       int              `json:"unfinished_changes"`
-	ChunksBelowFloor        int              `json:"chunks_below_floor"`
-	BelowFloorChunkSeconds  float64          `json:"below_floor_chunk_seconds"`
-	UnavailableChunkSeconds float64          `json:"unavailable_chunk_seconds"`
-	BytesMoved              int64            `json:"bytes_moved"`
-	BytesRequired           int64            `json:"bytes_required"`
-	MoveAmplification       *float64         `json:"move_amplification"`
-	BytesMovedByReason      map[string]int64 `json:"bytes_moved_by_reason"`
-	OriginBytes             int64            `json:"origin_bytes"`
-	OriginCheckBytes        int64            `json:"origin_check_bytes"`
-	RemoteReadFraction      float64          `json:"remote_read_fraction"`
-	MaxBudgetUse            float64          `json:"max_budget_use"`
-	MaxDiskUse              float64          `json:"max_disk_use"`
-	FillMaxOverMean         float64          `json:"fill_max_over_mean"`
-	RetiredBytesPeak        int64            `json:"retired_bytes_peak"`
-	Parts                   Parts            `json:"parts"`
-	JoinerFillSeconds       Distribution     `json:"joiner_fill_seconds"`
-	JoinersUnfilled         int              `json:"joiners_unfilled"`
-	Queries                 Queries          `json:"queries"`
-	CycleSeconds            Distribution     `json:"cycle_seconds"`
-	WallSeconds             float64          `json:"wall_seconds"`
+	ViolationExamples []string `json:"violation_examples,omitempty"`
+	// CorrectionSeconds lasts from a submission until every fault-free gateway serves it. The next five
+	// are the same for its two kinds, for appends, for reverts, and for all changes of events.
+	CorrectionSeconds Distribution `json:"correction_seconds"`
+	EditSeconds       Distribution `json:"edit_seconds"`
+	RewriteSeconds    Distribution `json:"rewrite_seconds"`
+	AppendSeconds     Distribution `json:"append_seconds"`
+	RevertSeconds     Distribution `json:"revert_seconds"`
+	BurstSeconds      Distribution `json:"burst_seconds"`
+	// TimeOverBound is each change's time over its lower bound; see command randomfleets. Only sim has it.
+	TimeOverBound Distribution `json:"time_over_bound"`
+	// RepairSeconds lasts from a replica's permanent loss until its chunk has its floor.
+	RepairSeconds Distribution `json:"repair_seconds"`
+	// UnfinishedChanges and ChunksBelowFloor are counted after the scenario's settle.
+	UnfinishedChanges int `json:"unfinished_changes"`
+	ChunksBelowFloor  int `json:"chunks_below_floor"`
+	// Paused and partitioned workers count as live in these two.
+	BelowFloorChunkSeconds  float64 `json:"below_floor_chunk_seconds"`
+	UnavailableChunkSeconds float64 `json:"unavailable_chunk_seconds"`
+	// BytesMoved counts transfers to workers, also aborted ones and parts. BytesRequired counts the lost
+	// replicas and the floor of each new version, and MoveAmplification is their ratio.
+	BytesMoved        int64    `json:"bytes_moved"`
+	BytesRequired     int64    `json:"bytes_required"`
+	MoveAmplification *float64 `json:"move_amplification"`
+	// bench infers BytesMovedByReason from the snapshot and the faults.
+	BytesMovedByReason map[string]int64 `json:"bytes_moved_by_reason"`
+	// OriginBytes is the origin's part of BytesMoved. OriginCheckBytes, only in sim, is what schedulers read besides.
+	OriginBytes      int64 `json:"origin_bytes"`
+	OriginCheckBytes int64 `json:"origin_check_bytes"`
+	// RemoteReadFraction is the share of short queries that were answered outside the gateway's site.
+	RemoteReadFraction float64 `json:"remote_read_fraction"`
+	// MaxBudgetUse is the peak over any window of one cycle. bench samples MaxDiskUse.
+	MaxBudgetUse float64 `json:"max_budget_use"`
+	MaxDiskUse   float64 `json:"max_disk_use"`
+	// FillMaxOverMean compares listed bytes over capacity, after the scenario's duration.
+	FillMaxOverMean float64 `json:"fill_max_over_mean"`
+	// RetiredBytesPeak omits parts.
+	RetiredBytesPeak int64 `json:"retired_bytes_peak"`
+	Parts            Parts `json:"parts"`
+	// JoinerFillSeconds lasts until a new worker has 80% of the mean fill.
+	JoinerFillSeconds Distribution `json:"joiner_fill_seconds"`
+	JoinersUnfilled   int          `json:"joiners_unfilled"`
+	Queries           Queries      `json:"queries"`
+	// CycleSeconds and WallSeconds are the wall times of a cycle and of the run.
+	CycleSeconds Distribution `json:"cycle_seconds"`
+	WallSeconds  float64      `json:"wall_seconds"`
 	// TimeOverBoundSamples lets a caller summarize several runs.
 	TimeOverBoundSamples []float64 `json:"-"`
 	// Series is the input of WriteHTML.

@@ -8,6 +8,39 @@
 //  3. act as leader only between the two calls of Config.OnLeadership;
 //  4. call Node.Barrier before a linearizable read;
 //  5. call Node.Close at shutdown, or when Node.Failed delivers an error.
+//
+// # Start without proof of the disk
+//
+// The node:
+//  1. asks both peers for their term and last log position. Once an archive exists, only
+//     the answer of a peer that has proof, or has finished these steps, counts;
+//  2. abstains in the highest term, and rejects leaders below it;
+//  3. helps elect no log that ends before a reported position;
+//  4. serves after applying an entry beyond all reported logs.
+//
+// A disk that is known to be empty or old holds the file "incomplete" until step 4, and
+// cannot be vouched for meanwhile.
+//
+// # Start with proof
+//
+// After step 4 a node keeps a mark, which it updates before each vote and acknowledgement.
+// One peer suffices at the next start if the mark is from this boot, the disk is not behind
+// it, and that peer confirms that the name has not recovered on another disk since. A start
+// that does not continue the mark invalidates it.
+//
+// # Start of a new history
+//
+// Nodes without a leader, of which fewer than two have proof, wait 1 s, or 3 s if the third is absent. Then:
+//  1. They nominate the one with the longest log, or another after three failures. It loads
+//     the archive, and replays its own log, committed or not.
+//  2. It stores the result, and seals the archive with a segment that names the epoch, a new
+//     history, and the running processes as its founders. Of two seals for one slot, one fails.
+//  3. Every node without a leader polls the archive's head. At a newer seal it sets its log
+//     aside, and restarts within its process.
+//  4. A founder has forgotten nothing of the new history, so it has proof. Any other joins as an
+//     empty disk. No log without the stored state can be elected.
+//
+// A crash at any step leads to another recovery.
 package consensus
 
 import (

@@ -1337,7 +1337,8 @@ type SubmitChangeRequest struct {
 	Change *ChangeRequest         `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// Validates and describes the change without committing it.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// See SchedulerService. Without it, a change is identified by its idempotency key and contents.
+	// See SchedulerService. Without it, a change is identified by its idempotency key and contents,
+	// a refused one stays refused until either differs, and force implies allow_shrink.
 	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1460,7 +1461,8 @@ type SubmitChangesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*ChangeRequest       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	DryRun  bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// See SchedulerService. Without it, a change is identified by its idempotency key and contents.
+	// See SchedulerService. Without it, a change is identified by its idempotency key and contents,
+	// a refused one stays refused until either differs, and force implies allow_shrink.
 	CallId string `protobuf:"bytes,3,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1645,7 +1647,7 @@ func (x *SubmitResult) GetConflict() *Conflict {
 type GetChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Waits this long at most for the change to be served or to end otherwise.
+	// Waits this long at most, up to 60 s, for the change to be served or to end otherwise.
 	WaitMilliseconds uint32 `protobuf:"varint,2,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
 	// If not empty, another cluster refuses the call. See Change.cluster_id.
 	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -3321,7 +3323,7 @@ type SchedulerInfo struct {
 	// Both other schedulers are up and have recovered.
 	SafeToRestart bool `protobuf:"varint,4,opt,name=safe_to_restart,json=safeToRestart,proto3" json:"safe_to_restart,omitempty"`
 	// Also true if one other scheduler is up, and this one has proof of its disk. Scheduling
-	// then pauses during the restart, and a reboot would need an administrator.
+	// then pauses during the restart, and a reboot costs a recovery from the archive.
 	SafeToRestartProcess bool `protobuf:"varint,5,opt,name=safe_to_restart_process,json=safeToRestartProcess,proto3" json:"safe_to_restart_process,omitempty"`
 	// Why it does not serve, or that its disk is slow.
 	Problem       string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -4130,7 +4132,8 @@ func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
 
 type TransferLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty selects the most up-to-date follower.
+	// Empty selects the most up-to-date follower. A second attempt gets already_exists once
+	// another leader than the requested one has been elected.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// See SchedulerService.
 	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`

@@ -25,6 +25,8 @@ type ChunkFormat int32
 
 const (
 	// That of the dataset. Without one, that of the URL's extension, or else of the contents.
+	// While an opaque first chunk is pending, JSON Lines and Parquet need a stated format. While the first
+	// chunk's format is undetected, a later chunk that is detected as opaque waits for it.
 	ChunkFormat_CHUNK_FORMAT_UNSPECIFIED ChunkFormat = 0
 	// Workers refuse the object unless its rows are sorted and within the range.
 	ChunkFormat_CHUNK_FORMAT_JSON_LINES ChunkFormat = 1
@@ -780,12 +782,13 @@ type ChunkSpec struct {
 	Sha256 string      `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Format ChunkFormat `protobuf:"varint,6,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	// The root of the Merkle tree, which is the BLAKE3 hash: 64 hexadecimal digits.
-	// If it is empty, workers compute it.
+	// If it is empty, the leader reads the object before the change becomes visible.
 	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	// Optional: builds the same bytes from versions that workers already hold.
 	Patch *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
 	// Optional: up to 64 parts that tile the object, and a SHA-256 over the range, format,
-	// hashes and parts. Parts that do not match it are ignored.
+	// hashes and parts. Parts that do not match it are ignored. So are those of a bulk change, and of one
+	// that needs over half of what remains of the catalog's 262,144 part descriptions.
 	Parts       []*ChunkPart `protobuf:"bytes,100,rep,name=parts,proto3" json:"parts,omitempty"`
 	PartsDigest string       `protobuf:"bytes,101,opt,name=parts_digest,json=partsDigest,proto3" json:"parts_digest,omitempty"`
 	// Optional: the CRC-64/NVME of the object followed by the 32 bytes of sha256, both from one
@@ -1500,7 +1503,8 @@ type ChangeRequest struct {
 	// requires that nothing is removed. Without based_on, the base is the snapshot that published them.
 	ExpectedVersions []uint64       `protobuf:"varint,5,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	Priority         ChangePriority `protobuf:"varint,6,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
-	// Without based_on, the base is the current snapshot. A client that retries reads that number once, and sets based_on instead.
+	// Without based_on, the base is the current snapshot. So a delayed request can undo a later change:
+	// a client that retries reads that number once, and sets based_on instead.
 	Force bool `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
 	// For a revert, the same as skip_conflicts. Otherwise ignored: clients of earlier releases set it for every import.
 	SkipOutdated bool `protobuf:"varint,8,opt,name=skip_outdated,json=skipOutdated,proto3" json:"skip_outdated,omitempty"`
@@ -1713,6 +1717,7 @@ type Change struct {
 	// Who cancelled it.
 	CancelledBy string `protobuf:"bytes,102,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	// With skip_conflicts: the additions that other pending changes already have, and those changes. They are not counted as skipped.
+	// Wait for those changes too.
 	SharedCount   uint32   `protobuf:"varint,103,opt,name=shared_count,json=sharedCount,proto3" json:"shared_count,omitempty"`
 	SharedChanges []uint64 `protobuf:"varint,104,rep,packed,name=shared_changes,json=sharedChanges,proto3" json:"shared_changes,omitempty"`
 	// The remaining fields are observations of the leader, and are not stored.

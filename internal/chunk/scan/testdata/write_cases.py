@@ -277,7 +277,7 @@ def convert_float(value: float, code: str) -> str:
 
 
 def convert_scalar(scalar: pa.Scalar) -> object:
-    """Return the JSON value that docs/gateway-api.md describes."""
+    """Return the JSON value that docs/filters.md describes."""
     kind = scalar.type
     if not scalar.is_valid:
         return None

@@ -1,5 +1,18 @@
 // Package faults applies the fleet events of a scenario to a local cluster. It
 // works from outside the nodes: by signals, proxies, files and resource limits.
+//
+//   - crash, pause and drain: SIGKILL; SIGSTOP; the drain API, then SIGTERM. The key disk
+//     replaces the data directory while the node is down.
+//   - lag: a proxy delays the schedulers' bytes. The delay builds up at one second per second.
+//   - partition: a proxy, or the origin, holds all bytes. "from: gateways" also cuts off peers
+//     and the schedulers' probe.
+//   - slow_workers: the origin sends at factor times the budget, and a proxy slows the worker's
+//     answers. Its downloads from peers are not slowed.
+//   - forge_answers: a proxy with the worker's identity flips a byte, refuses, drops rows, serves
+//     another version or shortens the body. Where it can, it sends a valid proof of the wrong bytes.
+//   - origin_outage and deny_origin: the origin answers 503, or 403.
+//   - corrupt_replicas: one byte of a listed file is inverted.
+//   - fill_disks: RLIMIT_FSIZE is set to zero, so writes fail with EFBIG. It needs Linux.
 package faults
 
 import (

@@ -1,5 +1,9 @@
 // Command randomfleets simulates random unequal fleets under churn, and prints the
 // distribution of each change's time over its lower bound, the worst fleet first.
+// A fleet has 5 to 2,000 workers, and is 50 to 88% full.
+//
+// The bound is the time on idle workers with space, in parts, at distinct operators, plus ten
+// one-way latencies. A burst's k-th change to finish has the bound of its k smallest together.
 //
 //	go run ./internal/lab/sim/randomfleets -output /tmp/fleets
 package main

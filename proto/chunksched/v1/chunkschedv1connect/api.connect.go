@@ -379,8 +379,10 @@ type SchedulerServiceClient interface {
 	ListDatasets(context.Context, *v1.ListDatasetsRequest) (*v1.ListDatasetsResponse, error)
 	// DeleteDataset cancels the dataset's pending changes, and removes all its chunks.
 	DeleteDataset(context.Context, *v1.DeleteDatasetRequest) (*v1.DeleteDatasetResponse, error)
-	// CreateUpload tells a publisher where to store an object in the origin.
+	// CreateUpload tells a publisher where to store an object or a patch in the origin. PUT each
+	// of its parts, call CompleteUpload if it has an upload_id, and submit its url.
 	CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error)
+	// CompleteUpload gives data_loss if the upload must start again.
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
@@ -392,7 +394,8 @@ type SchedulerServiceClient interface {
 	GetSnapshot(context.Context, *v1.GetSnapshotRequest) (*v1.GetSnapshotResponse, error)
 	// SubmitChange returns once the change is committed and archived.
 	SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error)
-	// SubmitChanges accepts or refuses each of many changes separately.
+	// SubmitChanges accepts or refuses each of many changes separately. It commits in steps of about
+	// 1,024 changes or 16,384 chunks and ranges, between which other calls are served.
 	SubmitChanges(context.Context, *v1.SubmitChangesRequest) (*v1.SubmitChangesResponse, error)
 	GetChange(context.Context, *v1.GetChangeRequest) (*v1.GetChangeResponse, error)
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
@@ -487,8 +490,10 @@ type SchedulerServiceHandler interface {
 	ListDatasets(context.Context, *v1.ListDatasetsRequest) (*v1.ListDatasetsResponse, error)
 	// DeleteDataset cancels the dataset's pending changes, and removes all its chunks.
 	DeleteDataset(context.Context, *v1.DeleteDatasetRequest) (*v1.DeleteDatasetResponse, error)
-	// CreateUpload tells a publisher where to store an object in the origin.
+	// CreateUpload tells a publisher where to store an object or a patch in the origin. PUT each
+	// of its parts, call CompleteUpload if it has an upload_id, and submit its url.
 	CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error)
+	// CompleteUpload gives data_loss if the upload must start again.
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
@@ -500,7 +505,8 @@ type SchedulerServiceHandler interface {
 	GetSnapshot(context.Context, *v1.GetSnapshotRequest) (*v1.GetSnapshotResponse, error)
 	// SubmitChange returns once the change is committed and archived.
 	SubmitChange(context.Context, *v1.SubmitChangeRequest) (*v1.SubmitChangeResponse, error)
-	// SubmitChanges accepts or refuses each of many changes separately.
+	// SubmitChanges accepts or refuses each of many changes separately. It commits in steps of about
+	// 1,024 changes or 16,384 chunks and ranges, between which other calls are served.
 	SubmitChanges(context.Context, *v1.SubmitChangesRequest) (*v1.SubmitChangesResponse, error)
 	GetChange(context.Context, *v1.GetChangeRequest) (*v1.GetChangeResponse, error)
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
