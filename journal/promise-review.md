@@ -237,7 +237,7 @@ So no regression is shown, but findings 13 and 15 stayed open. The sequence on s
 
 # Fifth review
 
-It read the product's changes from bce6cc7 to 0c5a0d8 as they landed, above all [admission](admission.md), and rebuilt the third review's lost program as [part of the audit](../docs/testing.md#open-loop-load).
+It read the product's changes from bce6cc7 to 0c5a0d8 as they landed, above all [admission](admission.md), and rebuilt the third review's lost program as [part of the audit](../docs/testing.md).
 It found no wrong, partial or mixed answer, no lost change and no early deletion. Finding 13 is fixed. Finding 15 is smaller, and what remains is mainly a lack of CPU time.
 
 The load is 80% rows queries of 18 kB, 10% scans of 2.2 MB, 5% engine queries and 5% abandoned queries. Its figures are not comparable with those of earlier reviews. A core's speed varied by a factor of two.
