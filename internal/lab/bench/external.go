@@ -78,7 +78,7 @@ func (d *externalDeployment) open(ctx context.Context) (result endpoints, err er
 	if d.client, err = client.New(d.Client); err != nil {
 		return result, err
 	}
-	if err := d.checkSettings(ctx); err != nil {
+	if err := checkSettings(ctx, d.client, d.run.scenario); err != nil {
 		return result, err
 	}
 	if err := errors.Join(d.recordWorkers(ctx), d.run.startOrigin(d.OriginListen)); err != nil {
@@ -98,12 +98,12 @@ func (d *externalDeployment) open(ctx context.Context) (result endpoints, err er
 }
 
 // checkSettings refuses a cluster for which the checker would assume wrong windows.
-func (d *externalDeployment) checkSettings(ctx context.Context) error {
-	actual, err := d.client.GetSettings(ctx)
+func checkSettings(ctx context.Context, cluster *client.Client, s *scenario.Scenario) error {
+	actual, err := cluster.GetSettings(ctx)
 	if err != nil {
 		return err
 	}
-	expected := d.run.scenario.Settings.ToProto().Values
+	expected := s.Settings.ToProto().Values
 	for _, key := range settings.Keys() {
 		if actual[key] != expected[key] {
 			return fmt.Errorf("setting %s is %s in the cluster and %s in the scenario", key, actual[key], expected[key])

@@ -18,6 +18,32 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
+func createObserverToken(t *testing.T, cluster *localcluster.Cluster, name string) string {
+	token, err := cluster.Authority().CreateToken(pki.Identity{Role: pki.RoleGateway, Name: name}, 0)
+	require.NoError(t, err)
+	return token
+}
+
+// startExternalCluster returns two gateways and three workers, in that order.
+func startExternalCluster(t *testing.T, s *scenario.Scenario, options bench.Options) (*bench.External, *localcluster.Cluster, []*localcluster.Node) {
+	// The cluster must know the origin's port before the benchmark listens on it.
+	external := &bench.External{OriginListen: portstest.ReserveAddress(t), FaultsPath: filepath.Join(t.TempDir(), "faults.jsonl")}
+	cluster, err := localcluster.Open(localcluster.Config{
+		Directory: options.Directory, Binary: options.Binary, Settings: s.Config, OriginURL: "http://" + external.OriginListen,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, cluster.Close()) })
+	worker := localcluster.NodeSpec{Role: localcluster.RoleWorker, Capacity: 10e6, DownloadBudget: 5e6}
+	gateway := localcluster.NodeSpec{Role: localcluster.RoleGateway}
+	nodes, err := cluster.AddNodes(gateway, gateway, worker, worker, worker)
+	require.NoError(t, err)
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	external.Client, err = cluster.GetClientConfig()
+	require.NoError(t, err)
+	external.ObserverTokens = []string{createObserverToken(t, cluster, "observer")}
+	return external, cluster, nodes
+}
+
 func TestRunningClusterIsCheckedWithOutsideFaults(t *testing.T) {
 	options := newOptions(t)
 	const text = `
@@ -31,23 +57,7 @@ queries: {rate: 100/s}
 events: [{at: 0s, action: correct_chunks, count: 2}]`
 	s, err := scenario.Parse([]byte(text))
 	require.NoError(t, err)
-	// The cluster must know the origin's port before the benchmark listens on it.
-	external := &bench.External{OriginListen: portstest.ReserveAddress(t), FaultsPath: filepath.Join(t.TempDir(), "faults.jsonl")}
-	cluster, err := localcluster.Open(localcluster.Config{
-		Directory: options.Directory, Binary: options.Binary, Settings: s.Config, OriginURL: "http://" + external.OriginListen,
-	})
-	require.NoError(t, err)
-	defer cluster.Close()
-	worker := localcluster.NodeSpec{Role: localcluster.RoleWorker, Capacity: 10e6, DownloadBudget: 5e6}
-	gateway := localcluster.NodeSpec{Role: localcluster.RoleGateway}
-	nodes, err := cluster.AddNodes(gateway, gateway, worker, worker, worker)
-	require.NoError(t, err)
-	require.NoError(t, cluster.WaitUntilReady(t.Context()))
-	external.Client, err = cluster.GetClientConfig()
-	require.NoError(t, err)
-	token, err := cluster.Authority().CreateToken(pki.Identity{Role: pki.RoleGateway, Name: "observer"}, 0)
-	require.NoError(t, err)
-	external.ObserverTokens = []string{token}
+	external, _, nodes := startExternalCluster(t, s, options)
 
 	// An earlier run leaves a dataset whose versions belong to no change of this one.
 	earlier, err := scenario.Parse([]byte(strings.Replace(text, "name: d,", "name: earlier,", 1)))

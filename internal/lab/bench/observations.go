@@ -52,6 +52,6 @@ func (r *run) observeShortQuery(query load.ShortQuery) {
 		r.recorder.AddReads(1, remoteCount)
 	}
 	if tracer := r.tracer.Load(); tracer != nil {
-		tracer.AddQuery(query.GatewaySite, query.Latency, query.HasFailed, remoteCount > 0)
+		tracer.AddQuery(query.GatewaySite, query.Latency, query.FailureCause != "", remoteCount > 0)
 	}
 }

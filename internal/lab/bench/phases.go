@@ -168,19 +168,28 @@ func (r *run) runSteps(ctx context.Context, start time.Duration, steps []step) e
 	return nil
 }
 
+// listInitialChanges returns one change for each chunk of a new catalog.
+func listInitialChanges(s *scenario.Scenario, catalog *scenario.Catalog) (changes []*scenario.Change) {
+	for index, dataset := range s.Datasets {
+		for _, chunk := range catalog.ListChunks(index) {
+			key := fmt.Sprintf("initial-%d-%d", s.Seed, chunk.Object)
+			changes = append(changes, &scenario.Change{IdempotencyKey: key, Dataset: dataset.Name, Add: []scenario.Chunk{chunk}})
+		}
+	}
+	return changes
+}
+
 // loadInitialChunks returns once every gateway serves the whole catalog.
 func (r *run) loadInitialChunks() error {
-	var changes []*scenario.Change
-	var totalSize, maxSize int64
-	for index, dataset := range r.scenario.Datasets {
+	for _, dataset := range r.scenario.Datasets {
 		if _, err := r.client.CreateDataset(r.ctx, &pb.Dataset{Name: dataset.Name, Replicas: uint32(dataset.Replicas)}); err != nil {
 			return fmt.Errorf("create dataset %q: %w", dataset.Name, err)
 		}
-		for _, chunk := range r.catalog.ListChunks(index) {
-			key := fmt.Sprintf("initial-%d-%d", r.scenario.Seed, chunk.Object)
-			changes = append(changes, &scenario.Change{IdempotencyKey: key, Dataset: dataset.Name, Add: []scenario.Chunk{chunk}})
-			totalSize, maxSize = totalSize+chunk.Size, max(maxSize, chunk.Size)
-		}
+	}
+	changes := listInitialChanges(r.scenario, r.catalog)
+	var totalSize, maxSize int64
+	for _, change := range changes {
+		totalSize, maxSize = totalSize+change.Add[0].Size, max(maxSize, change.Add[0].Size)
 	}
 	r.printProgress("loading %d generated chunks, %s", len(changes), units.FormatSize(totalSize))
 	if err := r.publish(changes, false); err != nil {

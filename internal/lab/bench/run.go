@@ -98,7 +98,7 @@ type run struct {
 	progressMutex sync.Mutex
 }
 
-func newRun(ctx context.Context, s *scenario.Scenario, options Options) (_ *run, err error) {
+func newHeader(s *scenario.Scenario) checker.Header {
 	header := checker.Header{
 		Scenario: s.Name, Seed: s.Seed, Floors: map[string]int{}, Cycle: checker.FromDuration(s.Settings.Cycle),
 		GraceWindow: checker.FromDuration(s.Settings.GraceWindow), MaxQueryDuration: checker.FromDuration(s.Settings.MaxQueryDuration),
@@ -107,6 +107,11 @@ func newRun(ctx context.Context, s *scenario.Scenario, options Options) (_ *run,
 	for _, dataset := range s.Datasets {
 		header.Floors[dataset.Name] = dataset.Replicas
 	}
+	return header
+}
+
+func newRun(ctx context.Context, s *scenario.Scenario, options Options) (_ *run, err error) {
+	header := newHeader(s)
 	r := &run{scenario: s, options: options, catalog: s.NewCatalog(), store: new(chunkdata.Store), recorder: report.NewRecorder(s, nil)}
 	if r.log, err = eventlog.Open(header, options.History); err != nil {
 		return nil, err

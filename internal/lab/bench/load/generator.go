@@ -33,9 +33,10 @@ type Gateway struct{ Name, URL, Site string }
 // ShortQuery is the end of a query that is not a long scan.
 type ShortQuery struct {
 	GatewaySite string
-	// Latency counts from the scheduled start.
-	Latency   time.Duration
-	HasFailed bool
+	// Scheduled is on the clock of the history. Latency counts from it.
+	Scheduled, Latency time.Duration
+	// FailureCause is one of a few names, and empty unless the query failed.
+	FailureCause string
 	// Worker supplied the answer. It is empty after a failure, and at a gateway without a site.
 	Worker string
 }
@@ -47,6 +48,8 @@ type Config struct {
 	Store    *chunkdata.Store
 	Log      *eventlog.Log
 	Gateways []Gateway
+	// RandomStream distinguishes generators of one scenario, which would otherwise draw the same queries.
+	RandomStream string
 	// MaxConnections bounds the short queries in flight at one gateway. It defaults to LocalMaxConnections.
 	MaxConnections int
 	// TLS is for https gateways.
@@ -97,7 +100,7 @@ func (g *Generator) Run(ctx context.Context, stop <-chan struct{}) {
 
 func (g *Generator) scheduleQueries(ctx context.Context, stop <-chan struct{}, gateway int) {
 	client := g.clients[gateway]
-	random := g.config.Scenario.NewRandom("queries of " + client.Name)
+	random := g.config.Scenario.NewRandom("queries of " + client.Name + g.config.RandomStream)
 	pool := newSenderPool(client, stop)
 	defer pool.close()
 	for scheduled := g.config.Log.GetElapsed(); ctx.Err() == nil; {

@@ -94,12 +94,13 @@ func (p *senderPool) dropExpired() {
 	config := p.client.config
 	timeout := config.Scenario.Queries.Timeout
 	for len(p.backlog) > 0 && config.Log.GetElapsed()-p.backlog[0].scheduled > timeout/2 {
+		scheduled := p.backlog[0].scheduled
 		if p.unsent == nil {
-			p.unsent = &checker.Unsent{Gateway: p.client.Name, Since: checker.FromDuration(p.backlog[0].scheduled)}
+			p.unsent = &checker.Unsent{Gateway: p.client.Name, Since: checker.FromDuration(scheduled)}
 		}
 		p.unsent.Count++
 		p.backlog = p.backlog[1:]
-		config.OnShortQuery(ShortQuery{GatewaySite: p.client.Site, Latency: timeout, HasFailed: true})
+		config.OnShortQuery(ShortQuery{GatewaySite: p.client.Site, Scheduled: scheduled, Latency: timeout, FailureCause: "unsent"})
 	}
 	if p.unsent != nil && (len(p.backlog) == 0 || p.unsent.Count >= answersPerEvent) {
 		config.Log.Record(checker.Event{Unsent: p.unsent})

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
@@ -51,9 +53,11 @@ func (s *sender) send(ctx context.Context, next request) {
 		return
 	}
 	if next.kind != longScan {
-		result := ShortQuery{GatewaySite: s.Site, Latency: s.config.Log.GetElapsed() - next.scheduled, HasFailed: err != nil}
+		result := ShortQuery{GatewaySite: s.Site, Scheduled: next.scheduled, Latency: s.config.Log.GetElapsed() - next.scheduled}
 		if err == nil {
 			result.Worker = s.worker
+		} else {
+			result.FailureCause = classifyFailure(err)
 		}
 		s.config.OnShortQuery(result)
 	}
@@ -66,6 +70,16 @@ func (s *sender) send(ctx context.Context, next request) {
 		s.query.Sent = checker.FromDuration(next.scheduled)
 	}
 	s.recordQuery(&s.query)
+}
+
+func classifyFailure(err error) string {
+	if problem, isProblem := errors.AsType[*problemError](err); isProblem {
+		return strings.TrimSpace(fmt.Sprintf("status %d %s", problem.status, problem.Code))
+	}
+	if networkErr, isNetworkErr := errors.AsType[net.Error](err); isNetworkErr && networkErr.Timeout() {
+		return "timeout"
+	}
+	return "connection error"
 }
 
 func (s *sender) buildTarget(resource string) string {

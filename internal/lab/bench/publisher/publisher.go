@@ -95,7 +95,7 @@ func (p *Publisher) FinishInitialLoad(ctx context.Context) (err error) {
 // Publish stores a change's objects in the origin and submits it in the
 // background. Calls must be sequential, in the order of the changes.
 func (p *Publisher) Publish(change *scenario.Change) error {
-	if err := p.addObjects(change); err != nil {
+	if err := AddObjects(change, p.config.Scenario.Seed, p.config.Store, p.config.Log); err != nil {
 		return err
 	}
 	p.changeCount++

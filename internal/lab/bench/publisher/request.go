@@ -12,18 +12,18 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	"github.com/fathom-archive/chunksched/internal/chunk/patch"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/chunkdata"
+	"github.com/fathom-archive/chunksched/internal/lab/bench/eventlog"
 	"github.com/fathom-archive/chunksched/internal/lab/bench/httporigin"
 	"github.com/fathom-archive/chunksched/internal/lab/checker"
 	"github.com/fathom-archive/chunksched/internal/lab/scenario"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// addObjects puts a change's objects into the store and into the history.
-func (p *Publisher) addObjects(change *scenario.Change) error {
-	store := p.config.Store
+// AddObjects puts a change's objects into the store and into the history.
+func AddObjects(change *scenario.Change, seed uint64, store *chunkdata.Store, log *eventlog.Log) error {
 	submission := &checker.Submission{Key: change.IdempotencyKey, Dataset: change.Dataset}
 	for index, chunk := range change.Add {
-		object := chunkdata.Object{Chunk: chunk, Seed: p.config.Scenario.Seed}
+		object := chunkdata.Object{Chunk: chunk, Seed: seed}
 		if err := object.Validate(); err != nil {
 			return fmt.Errorf("dataset %q: %w", change.Dataset, err)
 		}
@@ -40,7 +40,7 @@ func (p *Publisher) addObjects(change *scenario.Change) error {
 		store.Add(object)
 		submission.Objects = append(submission.Objects, recorded)
 	}
-	p.config.Log.Record(checker.Event{Submission: submission})
+	log.Record(checker.Event{Submission: submission})
 	return nil
 }
 
