@@ -101,7 +101,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the fleet's capacity is used"
+          summary: "The workers that are not dead use {{ $value | humanizePercentage }} of their capacity"
           runbook: docs/operations.md#chunkscheddiskfull
 
       - alert: ChunkschedPaused

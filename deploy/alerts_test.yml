@@ -106,6 +106,24 @@ tests:
               summary: 5% of the chunks are below their replica floor
               runbook: docs/operations.md#chunkschedchunksbelowfloor
 
+  # Both gauges omit dead workers. A third of c dies at 10m, and its repair ends at 40m. All of d dies.
+  - name: dead workers raise the disk alert only once their replicas fill the others
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_used_bytes{job="c"}', values: 189x9 126x29 189x20}
+      - {series: 'chunksched_capacity_bytes{job="c"}', values: 300x9 200x50}
+      - {series: 'chunksched_used_bytes{job="d"}', values: 189x9 0x50}
+      - {series: 'chunksched_capacity_bytes{job="d"}', values: 300x9 0x50}
+    alert_rule_test:
+      - {alertname: ChunkschedDiskFull, eval_time: 39m, exp_alerts: []}
+      - alertname: ChunkschedDiskFull
+        eval_time: 56m
+        exp_alerts:
+          - exp_labels: {job: c, severity: warning}
+            exp_annotations:
+              summary: The workers that are not dead use 94.5% of their capacity
+              runbook: docs/operations.md#chunkscheddiskfull
+
   - name: no leader, and then no scheduler
     interval: 1m
     input_series:

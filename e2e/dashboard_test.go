@@ -12,6 +12,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// startDashboard returns the URL that the command prints.
+func (w workspace) startDashboard() (url string) {
+	proxy := w.startProcess(binaryPath, "dashboard")
+	waitUntil(w.t, "dashboard prints its URL", func() bool {
+		proxy.requireRunning(w.t)
+		url = strings.TrimSpace(regexp.MustCompile(`http://127\.0\.0\.1:\d+/\w{26}/\n`).FindString(readFile(w.t, proxy.outputPath)))
+		return url != ""
+	})
+	return url
+}
+
+func waitForPage(t *testing.T, url, expected string) (page string) {
+	waitUntil(t, "the dashboard shows "+expected, func() bool {
+		_, page = fetchText(t, url)
+		return strings.Contains(page, expected)
+	})
+	return page
+}
+
 func TestDashboardShowsTheClusterThroughAFailover(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startDev("--workers", "3", "--gateways", "1")
@@ -22,29 +41,20 @@ func TestDashboardShowsTheClusterThroughAFailover(t *testing.T) {
 		w.writeFile("rows.jsonl", buildRows(start, start+1, 0))
 		w.runCommand("chunk put wide rows.jsonl --range %d:%d", start, start+1)
 	}
-	proxy := w.startProcess(binaryPath, "dashboard")
-	var url string
-	waitUntil(t, "dashboard prints its URL", func() bool {
-		proxy.requireRunning(t)
-		url = strings.TrimSpace(regexp.MustCompile(`http://127\.0\.0\.1:\d+/\w{26}/\n`).FindString(readFile(t, proxy.outputPath)))
-		return url != ""
-	})
-	waitForPage := func(path, expected string) (page string) {
-		waitUntil(t, "the dashboard shows "+expected, func() bool {
-			_, page = fetchText(t, url+path)
-			return strings.Contains(page, expected)
-		})
-		return page
-	}
-	overview := waitForPage("", "does not fit on workers of 4 distinct operators")
+	url := w.startDashboard()
+	overview := waitForPage(t, url, "does not fit on workers of 4 distinct operators")
 	assert.Contains(t, overview, "the oldest 10 of 12")
 	assert.Contains(t, overview, `<td>2</td><td class="name">wide</td>`)
 
 	leader := dev.getNode(w.getStatus().Leader)
 	killNode(t, leader)
-	waitForPage("", leader.Name+` <b class="unreachable">`)
-	assert.Equal(t, 3, strings.Count(waitForPage("chunk?dataset=events&key=7", "Version 1: visible"), "<td>listed</td>"))
-	waitForPage("chunk?dataset=events&key=100", "contains key 100")
+	assert.Contains(t, waitForPage(t, url, leader.Name+` <b class="unreachable">`), "remedy: start or reconnect "+leader.Name)
+	assert.Equal(t, 3, strings.Count(waitForPage(t, url+"chunk?dataset=events&key=7", "Version 1: visible"), "<td>listed</td>"))
+	waitForPage(t, url+"chunk?dataset=events&key=100", "contains key 100")
+
+	leader = dev.getNode(w.getStatus().Leader)
+	killNode(t, leader)
+	assert.Regexp(t, "Remedy:</b> .*start or reconnect "+leader.Name, waitForPage(t, url, "No leader answers"))
 }
 
 func TestDashboardNeedsAnAdministrator(t *testing.T) {

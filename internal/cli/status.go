@@ -108,11 +108,6 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	for _, warning := range describe.ListWarnings(status) {
 		output.addField("warning", "%s", warning)
 	}
-	for _, scheduler := range status.Schedulers {
-		if scheduler.Problem != "" {
-			output.addField("warning", "%s: %s", scheduler.Name, scheduler.Problem)
-		}
-	}
 	output.addLine("")
 	writeSchedulers(output, status.Schedulers)
 	writeSites(output, status.Sites)

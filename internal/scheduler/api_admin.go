@@ -55,7 +55,7 @@ func convertMembers(members []consensus.Member) []*pb.SchedulerInfo {
 	var schedulers []*pb.SchedulerInfo
 	for _, member := range members {
 		schedulers = append(schedulers, &pb.SchedulerInfo{
-			Name: member.Name, Address: member.Address, State: string(member.State), Problem: member.Problem,
+			Name: member.Name, Address: member.Address, State: string(member.State), Problem: member.Problem, Remedy: member.Remedy,
 			SafeToRestart: member.SafeToRestart, SafeToRestartProcess: member.SafeToRestartProcess,
 		})
 	}

@@ -52,6 +52,19 @@ func FormatRanges(change *pb.Change, limit int) string {
 	return strings.Join(texts, ", ")
 }
 
+// FormatChangeKind classifies a change by what it adds and removes.
+func FormatChangeKind(change *pb.Change) string {
+	switch adds, removes := change.GetAddedCount() > 0, change.GetRemovedCount() > 0; {
+	case adds && removes:
+		return "replacement"
+	case adds:
+		return "addition"
+	case removes:
+		return "deletion"
+	}
+	return "no effect"
+}
+
 // FormatOutcome says how a change ended, or returns "" for a pending one.
 func FormatOutcome(change *pb.Change) string {
 	switch change.GetState() {
@@ -78,6 +91,16 @@ const maxListedItems = 20
 // ListWarnings returns what an operator has to act on, or to know of.
 func ListWarnings(status *pb.GetStatusResponse) []string {
 	var warnings []string
+	for _, scheduler := range status.GetSchedulers() {
+		if scheduler.GetProblem() == "" {
+			continue
+		}
+		warning := scheduler.GetName() + ": " + scheduler.GetProblem()
+		if remedy := scheduler.GetRemedy(); remedy != "" {
+			warning += "; remedy: " + remedy
+		}
+		warnings = append(warnings, warning)
+	}
 	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
 		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; correct --archive or --origin and empty their data directories, or if the archive was lost too, restore a backup", clusterID))
 	}

@@ -131,3 +131,10 @@ func (c *Catalog) RecentChangeIDs(before uint64, pendingOnly bool) iter.Seq[uint
 		}
 	}
 }
+
+// LatestEndedChangeIDs yields the IDs of the history's changes, except the unchanged ones, in the reverse order of their ends.
+func (c *Catalog) LatestEndedChangeIDs() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		c.history.altering.entries.Reverse(func(_ uint64, entry historyEntry) bool { return yield(entry.id) })
+	}
+}

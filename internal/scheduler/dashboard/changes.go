@@ -24,7 +24,3 @@ func loadChanges(source Source, request *http.Request) (any, error) {
 	}
 	return page, nil
 }
-
-func isPending(change *pb.Change) bool {
-	return change.GetState() == pb.ChangeState_CHANGE_STATE_PENDING
-}

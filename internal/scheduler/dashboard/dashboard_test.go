@@ -5,16 +5,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	neturl "net/url"
-	"slices"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/html"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
+	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard/pagetest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -52,43 +51,11 @@ func sendRequest(t *testing.T, method, url string) (status int, body string) {
 	return response.StatusCode, string(text)
 }
 
-// element is a node of a parsed page.
-type element struct{ *html.Node }
-
-func parsePage(t *testing.T, text string) element {
-	root, err := html.Parse(strings.NewReader(text))
-	require.NoError(t, err)
-	return element{root}
-}
-
-func fetchPage(t *testing.T, url string, expectedStatus int) element {
+func fetchPage(t *testing.T, url string, expectedStatus int) pagetest.Element {
 	t.Helper()
 	status, body := sendRequest(t, http.MethodGet, url)
 	require.Equal(t, expectedStatus, status, body)
-	return parsePage(t, body)
-}
-
-// findAll takes a tag name, #ID or .CLASS.
-func (e element) findAll(selector string) (matches []element) {
-	for node := range e.Descendants() {
-		if node.Type == html.ElementNode && (node.Data == selector || slices.ContainsFunc(node.Attr, func(attribute html.Attribute) bool {
-			return attribute.Key == "id" && "#"+attribute.Val == selector || attribute.Key == "class" && "."+attribute.Val == selector
-		})) {
-			matches = append(matches, element{node})
-		}
-	}
-	return matches
-}
-
-// getText returns the text nodes, separated by single spaces.
-func (e element) getText() string {
-	var words []string
-	for node := range e.Descendants() {
-		if node.Type == html.TextNode {
-			words = append(words, strings.Fields(node.Data)...)
-		}
-	}
-	return strings.Join(words, " ")
+	return pagetest.ParsePage(t, body)
 }
 
 func TestOverviewSummarizesTheFleet(t *testing.T) {
@@ -101,17 +68,60 @@ func TestOverviewSummarizesTheFleet(t *testing.T) {
 	source.status.Paused, source.status.UnavailableChunks = []string{"deletions"}, 2
 	page := fetchPage(t, startDashboard(t, source), http.StatusOK)
 
-	grid := page.findAll(".grid")[0]
-	assert.Equal(t, "slow (a): healthy, 10% of 200 GB", grid.findAll(".fill-0")[0].getText())
-	assert.Equal(t, "lost (b): dead, 100% of 200 GB", grid.findAll(".dead")[0].getText())
-	assert.Contains(t, page.findAll(".legend")[0].getText(), "1 healthy 1 lagging 1 dead")
-	assert.Contains(t, page.findAll(".histogram")[0].getText(), "10% to 15%: 1 95% to 100%: 1 ")
-	assert.Equal(t, "Laggards 2 of 2 Node Commits behind late 1,200 edge-114 gateway 9", page.findAll("#laggards")[0].getText())
-	assert.Regexp(t, "1[23]% in use 1[23] GB/h of 100 GB/h; downloading workers: 1 .* slow 1[23] GB/h 25%$", page.findAll("#budget")[0].getText())
-	assert.Contains(t, page.findAll("#changes")[0].getText(), "90034 traces bulk 1,412/2,000 1.0 TB chunk 9120000:9121000: queued for download")
+	grid := page.FindAll(".grid")[0]
+	assert.Equal(t, "slow (a): healthy, 10% of 200 GB", grid.FindAll(".fill-0")[0].GetText())
+	assert.Equal(t, "lost (b): dead, 100% of 200 GB", grid.FindAll(".dead")[0].GetText())
+	assert.Contains(t, page.FindAll(".legend")[0].GetText(), "1 healthy 1 lagging 1 dead")
+	assert.Contains(t, page.FindAll(".histogram")[0].GetText(), "10% to 15%: 1 95% to 100%: 1 ")
+	assert.Equal(t, "Laggards 2 of 2 Node Commits behind late 1,200 edge-114 gateway 9", page.FindAll("#laggards")[0].GetText())
+	assert.Regexp(t, "1[23]% in use 1[23] GB/h of 100 GB/h; downloading workers: 1 .* slow 1[23] GB/h 25%$", page.FindAll("#budget")[0].GetText())
+	assert.Contains(t, page.FindAll("#changes")[0].GetText(), "90034 traces bulk addition 1,412/2,000 1.0 TB 2027-01-09T13:06:40Z chunk 9120000:9121000: queued for download")
 	for _, expected := range []string{"Paused: deletions.", "connected worker: 2.", "Watermark age 1.8s watermark 481514", "scheduler-2 leader"} {
-		assert.Contains(t, page.getText(), expected)
+		assert.Contains(t, page.GetText(), expected)
 	}
+}
+
+func TestOverviewShowsRepairsChangesPartsRelaysAndTheArchive(t *testing.T) {
+	page := fetchPage(t, startDashboard(t, generateFleet(90)), http.StatusOK)
+	for selector, expected := range map[string]string{
+		"#repairs": "omits 4,861 more chunks",
+		"#history": "90210 blocks replacement \\+1 −1 500 MB etl .* 90209 blocks deletion −40 etl .* 90208 blocks addition \\+1 500 MB etl",
+		"#parts":   "Chunks in parts 3 parts take 21 GB",
+		"#relays":  "Relays 6 for 10 workers",
+		"#archive": "Archive lag 100ms 1 record behind",
+	} {
+		assert.Regexp(t, expected, page.FindAll(selector)[0].GetText())
+	}
+}
+
+func TestLinkOfASiteListsOnlyItsWorkers(t *testing.T) {
+	url := startDashboard(t, generateFleet(42))
+	links := fetchPage(t, url, http.StatusOK).FindAll("#sites")[0].FindAll("a")
+	require.Len(t, links, len(siteNames))
+	for _, link := range links {
+		rows := fetchPage(t, url+link.GetAttribute("href"), http.StatusOK).FindAll("tr")[1:]
+		assert.Len(t, rows, 14)
+		for _, row := range rows {
+			assert.Equal(t, link.GetText(), row.FindAll("td")[2].GetText())
+		}
+	}
+}
+
+func TestGatewaysPageLinksARelayToItsWorkers(t *testing.T) {
+	source := generateFleet(28)
+	source.status.DetouringGateways, source.nodes.Gateways[200].Silent = []string{"edge-007"}, true
+	source.nodes.Workers[17].Status.Liveness = pb.Liveness_LIVENESS_DEAD
+	url := startDashboard(t, source)
+	rows := fetchPage(t, url+"gateways", http.StatusOK).FindAll("tr")[1:]
+	for index, expected := range []string{
+		"edge-007 eu-west detouring 481516", "edge-114 eu lagging 481507", "edge-200 us silent",
+		"edge-000 eu healthy 481516 edge-000.example.org:7403 1", "edge-001 eu-west healthy 481516 edge-001.example.org:7403 1",
+	} {
+		assert.Equal(t, expected, rows[index].GetText())
+	}
+	workers := fetchPage(t, url+rows[4].FindAll("a")[0].GetAttribute("href"), http.StatusOK).FindAll("tr")[1:]
+	require.Len(t, workers, 1)
+	assert.Regexp(t, "^op001-12 .* relayed by edge-001 and edge-004", workers[0].GetText())
 }
 
 func TestStalledDownloadShowsARateOfZero(t *testing.T) {
@@ -121,55 +131,56 @@ func TestStalledDownloadShowsARateOfZero(t *testing.T) {
 	source.nodes.Workers = []*pb.WorkerInfo{stalled, unmeasured}
 	url := startDashboard(t, source)
 
-	budget := fetchPage(t, url, http.StatusOK).findAll("#budget")[0]
-	assert.Regexp(t, " 0% in use 0 B/. of 100 GB/h; downloading workers: 2 Slowest Rate Of budget stalled 0 B/. 0%$", budget.getText())
-	rows := fetchPage(t, url+"workers", http.StatusOK).findAll("tr")
-	assert.Contains(t, rows[1].getText(), "50 GB/h 0%")
-	assert.NotContains(t, rows[2].getText(), "50 GB/h 0%")
+	budget := fetchPage(t, url, http.StatusOK).FindAll("#budget")[0]
+	assert.Regexp(t, " 0% in use 0 B/. of 100 GB/h; downloading workers: 2 Slowest Rate Of budget stalled 0 B/. 0%$", budget.GetText())
+	rows := fetchPage(t, url+"workers", http.StatusOK).FindAll("tr")
+	assert.Contains(t, rows[1].GetText(), "50 GB/h 0%")
+	assert.NotContains(t, rows[2].GetText(), "50 GB/h 0%")
 }
 
 func TestEmptyClusterRenders(t *testing.T) {
 	page := fetchPage(t, startDashboard(t, &mockSource{status: &pb.GetStatusResponse{}}), http.StatusOK)
-	assert.Contains(t, page.getText(), "No change is pending.")
-	assert.NotContains(t, page.getText(), "NaN")
+	assert.Contains(t, page.GetText(), "No change is pending.")
+	assert.NotContains(t, page.GetText(), "NaN")
 }
 
 func TestWorkersAreFilteredAndOrdered(t *testing.T) {
 	url := startDashboard(t, generateFleet(2000))
-	listRows := func(query string) []element {
-		return fetchPage(t, url+"workers?"+query, http.StatusOK).findAll("tr")[1:]
+	listRows := func(query string) []pagetest.Element {
+		return fetchPage(t, url+"workers?"+query, http.StatusOK).FindAll("tr")[1:]
 	}
 	assert.Len(t, listRows(""), 500)
 	assert.Len(t, listRows("name=op001-01"), 1)
 	assert.Len(t, listRows("search=OP001"), 14)
 	assert.Len(t, listRows("condition=suspect"), 14)
-	assert.Contains(t, listRows("order=applied")[0].getText(), "lagging")
-	assert.Contains(t, fetchPage(t, url+"workers?order=age", http.StatusBadRequest).getText(), `invalid order "age"`)
-	assert.Contains(t, fetchPage(t, url+"workers?condition=odd", http.StatusBadRequest).getText(), `invalid condition "odd"`)
+	assert.Contains(t, listRows("order=applied")[0].GetText(), "lagging")
+	assert.Contains(t, fetchPage(t, url+"workers?order=age", http.StatusBadRequest).GetText(), `invalid order "age"`)
+	assert.Contains(t, fetchPage(t, url+"workers?condition=odd", http.StatusBadRequest).GetText(), `invalid condition "odd"`)
 }
 
 func TestChunkPageListsReplicasOrNamesTheError(t *testing.T) {
 	url := startDashboard(t, generateFleet(3)) + "chunk?dataset=blocks&key="
-	assert.Contains(t, fetchPage(t, url+"77001", http.StatusOK).getText(), "op000-02 op000 alive assigned large change 290871 downloading, 462 MB of 500 MB")
-	assert.Empty(t, fetchPage(t, url, http.StatusOK).findAll("table"))
-	assert.Contains(t, fetchPage(t, url+"-1", http.StatusNotFound).getText(), "no chunk contains key -1")
+	assert.Contains(t, fetchPage(t, url+"77001", http.StatusOK).GetText(), "op000-02 op000 alive assigned large change 290871 downloading, 462 MB of 500 MB")
+	assert.Contains(t, fetchPage(t, url+"77001", http.StatusOK).FindAll(".parts")[0].GetText(), "2 290873 77500:78000 250 MB op000-00 confirmed op000-01 confirmed op000-02 confirmed")
+	assert.Empty(t, fetchPage(t, url, http.StatusOK).FindAll("table"))
+	assert.Contains(t, fetchPage(t, url+"-1", http.StatusNotFound).GetText(), "no chunk contains key -1")
 	invalid := fetchPage(t, url+"1e3", http.StatusBadRequest)
-	assert.Contains(t, invalid.getText(), `invalid key "1e3"`)
-	assert.Len(t, invalid.findAll("form"), 1)
+	assert.Contains(t, invalid.GetText(), `invalid key "1e3"`)
+	assert.Len(t, invalid.FindAll("form"), 1)
 }
 
 func TestUsagePageListsTheWorkersOfAnOperator(t *testing.T) {
 	page := fetchPage(t, startDashboard(t, generateFleet(30))+"usage?operator=op001", http.StatusOK)
-	assert.Len(t, page.findAll("tr"), 1+14)
-	assert.Regexp(t, `op001-03 \d+ TB-hours 720.0h 3 TB`, page.getText())
+	assert.Len(t, page.FindAll("tr"), 1+14)
+	assert.Regexp(t, `op001-03 \d+ TB-hours 720.0h 3 TB`, page.GetText())
 }
 
-var markupPaths = []string{"", "workers", "changes", "usage", "usage?operator=" + neturl.QueryEscape(markup), "chunk?key=1"}
+var markupPaths = []string{"", "workers?site=" + neturl.QueryEscape(markup), "gateways", "changes", "usage", "usage?operator=" + neturl.QueryEscape(markup), "chunk?key=1"}
 
-func assertMarkupIsText(t *testing.T, page element) {
+func assertMarkupIsText(t *testing.T, page pagetest.Element) {
 	t.Helper()
-	assert.Empty(t, page.findAll("#injected"))
-	assert.Contains(t, page.getText(), markup)
+	assert.Empty(t, page.FindAll("#injected"))
+	assert.Contains(t, page.GetText(), markup)
 }
 
 func TestSuppliedTextStaysText(t *testing.T) {
@@ -199,10 +210,13 @@ func TestProxyRelaysOnlyPagesAndOnlyWithItsSecret(t *testing.T) {
 }
 
 func TestProxyFailsOver(t *testing.T) {
-	isolated := dashboard.NewHandler(&mockSource{err: connect.NewError(connect.CodeUnavailable, "no leader")})
+	outage := &pb.ListSchedulersResponse{Schedulers: []*pb.SchedulerInfo{{Name: "scheduler-1", State: "unreachable"}}, Cause: "two are down", Remedy: "start one"}
+	isolated := dashboard.NewHandler(&mockSource{outage: outage, err: connect.NewError(connect.CodeUnavailable, "no leader")})
 	url, schedulers := startProxy(t, isolated, isolated, dashboard.NewHandler(generateFleet(3)))
 	schedulers[0].Close()
-	assert.Len(t, fetchPage(t, url, http.StatusOK).findAll(".grid"), 1)
+	assert.Len(t, fetchPage(t, url, http.StatusOK).FindAll(".grid"), 1)
 	schedulers[2].Close()
-	assert.Regexp(t, "no scheduler serves the dashboard.*cannot reach a leader", fetchPage(t, url, http.StatusServiceUnavailable).getText())
+	assert.Regexp(t, "scheduler-1 unreachable No leader answers.*Cause: two are down Remedy: start one", fetchPage(t, url, http.StatusServiceUnavailable).GetText())
+	schedulers[1].Close()
+	assert.Regexp(t, "no scheduler serves the dashboard.*Remedy: start the schedulers", fetchPage(t, url, http.StatusServiceUnavailable).GetText())
 }

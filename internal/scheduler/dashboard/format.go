@@ -31,6 +31,10 @@ var templateFunctions = template.FuncMap{
 	"submissionTime": describe.FormatSubmissionTime,
 	"changeDuration": describe.FormatChangeDuration,
 	"ranges":         describe.FormatRanges,
+	"relays":         listRelays,
+	"kind":           describe.FormatChangeKind,
+	"plural":         formatPlural,
+	"increment":      func(index int) int { return index + 1 },
 	"outcome":        describe.FormatOutcome,
 	"enum":           formatEnum,
 	"isBulk":         func(change *pb.Change) bool { return change.GetPriority() == pb.ChangePriority_CHANGE_PRIORITY_BULK },
@@ -48,6 +52,15 @@ func formatCount(value any) (string, error) {
 		return humanize.Comma(int64(count)), nil
 	}
 	return "", fmt.Errorf("cannot format a %T as a count", value)
+}
+
+// formatPlural takes a noun whose plural ends in s.
+func formatPlural(count any, noun string) (string, error) {
+	text, err := formatCount(count)
+	if text != "1" {
+		noun += "s"
+	}
+	return text + " " + noun, err
 }
 
 func formatPercent(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) }

@@ -25,12 +25,15 @@ const (
 	contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 	// pageTimeout limits the API calls of one page.
 	pageTimeout = 15 * time.Second
+	// diagnosisTimeout limits the query of the schedulers that follows a failure of those calls.
+	diagnosisTimeout = 5 * time.Second
 )
 
 // Source is the part of the scheduler API that the dashboard uses. It has no
 // method that modifies the cluster.
 type Source interface {
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	ListSchedulers(context.Context, *pb.ListSchedulersRequest) (*pb.ListSchedulersResponse, error)
 	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
 	GetUsage(context.Context, *pb.GetUsageRequest) (*pb.GetUsageResponse, error)
 	ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error)
@@ -52,6 +55,16 @@ type page struct {
 	// both Content and Error.
 	Content any
 	Error   string
+	// Outage is set if the page failed because no leader works.
+	Outage *pb.ListSchedulersResponse
+}
+
+// ListSchedulers returns those of the header, or nil.
+func (p page) ListSchedulers() []*pb.SchedulerInfo {
+	if overview, isOverview := p.Content.(*overviewPage); isOverview {
+		return overview.Status.GetSchedulers()
+	}
+	return p.Outage.GetSchedulers()
 }
 
 // pageRoutes has the template and the loader of each path.
@@ -59,11 +72,12 @@ var pageRoutes = map[string]struct {
 	name string
 	load func(Source, *http.Request) (any, error)
 }{
-	"":        {"overview", loadOverview},
-	"workers": {"workers", loadWorkers},
-	"usage":   {"usage", loadUsage},
-	"changes": {"changes", loadChanges},
-	"chunk":   {"chunk", loadChunk},
+	"":         {"overview", loadOverview},
+	"workers":  {"workers", loadWorkers},
+	"gateways": {"gateways", loadGateways},
+	"usage":    {"usage", loadUsage},
+	"changes":  {"changes", loadChanges},
+	"chunk":    {"chunk", loadChunk},
 }
 
 // NewHandler serves the paths below PathPrefix. The caller authenticates requests.
@@ -74,7 +88,11 @@ func NewHandler(source Source) http.Handler {
 			ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 			defer cancel()
 			content, err := route.load(source, request.WithContext(ctx))
-			writePage(writer, route.name, content, err)
+			current := page{Name: route.name, Content: content}
+			if getHTTPStatus(err) == http.StatusServiceUnavailable {
+				current.Outage = diagnoseOutage(request.Context(), source)
+			}
+			writePage(writer, current, err)
 		})
 	}
 	mux.HandleFunc("GET "+PathPrefix+"style.css", serveStyleSheet)
@@ -97,21 +115,37 @@ func addSecurityHeaders(next http.Handler) http.Handler {
 	})
 }
 
-func writePage(writer http.ResponseWriter, name string, content any, failure error) {
-	current, status := page{Name: name, Content: content}, http.StatusOK
-	if failure != nil {
-		current.Error, status = failure.Error(), http.StatusServiceUnavailable
-		if refusal, ok := errors.AsType[*connect.Error](failure); ok {
-			current.Error = refusal.Message()
-		}
-		switch connect.CodeOf(failure) {
-		case connect.CodeInvalidArgument:
-			status = http.StatusBadRequest
-		case connect.CodeNotFound:
-			status = http.StatusNotFound
-		case connect.CodePermissionDenied:
-			status = http.StatusForbidden
-		}
+// diagnoseOutage returns nil unless the scheduler finds a cause.
+func diagnoseOutage(ctx context.Context, source Source) *pb.ListSchedulersResponse {
+	ctx, cancel := context.WithTimeout(ctx, diagnosisTimeout)
+	defer cancel()
+	outage, err := source.ListSchedulers(ctx, &pb.ListSchedulersRequest{})
+	if err != nil || outage.GetCause() == "" {
+		return nil
+	}
+	return outage
+}
+
+func getHTTPStatus(failure error) int {
+	if failure == nil {
+		return http.StatusOK
+	}
+	switch connect.CodeOf(failure) {
+	case connect.CodeInvalidArgument:
+		return http.StatusBadRequest
+	case connect.CodeNotFound:
+		return http.StatusNotFound
+	case connect.CodePermissionDenied:
+		return http.StatusForbidden
+	}
+	return http.StatusServiceUnavailable
+}
+
+func writePage(writer http.ResponseWriter, current page, failure error) {
+	if refusal, ok := errors.AsType[*connect.Error](failure); ok {
+		current.Error = refusal.Message()
+	} else if failure != nil {
+		current.Error = failure.Error()
 	}
 	// The buffer keeps a failed template from sending half a page.
 	var body bytes.Buffer
@@ -120,6 +154,6 @@ func writePage(writer http.ResponseWriter, name string, content any, failure err
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	writer.WriteHeader(status)
+	writer.WriteHeader(getHTTPStatus(failure))
 	_, _ = body.WriteTo(writer) // The client is gone.
 }

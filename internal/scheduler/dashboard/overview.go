@@ -18,14 +18,15 @@ type overviewPage struct {
 	Status *pb.GetStatusResponse
 	// Changes holds the oldest pending changes.
 	Changes []*pb.Change
-	// EndedChanges holds the newest of the changes that have ended.
+	// EndedChanges holds the changes that ended last.
 	EndedChanges []*pb.Change
 	// ChunksBelowFloor holds the first of them, unavailable ones first.
-	ChunksBelowFloor []*pb.ChunkInfo
-	Conditions       []conditionCount
-	Grid             fleetGrid
-	Histogram        fillHistogram
-	Budget           budgetSummary
+	ChunksBelowFloor  []*pb.ChunkInfo
+	OmittedChunkCount int64
+	Conditions        []conditionCount
+	Grid              fleetGrid
+	Histogram         fillHistogram
+	Budget            budgetSummary
 	// LaggingNodes holds the first of the LaggingNodeCount lagging nodes, furthest behind first.
 	LaggingNodes     []laggingNode
 	LaggingNodeCount int
@@ -63,7 +64,7 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	recent, err := source.ListChanges(ctx, &pb.ListChangesRequest{Limit: changesPerPage})
+	recent, err := source.ListChanges(ctx, &pb.ListChangesRequest{LatestEnded: true, Limit: maxChangeRows})
 	if err != nil {
 		return nil, err
 	}
@@ -79,8 +80,9 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 	laggingNodes := listLaggingNodes(workers, nodes.GetGateways(), status.GetSnapshot())
 	return &overviewPage{
 		Status: status, Changes: changes.GetChanges(), Conditions: countConditions(workers),
-		EndedChanges: truncateRows(slices.DeleteFunc(slices.Clone(recent.GetChanges()), isPending), maxChangeRows), ChunksBelowFloor: belowFloor.GetChunks(),
-		Grid: buildGrid(workers), Histogram: buildHistogram(workers), Budget: summarizeBudget(workers),
+		EndedChanges: recent.GetChanges(), ChunksBelowFloor: belowFloor.GetChunks(),
+		OmittedChunkCount: max(status.GetChunksBelowFloor()-int64(len(belowFloor.GetChunks())), 0),
+		Grid:              buildGrid(workers), Histogram: buildHistogram(workers), Budget: summarizeBudget(workers),
 		LaggingNodes: truncateRows(laggingNodes, maxSummaryRows), LaggingNodeCount: len(laggingNodes),
 	}, nil
 }

@@ -44,7 +44,7 @@ func NewProxy(schedulers []string, tlsConfig *tls.Config) (*Proxy, error) {
 		// Pings end the wait for a paused scheduler before the page's timeout.
 		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}
-	return &Proxy{secret: rand.Text(), schedulers: slices.Clone(schedulers), client: &http.Client{Transport: transport, Timeout: pageTimeout + connectTimeout}}, nil
+	return &Proxy{secret: rand.Text(), schedulers: slices.Clone(schedulers), client: &http.Client{Transport: transport, Timeout: pageTimeout + diagnosisTimeout + connectTimeout}}, nil
 }
 
 // Path returns the path of the overview. Whoever knows it can read the dashboard.
@@ -65,7 +65,6 @@ func (p *Proxy) relayPage(writer http.ResponseWriter, request *http.Request) {
 	path := request.PathValue("path")
 	// The proxy relays only pages, because its certificate would authorize the whole API.
 	route, isPage := pageRoutes[path]
-	name := route.name
 	if path == "style.css" {
 		// The error page needs it while no scheduler answers.
 		serveStyleSheet(writer, request)
@@ -76,7 +75,7 @@ func (p *Proxy) relayPage(writer http.ResponseWriter, request *http.Request) {
 	}
 	status, body, err := p.fetchPage(request.Context(), path, request.URL.RawQuery)
 	if err != nil {
-		writePage(writer, name, nil, err)
+		writePage(writer, page{Name: route.name}, err)
 		return
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
@@ -84,20 +83,28 @@ func (p *Proxy) relayPage(writer http.ResponseWriter, request *http.Request) {
 	_, _ = writer.Write(body) // The client is gone.
 }
 
-// fetchPage tries each scheduler once.
-func (p *Proxy) fetchPage(ctx context.Context, path, query string) (status int, body []byte, err error) {
+// fetchPage tries each scheduler once. If none reaches a leader, it returns the first one's page, which has the cause.
+func (p *Proxy) fetchPage(ctx context.Context, path, query string) (int, []byte, error) {
 	var failures []error
+	var outagePage []byte
 	first := int(p.preferred.Load())
 	for offset := range p.schedulers {
 		index := (first + offset) % len(p.schedulers)
 		location := url.URL{Scheme: "https", Host: p.schedulers[index], Path: PathPrefix + path, RawQuery: query}
-		if status, body, err = p.fetchURL(ctx, location.String()); err == nil {
+		switch status, body, err := p.fetchURL(ctx, location.String()); {
+		case err != nil:
+			failures = append(failures, fmt.Errorf("%s: %w", p.schedulers[index], err))
+		case status < http.StatusInternalServerError:
 			p.preferred.Store(int64(index))
 			return status, body, nil
+		case outagePage == nil:
+			outagePage = body
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", p.schedulers[index], err))
 	}
-	return 0, nil, fmt.Errorf("no scheduler serves the dashboard:\n%w", errors.Join(failures...))
+	if outagePage != nil {
+		return http.StatusServiceUnavailable, outagePage, nil
+	}
+	return 0, nil, fmt.Errorf("no scheduler serves the dashboard.\n%w\nRemedy: start the schedulers, or check the addresses and credentials in the client configuration", errors.Join(failures...))
 }
 
 func (p *Proxy) fetchURL(ctx context.Context, location string) (int, []byte, error) {
@@ -116,8 +123,6 @@ func (p *Proxy) fetchURL(ctx context.Context, location string) (int, []byte, err
 		return 0, nil, err
 	case !strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
 		return 0, nil, fmt.Errorf("%s: %.300s", response.Status, strings.TrimSpace(string(body)))
-	case response.StatusCode >= http.StatusInternalServerError:
-		return 0, nil, fmt.Errorf("%s: it cannot reach a leader", response.Status)
 	}
 	return response.StatusCode, body, nil
 }

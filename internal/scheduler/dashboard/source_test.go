@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	snapshotNumber = 481_516
-	workerCapacity = 200e9
-	workerBudget   = 50e9 / 3600
+	snapshotNumber    = 481_516
+	workerCapacity    = 200e9
+	startMilliseconds = 1_799_500_000_000
+	workerBudget      = 50e9 / 3600
 )
+
+var siteNames = []string{"eu", "eu-west", "us"}
 
 // mockSource answers from fixed messages, or with err.
 type mockSource struct {
@@ -27,11 +30,16 @@ type mockSource struct {
 	belowFloor   []*pb.ChunkInfo
 	dataset      string
 	explanation  *pb.ExplainChunkResponse
+	outage       *pb.ListSchedulersResponse
 	err          error
 }
 
 func (m *mockSource) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	return m.status, m.err
+}
+
+func (m *mockSource) ListSchedulers(context.Context, *pb.ListSchedulersRequest) (*pb.ListSchedulersResponse, error) {
+	return m.outage, nil
 }
 
 func (m *mockSource) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
@@ -75,7 +83,7 @@ func (m *mockSource) ExplainChunk(_ context.Context, request *pb.ExplainChunkReq
 func newWorker(name, operator string, fill float64) *pb.WorkerInfo {
 	return &pb.WorkerInfo{
 		Name: name, Operator: operator, Applied: snapshotNumber, UsedBytes: int64(fill * workerCapacity),
-		Spec:   &pb.WorkerSpec{Address: name + ".example.org:7401", Capacity: workerCapacity, DownloadBudget: workerBudget, SoftwareVersion: "v0.1.0"},
+		Spec:   &pb.WorkerSpec{Address: name + ".example.org:7401", Capacity: workerCapacity, DownloadBudget: workerBudget, SoftwareVersion: "v0.4.0"},
 		Status: &pb.WorkerStatus{Liveness: pb.Liveness_LIVENESS_ALIVE, Reconciled: true, Reachable: true},
 	}
 }
@@ -84,6 +92,10 @@ func newWorker(name, operator string, fill float64) *pb.WorkerInfo {
 func generateWorker(index int, random *rand.Rand) *pb.WorkerInfo {
 	operator := fmt.Sprintf("op%03d", index/14)
 	worker := newWorker(fmt.Sprintf("%s-%02d", operator, index%14), operator, 0.775+0.025*random.NormFloat64())
+	worker.Spec.Site = siteNames[index/14%len(siteNames)]
+	if index%9 == 8 {
+		worker.Status.Route = &pb.WorkerRoute{Relays: []*pb.Relay{{Name: fmt.Sprintf("edge-%03d", index/14%3)}, {Name: fmt.Sprintf("edge-%03d", 3+index/14%3)}}}
+	}
 	switch draw := random.Float64(); {
 	case operator == "op037":
 		worker.Status.Liveness = pb.Liveness_LIVENESS_SUSPECT
@@ -104,11 +116,23 @@ func generateWorker(index int, random *rand.Rand) *pb.WorkerInfo {
 // generateFleet returns synthetic data with the shape of a production cluster.
 func generateFleet(workerCount int) *mockSource {
 	random := rand.New(rand.NewPCG(7, 7))
-	m := &mockSource{dataset: "blocks", nodes: &pb.ListNodesResponse{Gateways: []*pb.GatewayInfo{{Name: "edge-114", Applied: snapshotNumber - 9, Lagging: true}}}}
+	m := &mockSource{dataset: "blocks", nodes: &pb.ListNodesResponse{}}
 	m.status = &pb.GetStatusResponse{
 		Leader: "scheduler-2", Snapshot: snapshotNumber, Watermark: snapshotNumber - 2, WatermarkAgeSeconds: 1.8, Gateways: 300, LaggingGateways: 1,
-		VisibleChunks: 200_000, ChunksBelowFloor: 4_871, PendingChanges: 6, OldestChangeSeconds: 1312, RetiredBytes: 610e9,
+		VisibleChunks: 200_000, ChunksBelowFloor: 4_871, PendingChanges: 6, OldestChangeSeconds: 1312, RetiredBytes: 610e9, RepairRemainingBytes: 2.4e12, NextRepairSeconds: 74,
+		Relays: 6, Parts: &pb.PartsStatus{Enabled: true, SplitChunks: 3, UsedBytes: 21e9}, Archive: &pb.ArchiveStatus{Url: "s3://archive/catalog/", UnarchivedRecords: 1, LagSeconds: 0.1},
 	}
+	for _, name := range siteNames {
+		m.status.Sites = append(m.status.Sites, &pb.SiteInfo{Name: name, Gateways: 100})
+	}
+	for index := range 300 {
+		gateway := &pb.GatewayInfo{Name: fmt.Sprintf("edge-%03d", index), Site: siteNames[index%len(siteNames)], Applied: snapshotNumber}
+		if index < int(m.status.Relays) {
+			gateway.RelayAddress = gateway.Name + ".example.org:7403"
+		}
+		m.nodes.Gateways = append(m.nodes.Gateways, gateway)
+	}
+	m.nodes.Gateways[114].Applied, m.nodes.Gateways[114].Lagging = snapshotNumber-9, true
 	for index, state := range []string{"follower", "leader", "follower"} {
 		m.status.Schedulers = append(m.status.Schedulers, &pb.SchedulerInfo{Name: fmt.Sprint("scheduler-", index+1), State: state})
 	}
@@ -117,16 +141,32 @@ func generateFleet(workerCount int) *mockSource {
 		worker.ReplicaCount = uint32(worker.UsedBytes / 500e6)
 		m.nodes.Workers = append(m.nodes.Workers, worker)
 		m.status.UsedBytes, m.status.CapacityBytes = m.status.UsedBytes+worker.UsedBytes, m.status.CapacityBytes+workerCapacity
+		if worker.Status.Route != nil {
+			m.status.RelayedWorkers++
+		}
 	}
 	for index, reason := range []string{
 		"chunk 9120000:9121000: queued for download", "chunk 77000:78000: worker op012-03 is downloading, 462 MB of 500 MB",
-		"waiting for change 90212, which overlaps it", "chunk 5310000:5311000: worker op088-11 is downloading, 208 MB of 500 MB",
+		"chunk 2204000:2205000: worker op063-01 is downloading, 317 MB of 500 MB", "chunk 5310000:5311000: worker op088-11 is downloading, 208 MB of 500 MB",
 		"chunk 640000:641000: worker op140-06 is downloading, 83 MB of 500 MB", "queued",
 	} {
-		m.changes = append(m.changes, &pb.Change{Id: uint64(90211 + index), Dataset: m.dataset, AddedCount: 1, AddedBytes: 500e6, WaitingReason: reason})
+		m.changes = append(m.changes, &pb.Change{Id: uint64(90211 + index), Dataset: m.dataset, AddedCount: 1, RemovedCount: 1, AddedBytes: 500e6, WaitingReason: reason})
 	}
 	m.changes[0] = &pb.Change{
 		Id: 90034, Dataset: "traces", Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK, ReadyCount: 1412, AddedCount: 2000, AddedBytes: 1e12, WaitingReason: m.changes[0].WaitingReason,
+	}
+	for index, change := range m.changes {
+		change.SubmittedAtUnixMilliseconds = startMilliseconds + 1310_000 + 300*int64(index)
+	}
+	m.changes[0].SubmittedAtUnixMilliseconds = startMilliseconds
+	for index, counts := range [][2]uint32{{1, 1}, {0, 40}, {1, 0}} {
+		m.endedChanges = append(m.endedChanges, &pb.Change{
+			Id: uint64(90210 - index), Dataset: m.dataset, State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: snapshotNumber - uint64(index), Author: "etl",
+			AddedCount: counts[0], RemovedCount: counts[1], AddedBytes: 500e6 * int64(counts[0]),
+		})
+	}
+	for start := int64(0); start < 10_000; start += 1000 {
+		m.belowFloor = append(m.belowFloor, &pb.ChunkInfo{Dataset: m.dataset, Chunk: &pb.ChunkSpec{Start: start, End: start + 1000}, AvailableReplicas: 2, Floor: 3, RemainingBytes: 500e6})
 	}
 	buildVersion := func(id uint64, phase string, state pb.ReplicaState, reason string) *pb.ChunkInfo {
 		version := &pb.ChunkInfo{Version: id, Phase: phase, TargetReplicas: 3, Chunk: &pb.ChunkSpec{
@@ -143,6 +183,11 @@ func generateFleet(workerCount int) *mockSource {
 		buildVersion(78, "visible", pb.ReplicaState_REPLICA_STATE_LISTED, ""),
 		buildVersion(290_871, "pending", pb.ReplicaState_REPLICA_STATE_ASSIGNED, "downloading, 462 MB of 500 MB"),
 	}}
+	for index := range int64(2) {
+		part := buildVersion(290_872+uint64(index), "pending", pb.ReplicaState_REPLICA_STATE_CONFIRMED, "")
+		part.Chunk.Start, part.Chunk.End, part.Chunk.Size = 77000+500*index, 77500+500*index, 250e6
+		m.explanation.Versions[1].Parts = append(m.explanation.Versions[1].Parts, part)
+	}
 	return m
 }
 
@@ -161,6 +206,9 @@ func generateMarkupFleet() *mockSource {
 	m.status.Sites, m.status.SilentGateways = []*pb.SiteInfo{{Name: markup}}, []string{markup}
 	m.status.FaultyWorkers = []*pb.WorkerProblem{{Name: markup, Reason: markup}}
 	worker.Spec.Site, worker.Problem = markup, markup
+	worker.Status.Route, m.nodes.Gateways[0].RelayAddress = &pb.WorkerRoute{Relays: []*pb.Relay{{Name: markup}}}, markup
+	m.status.Archive.Url, m.status.Schedulers[0].Problem, m.status.Schedulers[0].Remedy = markup, markup, markup
+	m.explanation.Versions[1].Parts[0].Replicas[0].WaitingReason = markup
 	version := m.explanation.Versions[0]
 	version.Chunk.Url, version.WaitingReason = markup, markup
 	version.Replicas[0].Worker, version.Replicas[0].Operator, version.Replicas[0].WaitingReason = markup, markup, markup

@@ -86,19 +86,44 @@ var workerOrders = map[string]func(a, b worker) int{
 	"applied":   func(a, b worker) int { return cmp.Compare(a.GetApplied(), b.GetApplied()) },
 }
 
+// exactFilters has the query parameters that links use. Each matches a whole value, which may be empty.
+var exactFilters = map[string]func(candidate worker, value string) bool{
+	"name":     func(candidate worker, value string) bool { return candidate.GetName() == value },
+	"operator": func(candidate worker, value string) bool { return candidate.GetOperator() == value },
+	"site":     func(candidate worker, value string) bool { return candidate.GetSpec().GetSite() == value },
+	"relay": func(candidate worker, value string) bool {
+		return slices.ContainsFunc(listRelays(candidate.WorkerInfo), func(relay *pb.Relay) bool { return relay.GetName() == value })
+	},
+}
+
+// listRelays returns the relays to which a worker keeps tunnels. A dead worker has none.
+func listRelays(info *pb.WorkerInfo) []*pb.Relay {
+	if info.GetStatus().GetLiveness() == pb.Liveness_LIVENESS_DEAD {
+		return nil
+	}
+	return info.GetStatus().GetRoute().GetRelays()
+}
+
 type workersPage struct {
-	// Name selects one worker. Search selects a part of a name, operator or site.
-	Name, Search, Condition, Order string
-	Conditions, Orders             []string
-	MatchCount                     int
-	Workers                        []worker
+	// Filters has the request's value for each key of exactFilters that it names.
+	Filters map[string]string
+	// Search selects a part of a name, operator or site.
+	Search, Condition, Order string
+	Conditions, Orders       []string
+	MatchCount               int
+	Workers                  []worker
 }
 
 func loadWorkers(source Source, request *http.Request) (any, error) {
 	query := request.URL.Query()
 	content := &workersPage{
-		Name: query.Get("name"), Search: strings.TrimSpace(query.Get("search")), Condition: query.Get("condition"), Order: cmp.Or(query.Get("order"), "name"),
+		Filters: map[string]string{}, Search: strings.TrimSpace(query.Get("search")), Condition: query.Get("condition"), Order: cmp.Or(query.Get("order"), "name"),
 		Conditions: conditions, Orders: slices.Sorted(maps.Keys(workerOrders)),
+	}
+	for key := range exactFilters {
+		if query.Has(key) {
+			content.Filters[key] = query.Get(key)
+		}
 	}
 	if workerOrders[content.Order] == nil {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "invalid order %.100q: expected one of %s", content.Order, strings.Join(content.Orders, ", "))
@@ -117,7 +142,12 @@ func loadWorkers(source Source, request *http.Request) (any, error) {
 }
 
 func (p *workersPage) isMatch(candidate worker) bool {
-	return (p.Name == "" || p.Name == candidate.GetName()) && (p.Condition == "" || p.Condition == candidate.Condition) &&
+	for key, value := range p.Filters {
+		if !exactFilters[key](candidate, value) {
+			return false
+		}
+	}
+	return (p.Condition == "" || p.Condition == candidate.Condition) &&
 		strings.Contains(strings.ToLower(candidate.GetName()+"\n"+candidate.GetOperator()+"\n"+candidate.GetSpec().GetSite()), strings.ToLower(p.Search))
 }
 

@@ -21,12 +21,10 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 	if l == nil {
 		return nil, ErrNotLeader
 	}
-	totals := c.state.Totals()
 	status := &pb.GetStatusResponse{
 		ClusterId: c.state.ClusterID(), Snapshot: c.state.Number(), Watermark: c.state.Watermark(),
 		PendingChanges: int64(c.state.PendingChangeCount()), MassFailure: l.isMassFailure(now), Restoring: c.state.IsRestoring(),
-		UsedBytes: totals.UsedBytes, ListedBytes: totals.Bytes[placement.Listed], Downloads: totals.Count[placement.Assigned],
-		RetiredBytes: getRetiredBytes(totals), Gateways: uint32(l.gateways.byName.Len()),
+		Downloads: c.state.Totals().Count[placement.Assigned], Gateways: uint32(l.gateways.byName.Len()),
 		CommandVersion: placement.CommandVersion, VersionsWithoutRoot: countVersionsWithoutRoot(c.state),
 		SilentGateways: l.listSilentGateways(), Sites: l.listSites(), WrongObjects: l.listWrongObjects(), RepairRemainingBytes: l.planner.SumRemainingBytes(),
 	}
@@ -122,10 +120,16 @@ func (c *Core) ListChanges(request *pb.ListChangesRequest, isAllowed func(datase
 	}
 	response := &pb.ListChangesResponse{}
 	limit, scannedCount := int(min(cmp.Or(request.GetLimit(), defaultLimit), maxLimit)), 0
-	for id := range c.state.Catalog().RecentChangeIDs(request.GetBeforeId(), request.GetPendingOnly()) {
+	ids := c.state.Catalog().RecentChangeIDs(request.GetBeforeId(), request.GetPendingOnly())
+	if request.GetLatestEnded() {
+		ids = c.state.Catalog().LatestEndedChangeIDs()
+	}
+	for id := range ids {
 		scannedCount++
 		if len(response.Changes) == limit || scannedCount > maxScanned {
-			response.NextBeforeId = id + 1
+			if !request.GetLatestEnded() {
+				response.NextBeforeId = id + 1
+			}
 			break
 		}
 		committed, _ := c.state.Catalog().GetChange(id)

@@ -25,6 +25,9 @@ func (l *leader) countNodes(status *pb.GetStatusResponse, now time.Duration) {
 			status.AliveWorkers++
 		}
 		status.CapacityBytes += worker.Spec().GetCapacity()
+		status.UsedBytes += worker.Usage().UsedBytes
+		status.ListedBytes += worker.Usage().Bytes[placement.Listed]
+		status.RetiredBytes += getRetiredBytes(worker.Usage())
 		if problem := l.explainWorker(worker, now); problem != "" {
 			status.FaultyWorkers = append(status.FaultyWorkers, &pb.WorkerProblem{Name: worker.Name(), Reason: problem})
 		}
@@ -127,8 +130,8 @@ func (l *leader) listSites() []*pb.SiteInfo {
 	for worker := range l.state.Workers() {
 		site := getSite(worker.Spec().GetSite())
 		site.Workers++
-		site.ListedBytes += worker.Usage().Bytes[placement.Listed]
 		if worker.Liveness() != placement.Dead {
+			site.ListedBytes += worker.Usage().Bytes[placement.Listed]
 			site.CapacityBytes += worker.Spec().GetCapacity()
 		}
 		if worker.Liveness() == placement.Alive {

@@ -1,6 +1,7 @@
 package schedulercore_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement/placementtest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -55,4 +57,34 @@ func TestStoppedGatewayStaysListed(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, nodes.GetGateways(), 1)
 	assert.True(t, nodes.GetGateways()[0].GetSilent())
+}
+
+func TestDiskSumsOmitDeadWorkers(t *testing.T) {
+	h := newServingHarness(t)
+	before := h.getStatus()
+	require.Positive(t, before.GetUsedBytes())
+	h.silenceWorkers(3*time.Minute, h.workers[0])
+	after := h.getStatus()
+	require.EqualValues(t, 1, after.GetDeadWorkers())
+	require.Positive(t, h.getRecord(0).Usage().UsedBytes, "the dead worker must still have its record")
+	assert.Equal(t, before.GetCapacityBytes()/3*2, after.GetCapacityBytes())
+	assert.Equal(t, before.GetUsedBytes()/3*2, after.GetUsedBytes())
+	assert.Equal(t, before.GetListedBytes()/3*2, after.GetListedBytes())
+}
+
+func TestLatestEndedChangesAreListedBehindPendingOnes(t *testing.T) {
+	h := newHarness(t, 1)
+	h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events", Replicas: 3}))
+	for key := range int64(20) {
+		chunk := &pb.ChunkSpec{Start: key, End: key + 1, Url: fmt.Sprint("http://origin.test/", key), Size: 10, Sha256: fmt.Sprintf("%064x", key)}
+		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
+	}
+	for _, id := range []uint64{2, 3, 1} {
+		h.apply(placement.NewEffectCommand(catalog.NewCancelEffect(id, "admin")))
+	}
+	response, err := h.core.ListChanges(&pb.ListChangesRequest{LatestEnded: true, Limit: 2}, func(string) bool { return true }, h.now)
+	require.NoError(t, err)
+	require.Len(t, response.GetChanges(), 2)
+	assert.Equal(t, []uint64{1, 3}, []uint64{response.GetChanges()[0].GetId(), response.GetChanges()[1].GetId()})
+	assert.Zero(t, response.GetNextBeforeId())
 }

@@ -1762,8 +1762,11 @@ type ListChangesRequest struct {
 	OldestPending bool `protobuf:"varint,5,opt,name=oldest_pending,json=oldestPending,proto3" json:"oldest_pending,omitempty"`
 	// Selects the changes that are pending, or that ended at most this long ago.
 	SinceMilliseconds int64 `protobuf:"varint,6,opt,name=since_milliseconds,json=sinceMilliseconds,proto3" json:"since_milliseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Selects one page of the changes that ended last, latest first, without those that were unchanged.
+	// It ignores before_id and pending_only.
+	LatestEnded   bool `protobuf:"varint,8,opt,name=latest_ended,json=latestEnded,proto3" json:"latest_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChangesRequest) Reset() {
@@ -1836,6 +1839,13 @@ func (x *ListChangesRequest) GetSinceMilliseconds() int64 {
 		return x.SinceMilliseconds
 	}
 	return 0
+}
+
+func (x *ListChangesRequest) GetLatestEnded() bool {
+	if x != nil {
+		return x.LatestEnded
+	}
+	return false
 }
 
 type ListChangesResponse struct {
@@ -2549,10 +2559,11 @@ type GetStatusResponse struct {
 	UnavailableChunks   int64   `protobuf:"varint,16,opt,name=unavailable_chunks,json=unavailableChunks,proto3" json:"unavailable_chunks,omitempty"`
 	PendingChanges      int64   `protobuf:"varint,17,opt,name=pending_changes,json=pendingChanges,proto3" json:"pending_changes,omitempty"`
 	OldestChangeSeconds float64 `protobuf:"fixed64,18,opt,name=oldest_change_seconds,json=oldestChangeSeconds,proto3" json:"oldest_change_seconds,omitempty"`
-	CapacityBytes       int64   `protobuf:"varint,19,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	UsedBytes           int64   `protobuf:"varint,20,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	ListedBytes         int64   `protobuf:"varint,21,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
-	RetiredBytes        int64   `protobuf:"varint,22,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
+	// These four are sums over the workers that are not dead.
+	CapacityBytes int64 `protobuf:"varint,19,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	UsedBytes     int64 `protobuf:"varint,20,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	ListedBytes   int64 `protobuf:"varint,21,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
+	RetiredBytes  int64 `protobuf:"varint,22,opt,name=retired_bytes,json=retiredBytes,proto3" json:"retired_bytes,omitempty"`
 	// Assigned replicas, without the adoptions of a migration.
 	Downloads int64 `protobuf:"varint,23,opt,name=downloads,proto3" json:"downloads,omitempty"`
 	// What a switch or a migration has paused: rebalance, deletions, downloads.
@@ -2937,7 +2948,7 @@ func (x *GetStatusResponse) GetDetouringGateways() []string {
 
 type PartsStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The switch is committed, so gateways of release 43b8777 are refused.
+	// The switch is committed, so gateways of release v0.3.0 are refused.
 	Enabled bool `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
 	// Set while such gateways keep parts off.
 	WaitingReason string `protobuf:"bytes,2,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
@@ -3141,13 +3152,14 @@ func (x *WorkerProblem) GetReason() string {
 }
 
 type SiteInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Workers       uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
-	AliveWorkers  uint32                 `protobuf:"varint,3,opt,name=alive_workers,json=aliveWorkers,proto3" json:"alive_workers,omitempty"`
-	Gateways      uint32                 `protobuf:"varint,4,opt,name=gateways,proto3" json:"gateways,omitempty"`
-	CapacityBytes int64                  `protobuf:"varint,5,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	ListedBytes   int64                  `protobuf:"varint,6,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Workers      uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	AliveWorkers uint32                 `protobuf:"varint,3,opt,name=alive_workers,json=aliveWorkers,proto3" json:"alive_workers,omitempty"`
+	Gateways     uint32                 `protobuf:"varint,4,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	// Both are sums over the workers that are not dead.
+	CapacityBytes int64 `protobuf:"varint,5,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	ListedBytes   int64 `protobuf:"varint,6,opt,name=listed_bytes,json=listedBytes,proto3" json:"listed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3326,7 +3338,9 @@ type SchedulerInfo struct {
 	// then pauses during the restart, and a reboot costs a recovery from the archive.
 	SafeToRestartProcess bool `protobuf:"varint,5,opt,name=safe_to_restart_process,json=safeToRestartProcess,proto3" json:"safe_to_restart_process,omitempty"`
 	// Why it does not serve, or that its disk is slow.
-	Problem       string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	// What ends the problem. Empty if it ends by itself.
+	Remedy        string `protobuf:"bytes,7,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3399,6 +3413,13 @@ func (x *SchedulerInfo) GetSafeToRestartProcess() bool {
 func (x *SchedulerInfo) GetProblem() string {
 	if x != nil {
 		return x.Problem
+	}
+	return ""
+}
+
+func (x *SchedulerInfo) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
 	}
 	return ""
 }
@@ -4897,14 +4918,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\"B\n" +
 	"\x11GetChangeResponse\x12-\n" +
-	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xe0\x01\n" +
+	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\x83\x02\n" +
 	"\x12ListChangesRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
 	"\fpending_only\x18\x02 \x01(\bR\vpendingOnly\x12\x1b\n" +
 	"\tbefore_id\x18\x03 \x01(\x04R\bbeforeId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0eoldest_pending\x18\x05 \x01(\bR\roldestPending\x12-\n" +
-	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMillisecondsJ\x04\b\a\x10\b\"x\n" +
+	"\x12since_milliseconds\x18\x06 \x01(\x03R\x11sinceMilliseconds\x12!\n" +
+	"\flatest_ended\x18\b \x01(\bR\vlatestEndedJ\x04\b\a\x10\b\"x\n" +
 	"\x13ListChangesResponse\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12$\n" +
 	"\x0enext_before_id\x18\x02 \x01(\x04R\fnextBeforeIdJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"]\n" +
@@ -5038,14 +5060,15 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0fadopting_chunks\x18\x03 \x01(\x03R\x0eadoptingChunks\x12'\n" +
 	"\x0fassigned_copies\x18\x04 \x01(\x03R\x0eassignedCopies\x12+\n" +
 	"\x11incomplete_chunks\x18\x05 \x01(\x03R\x10incompleteChunks\x12+\n" +
-	"\x11adoption_finished\x18\x06 \x01(\bR\x10adoptionFinished\"\xcc\x01\n" +
+	"\x11adoption_finished\x18\x06 \x01(\bR\x10adoptionFinished\"\xe4\x01\n" +
 	"\rSchedulerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12&\n" +
 	"\x0fsafe_to_restart\x18\x04 \x01(\bR\rsafeToRestart\x125\n" +
 	"\x17safe_to_restart_process\x18\x05 \x01(\bR\x14safeToRestartProcess\x12\x18\n" +
-	"\aproblem\x18\x06 \x01(\tR\aproblem\"\x17\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x16\n" +
+	"\x06remedy\x18\a \x01(\tR\x06remedy\"\x17\n" +
 	"\x15ListSchedulersRequest\"\x84\x01\n" +
 	"\x16ListSchedulersResponse\x12<\n" +
 	"\n" +
