@@ -12,11 +12,11 @@ import (
 // minLargeReplicas is the number of downloads that is a small change in any fleet.
 const minLargeReplicas = 32
 
-func (p *Planner) classifyChange(current *changeTask) pb.Reason {
+func (t *changeTracker) classifyChange(current *changeTask) pb.Reason {
 	switch {
 	case current.change.IsBulk():
 		return bulkChange
-	case p.isNearlyPlaced(current):
+	case t.isNearlyPlaced(current):
 		return smallChange
 	default:
 		return largeChange
@@ -24,34 +24,34 @@ func (p *Planner) classifyChange(current *changeTask) pb.Reason {
 }
 
 // isNearlyPlaced reports whether the unready versions need at most half of the workers.
-func (p *Planner) isNearlyPlaced(current *changeTask) bool {
+func (t *changeTracker) isNearlyPlaced(current *changeTask) bool {
 	change := current.change
 	versionCount := current.transferShare * float64(int64(len(change.Adds()))-current.readyCount)
 	if current.isAppend {
-		versionCount += float64(p.admission.appendCount - 1)
+		versionCount += float64(t.appendCount - 1)
 	} else if current.correctionCount > 0 {
-		versionCount += current.transferShare * float64(p.admission.correctionCounts[getChangeStream(change)]-current.correctionCount)
+		versionCount += current.transferShare * float64(t.correctionCounts[getChangeStream(change)]-current.correctionCount)
 	}
-	return !p.isLarge(versionCount, change.Dataset())
+	return !t.isLarge(versionCount, change.Dataset())
 }
 
-func (p *Planner) isLarge(versionCount float64, dataset placement.Dataset) bool {
-	return versionCount*float64(dataset.Replicas()) > float64(max(len(p.fleet.nodes)/2, minLargeReplicas))
+func (t *changeTracker) isLarge(versionCount float64, dataset placement.Dataset) bool {
+	return versionCount*float64(dataset.Replicas()) > float64(max(len(t.fleet.nodes)/2, minLargeReplicas))
 }
 
-func (a *admission) setCorrectionCount(current *changeTask, count int) {
+func (t *changeTracker) setCorrectionCount(current *changeTask, count int) {
 	stream := getChangeStream(current.change)
-	if a.correctionCounts[stream] += count - current.correctionCount; a.correctionCounts[stream] == 0 {
-		delete(a.correctionCounts, stream)
+	if t.correctionCounts[stream] += count - current.correctionCount; t.correctionCounts[stream] == 0 {
+		delete(t.correctionCounts, stream)
 	}
 	current.correctionCount = count
 }
 
 // getTransferShare returns the share of the change's bytes that local builds do not save.
-func (p *Planner) getTransferShare(change placement.Change) float64 {
+func (t *changeTracker) getTransferShare(change placement.Change) float64 {
 	var savedBytes int64
 	for _, version := range change.Adds() {
-		sources := p.state.FindLocalSources(version)
+		sources := t.state.FindLocalSources(version)
 		for _, source := range sources[:min(len(sources), version.Floor())] {
 			savedBytes += version.Size() - source.TransferSize
 		}
@@ -60,21 +60,26 @@ func (p *Planner) getTransferShare(change placement.Change) float64 {
 }
 
 // updatePriority follows a change of the number of ready versions.
-func (p *Planner) updatePriority(current *changeTask) {
-	if !p.isNearlyPlaced(current) {
+func (t *changeTracker) updatePriority(current *changeTask) {
+	if !t.isNearlyPlaced(current) {
 		return
 	}
-	p.grantSparesAfterLosses(current)
+	t.grantSparesAfterLosses(current)
 	if current.reason == largeChange {
 		current.reason = smallChange
-		p.reviewUnready(current)
+		t.reviewUnready(current)
 	}
 }
 
-func (p *Planner) reviewUnready(current *changeTask) {
+func (t *changeTracker) reviewUnready(current *changeTask) {
 	for _, version := range current.change.Adds() {
-		if task := p.tasks[version]; task != nil && !task.isReady {
-			p.markDirty(task)
+		if task := t.tasks.byVersion[version]; task != nil && !task.isReady {
+			t.tasks.markDirty(task)
 		}
 	}
+}
+
+func (t *changeTracker) hasSmallPriority(change placement.Change) bool {
+	current := t.byChange[change]
+	return current != nil && current.reason == smallChange
 }

@@ -11,7 +11,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file follows a change from its start to its publication. admission.go
+// This file follows a change from its start to its publication. change_start.go
 // decides when it starts.
 
 // maxExtraWaitCycles bounds the wait of a ready change for its extra replicas,
@@ -23,7 +23,7 @@ type changeTask struct {
 	change placement.Change
 	// reason is that of its downloads, and spareReason that of its spares, if it has any.
 	reason, spareReason pb.Reason
-	// replicaCount and footprint are what it adds to the sums of admission, and
+	// replicaCount and footprint are what it adds to the sums of changeTracker, and
 	// waitingBytes is the footprint while it is unstarted and could fit.
 	replicaCount, footprint, waitingBytes int64
 	// addedCharge caches getAddedCharge for chargedSpec.
@@ -36,7 +36,7 @@ type changeTask struct {
 	lostAt    time.Duration
 	// isAppend means that it has normal priority and removes nothing.
 	isAppend bool
-	// correctionCount is its part of admission.correctionCounts.
+	// correctionCount is its part of changeTracker.correctionCounts.
 	correctionCount int
 	// isStarted includes a start that the last step proposed.
 	isStarted     bool
@@ -70,9 +70,22 @@ type changeTask struct {
 // changeSet is ordered by submission.
 type changeSet = btree.Map[uint64, *changeTask]
 
-// admission tracks the pending changes and the disk space reserved for them.
-type admission struct {
-	changes     map[placement.Change]*changeTask
+// extraReplicaOwner gives extra replicas to the changes that start, and their space to those that wait.
+type extraReplicaOwner interface {
+	inheritExtras(*changeTask)
+	claimExtraSpace(placement.Change)
+	claimWorkersForChange(placement.Change)
+}
+
+// changeTracker starts and publishes the pending changes, and reserves their disk space.
+type changeTracker struct {
+	*cycleContext
+	fleet  *fleet
+	tasks  *taskTable
+	queues *demandQueues
+	extras extraReplicaOwner
+
+	byChange    map[placement.Change]*changeTask
 	appendCount int64
 	// correctionCounts holds the additions of the corrections that are small by themselves. It has no zero.
 	correctionCounts map[changeStream]int
@@ -95,257 +108,265 @@ type admission struct {
 	// starved is the oldest change that has waited too long for disk space. No
 	// younger change of its priority or below starts before it has its space.
 	starved *changeTask
+
+	changeSizes    sizeWindow
+	correctionLoad correctionLoad
+	// spareCredit is the bytes that corrections may spend on spares.
+	spareCredit float64
 }
 
-func newAdmission() admission {
-	return admission{
-		changes: map[placement.Change]*changeTask{}, correctionCounts: map[changeStream]int{},
+func newChangeTracker(context *cycleContext, workers *fleet, tasks *taskTable, queues *demandQueues) *changeTracker {
+	return &changeTracker{
+		cycleContext: context, fleet: workers, tasks: tasks, queues: queues,
+		byChange: map[placement.Change]*changeTask{}, correctionCounts: map[changeStream]int{},
 		waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals(),
 	}
 }
 
 // getUnplacedBytes returns the size of the replicas that pending changes have yet to be assigned.
-func (a *admission) getUnplacedBytes() int64 { return a.reservedBytes + a.waitingBytes }
+func (t *changeTracker) getUnplacedBytes() int64 { return t.reservedBytes + t.waitingBytes }
 
-// updateSums brings the change's part of the sums of admission up to date.
-func (p *Planner) updateSums(current *changeTask) {
-	a, change := &p.admission, current.change
+// updateSums brings the change's part of the sums of changeTracker up to date.
+func (t *changeTracker) updateSums(current *changeTask) {
+	change := current.change
 	var replicaCount, footprint, waitingBytes int64
-	if change.IsPending() && (current.isStarted || p.getFootprint(change) <= p.fleet.freeBytes) {
-		replicaCount, footprint = int64(len(change.Adds())*change.Dataset().Replicas()), p.getFootprint(change)
+	if change.IsPending() && (current.isStarted || t.getFootprint(change) <= t.fleet.freeBytes) {
+		replicaCount, footprint = int64(len(change.Adds())*change.Dataset().Replicas()), t.getFootprint(change)
 	}
 	if !current.isStarted && current.waitingReason == "" {
 		waitingBytes = footprint
 	}
-	a.pendingReplicaCount += replicaCount - current.replicaCount
-	a.pendingBytes += footprint - current.footprint
+	t.pendingReplicaCount += replicaCount - current.replicaCount
+	t.pendingBytes += footprint - current.footprint
 	if current.isAppend {
-		a.appendBytes += footprint - current.footprint
+		t.appendBytes += footprint - current.footprint
 	}
-	a.waitingBytes += waitingBytes - current.waitingBytes
+	t.waitingBytes += waitingBytes - current.waitingBytes
 	current.replicaCount, current.footprint, current.waitingBytes = replicaCount, footprint, waitingBytes
 }
 
-func (a *admission) getWaiting(current *changeTask) waitingChanges {
+func (t *changeTracker) getWaiting(current *changeTask) waitingChanges {
 	switch {
 	case current.change.IsBulk():
-		return a.waiting[2]
+		return t.waiting[2]
 	case current.isAppend:
-		return a.waiting[1]
+		return t.waiting[1]
 	default:
-		return a.waiting[0]
+		return t.waiting[0]
 	}
 }
 
 // findStarted returns the bookkeeping of the change if it is started. Otherwise
 // it releases what the version's task has counted toward a change.
-func (a *admission) findStarted(change placement.Change, task *task) *changeTask {
-	if current := a.changes[change]; current != nil && current.isStarted {
+func (t *changeTracker) findStarted(change placement.Change, task *task) *changeTask {
+	if current := t.byChange[change]; current != nil && current.isStarted {
 		return current
 	}
 	if task.change != nil {
 		setCountedFlag(&task.isReady, &task.change.readyCount, false)
-		a.setReservation(task, 0)
-		a.missing.setReplicas(task, 0, 0, nil)
+		t.setReservation(task, 0)
+		t.missing.setReplicas(task, 0, 0, nil)
 	}
 	return nil
 }
 
-func (a *admission) setReservation(task *task, size int64) {
-	a.reservedBytes += size - task.reservedBytes
+func (t *changeTracker) setReservation(task *task, size int64) {
+	t.reservedBytes += size - task.reservedBytes
 	task.reservedBytes = size
 }
 
 // reserveReplicas reserves nothing for an adoption, whose bytes are already on a disk.
-func (p *Planner) reserveReplicas(task *task, replicaCount int) {
-	if p.isAdoptionOnly(task) {
+func (t *changeTracker) reserveReplicas(task *task, replicaCount int) {
+	if t.isAdoptionOnly(task) {
 		replicaCount = 0
 	}
-	p.admission.setReservation(task, p.getCharge(task.version)*int64(replicaCount))
+	t.setReservation(task, t.fleet.getCharge(task.version)*int64(replicaCount))
 }
 
 // observeChange brings the bookkeeping in line with the committed change.
-func (p *Planner) observeChange(change placement.Change) {
-	a := &p.admission
-	current := a.changes[change]
+func (t *changeTracker) observeChange(change placement.Change) {
+	current := t.byChange[change]
 	if !change.IsPending() {
 		if current != nil {
-			p.setStarted(current, false)
-			a.getWaiting(current).removeChange(change)
-			p.updateSums(current)
-			setCountedFlag(&current.isAppend, &a.appendCount, false)
-			a.setCorrectionCount(current, 0)
-			delete(a.changes, change)
-			a.clearStarved(current)
+			t.setStarted(current, false)
+			t.getWaiting(current).removeChange(change)
+			t.updateSums(current)
+			setCountedFlag(&current.isAppend, &t.appendCount, false)
+			t.setCorrectionCount(current, 0)
+			delete(t.byChange, change)
+			t.clearStarved(current)
 		}
 		return
 	}
 	if current == nil {
 		current = &changeTask{change: change}
-		a.changes[change] = current
-		setCountedFlag(&current.isAppend, &a.appendCount, !change.IsBulk() && len(change.Removes()) == 0)
-		if !change.IsBulk() && !current.isAppend && !p.isLarge(float64(len(change.Adds())), change.Dataset()) {
-			a.setCorrectionCount(current, len(change.Adds()))
+		t.byChange[change] = current
+		setCountedFlag(&current.isAppend, &t.appendCount, !change.IsBulk() && len(change.Removes()) == 0)
+		if !change.IsBulk() && !current.isAppend && !t.isLarge(float64(len(change.Adds())), change.Dataset()) {
+			t.setCorrectionCount(current, len(change.Adds()))
 		}
 	}
-	p.setStarted(current, change.IsStarted())
-	p.updateSums(current)
+	t.setStarted(current, change.IsStarted())
+	t.updateSums(current)
 	if change.IsStarted() {
 		// It may have been decided.
-		a.publishable.Set(change.ID(), current)
+		t.publishable.Set(change.ID(), current)
 	}
 	if !change.IsStarted() && current.waitingReason == "" {
-		a.getWaiting(current).addChange(current)
+		t.getWaiting(current).addChange(current)
 	}
 }
 
-func (p *Planner) setStarted(current *changeTask, isStarted bool) {
-	a, change := &p.admission, current.change
+func (t *changeTracker) setStarted(current *changeTask, isStarted bool) {
+	change := current.change
 	if current.isStarted == isStarted {
 		return
 	}
 	current.isStarted, current.readySince = isStarted, 0
 	current.spareReason, current.lossCount = noReason, 0
-	p.updateSums(current)
+	t.updateSums(current)
 	if isStarted {
-		current.transferShare = p.getTransferShare(change)
-		current.reason, current.waitingReason, current.noSpaceSince = p.classifyChange(current), "", 0
-		a.started.Set(change.ID(), current)
-		a.publishable.Set(change.ID(), current)
-		a.getWaiting(current).removeChange(change)
+		current.transferShare = t.getTransferShare(change)
+		current.reason, current.waitingReason, current.noSpaceSince = t.classifyChange(current), "", 0
+		t.started.Set(change.ID(), current)
+		t.publishable.Set(change.ID(), current)
+		t.getWaiting(current).removeChange(change)
 	} else {
-		a.started.Delete(change.ID())
+		t.started.Delete(change.ID())
 	}
 	// The largest go first, so that the small ones can even out the workers' finish times.
 	largestFirst := slices.SortedStableFunc(slices.Values(change.Adds()), func(a, b placement.Version) int { return cmp.Compare(b.Size(), a.Size()) })
 	for _, version := range largestFirst {
-		task := p.getTask(version)
-		p.markDirty(task)
+		task := t.tasks.getTask(version)
+		t.tasks.markDirty(task)
 		// A recovery leaves a change unstarted, with its parts.
 		for _, part := range version.Parts() {
-			p.markDirty(p.getTask(part))
+			t.tasks.markVersion(part)
 		}
 		if isStarted {
 			task.change, task.isReady = current, task.isReady && task.change == current
-			p.reserveReplicas(task, version.Floor())
-			a.missing.setReplicas(task, p.getCharge(version), version.Floor(), nil)
+			t.reserveReplicas(task, version.Floor())
+			t.missing.setReplicas(task, t.fleet.getCharge(version), version.Floor(), nil)
 		}
 		if isStarted && current.reason == smallChange {
-			p.changeSizes.addSize(version.Size())
+			t.changeSizes.addSize(version.Size())
 		}
 	}
 }
 
-func (p *Planner) proposeOnChange(current *changeTask, kind pb.OperationKind, message string) {
-	p.step.Add(&pb.Operation{Kind: kind, Change: current.change.ID(), Message: message})
-	current.proposedIn = p.stepCount
-	p.admission.proposed = append(p.admission.proposed, current)
+func (t *changeTracker) proposeOnChange(current *changeTask, kind pb.OperationKind, message string) {
+	t.step.Add(&pb.Operation{Kind: kind, Change: current.change.ID(), Message: message})
+	current.proposedIn = t.stepCount
+	t.proposed = append(t.proposed, current)
 }
 
 // resynchronizeChanges corrects the bookkeeping for operations that took no effect.
-func (p *Planner) resynchronizeChanges() {
-	for _, current := range p.admission.proposed {
-		p.observeChange(current.change)
+func (t *changeTracker) resynchronizeChanges() {
+	for _, current := range t.proposed {
+		t.observeChange(current.change)
 		if current.isStarted {
-			p.admission.publishable.Set(current.change.ID(), current)
+			t.publishable.Set(current.change.ID(), current)
 		}
 	}
-	p.admission.proposed = nil
+	t.proposed = nil
 }
 
-func (p *Planner) failChange(task *task, message string) {
-	if parent := p.findParentTask(task.version); parent != nil {
-		p.abandonParts(parent)
+func (t *changeTracker) failChange(task *task, message string) {
+	if parent := t.tasks.findParentTask(task.version); parent != nil {
+		t.tasks.abandonParts(parent)
 		return
 	}
-	p.proposeOnChange(task.change, placement.OpFailChange, message)
-	p.markDirty(task)
+	t.proposeOnChange(task.change, placement.OpFailChange, message)
+	t.tasks.markDirty(task)
 }
 
 // updateReadiness counts a pending version toward its change.
-func (p *Planner) updateReadiness(task *task, c *replicaSummary) {
+func (t *changeTracker) updateReadiness(task *task, c *replicaSummary) {
 	version := task.version
 	var confirmed []placement.Worker
 	for _, worker := range slices.Concat(c.holders, c.drainingHolders) {
-		if !p.fleet.getNode(worker).isHeard {
+		if !t.fleet.getNode(worker).isHeard {
 			// It may have died while there was no leader.
-			p.markDirty(task)
+			t.tasks.markDirty(task)
 		} else if worker.IsEligible() {
 			confirmed = append(confirmed, worker)
 		}
 	}
 	task.hasFloor = len(listOperators(confirmed)) >= version.Floor()
-	p.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
+	t.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
 	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
-	p.admission.missing.setReplicas(task, p.getCharge(version), version.Floor()-len(operators), operators)
-	if parent := p.findParentTask(version); parent != nil {
-		p.updateParentReadiness(parent)
+	t.missing.setReplicas(task, t.fleet.getCharge(version), version.Floor()-len(operators), operators)
+	if parent := t.tasks.findParentTask(version); parent != nil {
+		t.updateParentReadiness(parent)
 	} else {
-		p.countReadiness(task)
+		t.countReadiness(task)
 	}
 }
 
 // countReadiness takes an addition whose own floor, or that of a part, may have changed.
-func (p *Planner) countReadiness(task *task) {
+func (t *changeTracker) countReadiness(task *task) {
 	version, current := task.version, task.change
 	if current == nil {
 		return
 	}
-	hasFloor := task.hasFloor || awaitsParts(version) && p.countCompleteParts(version) == len(version.Parts())
+	hasFloor := task.hasFloor || awaitsParts(version) && t.tasks.countCompleteParts(version) == len(version.Parts())
 	task.hasUncountedLoss = !hasFloor && (task.isReady || task.hasUncountedLoss)
-	if task.hasUncountedLoss && !version.HasParts() && !p.state.CanSplit(version) {
-		p.recordLoss(task)
+	if task.hasUncountedLoss && !version.HasParts() && !t.state.CanSplit(version) {
+		t.recordLoss(task)
 	}
 	// The state skips the publication if this step leaves the version unverified after all.
-	isVerified := task.verifiedIn == p.stepCount || p.state.ExplainUnverified(version) == ""
-	if task.verifiedIn == p.stepCount {
-		p.markDirty(task)
+	isVerified := task.verifiedIn == t.stepCount || t.state.ExplainUnverified(version) == ""
+	if task.verifiedIn == t.stepCount {
+		t.tasks.markDirty(task)
 	}
 	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified)
-	p.updatePriority(current)
+	t.updatePriority(current)
 	if current.readyCount == int64(len(current.change.Adds())) {
-		p.admission.publishable.Set(current.change.ID(), current)
+		t.publishable.Set(current.change.ID(), current)
 	}
 }
 
 // publishChanges decides each ready change, and publishes it once that decision is archived.
 // One that has lost a replica in between is published when it is ready again.
-func (p *Planner) publishChanges() {
-	a := &p.admission
+func (t *changeTracker) publishChanges() {
 	var deferred []*changeTask
-	for a.publishable.Len() > 0 && !p.step.IsFull() && !p.step.WithholdsPublications {
-		_, current, _ := a.publishable.PopMin()
+	for t.publishable.Len() > 0 && !t.step.IsFull() && !t.step.WithholdsPublications {
+		_, current, _ := t.publishable.PopMin()
 		change := current.change
 		if !current.isStarted || current.readyCount < int64(len(change.Adds())) {
 			continue
 		}
 		if current.readySince == 0 {
-			current.readySince = p.now
+			current.readySince = t.now
 		}
 		switch {
-		case change.IsDecisionArchived(p.step.ArchivedSequence):
-			p.proposeOnChange(current, placement.OpPublishChange, "")
-		case change.IsDecided() || p.now-current.readySince < maxExtraWaitCycles*p.settings.Cycle && p.isAwaitingExtras(current):
+		case change.IsDecisionArchived(t.step.ArchivedSequence):
+			t.proposeOnChange(current, placement.OpPublishChange, "")
+		case change.IsDecided() || t.now-current.readySince < maxExtraWaitCycles*t.settings.Cycle && t.isAwaitingExtras(current):
 			deferred = append(deferred, current)
 		default:
-			p.proposeOnChange(current, placement.OpDecideChange, "")
+			t.proposeOnChange(current, placement.OpDecideChange, "")
 		}
 	}
 	for _, current := range deferred {
-		a.publishable.Set(current.change.ID(), current)
+		t.publishable.Set(current.change.ID(), current)
 	}
 }
 
 // isAwaitingExtras reports whether an extra replica is about to be complete.
-func (p *Planner) isAwaitingExtras(current *changeTask) bool {
+func (t *changeTracker) isAwaitingExtras(current *changeTask) bool {
 	for version := range current.inheritedExtras {
 		for replica := range version.Replicas() {
-			entry := p.findDownload(version, replica.Worker())
-			isRunning := entry != nil && p.getState(version, replica) == placement.Assigned
-			if isRunning && p.fleet.isAboutToIdle(entry.finishAt-p.now.Seconds()) {
+			entry := t.fleet.findDownload(version, replica.Worker())
+			isRunning := entry != nil && t.tasks.getState(version, replica) == placement.Assigned
+			if isRunning && t.fleet.isAboutToIdle(entry.finishAt-t.now.Seconds()) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (t *changeTracker) getPendingWork() pendingWork {
+	return pendingWork{replicaCount: t.pendingReplicaCount, byteCount: t.pendingBytes, appendBytes: t.appendBytes, unplacedBytes: t.getUnplacedBytes()}
 }

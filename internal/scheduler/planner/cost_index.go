@@ -47,7 +47,8 @@ type costEntry struct {
 	isUnsorted bool
 }
 
-func (h *costHeap) Len() int           { return len(h.items) }
+func (h *costHeap) Len() int { return len(h.items) }
+
 func (h *costHeap) Less(i, j int) bool { return isItemLess(h.items[i], h.items[j]) }
 
 func (h *costHeap) Swap(i, j int) {

@@ -13,28 +13,18 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// The rest of a dataset's demands is left for the next step once this many have found
-// every suitable worker busy, or have examined this many workers in vain.
-const (
-	maxBlockedDemands = 8
-	maxBlockedVisits  = 1000
-	// maxBlockedDatasets times these limits apply to a whole queue.
-	maxBlockedDatasets = 16
-)
+// demandQueues holds the versions that wait for a download, by priority.
+type demandQueues struct {
+	*cycleContext
+	fleet *fleet
+	reads *readRates
+	tasks *taskTable
 
-// blockedWork sums the demands that a scan has left waiting.
-type blockedWork struct{ demandCount, visitCount int }
-
-func (b blockedWork) addDemand(visitCount int) blockedWork {
-	return blockedWork{b.demandCount + 1, b.visitCount + visitCount}
+	byReason [reasonCount]demandQueue
+	// blockedTask has the lowest getStallRank among the demands that stalled downloads may block. It was last blocked at blockedAt.
+	blockedTask *task
+	blockedAt   time.Duration
 }
-
-func (b blockedWork) exceedsLimit(factor int) bool {
-	return b.demandCount >= factor*maxBlockedDemands || b.visitCount >= factor*maxBlockedVisits
-}
-
-// servingOrder is the order in which the queues get the free download slots.
-var servingOrder = []pb.Reason{unavailable, lastCopy, smallChange, repair, largeChange, drain, hot, bulkChange, balance}
 
 // demandQueue holds the versions that wait for a destination: the most read first,
 // because the most queries depend on them, then the oldest, and spares last.
@@ -78,9 +68,9 @@ func (q *demandQueue) mergeInserted() {
 	q.insertedCount = 0
 }
 
-func (p *Planner) sortDemands() {
+func (q *demandQueues) sortDemands() {
 	for _, reason := range servingOrder {
-		p.queues[reason].mergeInserted()
+		q.byReason[reason].mergeInserted()
 	}
 }
 
@@ -98,8 +88,8 @@ func (q *demandQueue) countRemoval(removed demand) {
 	}
 }
 
-func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
-	added := demand{task: task, dataset: task.version.Dataset(), readRate: p.hotspots.rates[task.version.ID()], batch: p.stepCount}
+func (q *demandQueues) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
+	added := demand{task: task, dataset: task.version.Dataset(), readRate: q.reads.rates[task.version.ID()], batch: q.stepCount}
 	switch {
 	case task.version.IsPart() && task.change != nil:
 		// Whole copies that wait for a download slot do not hold it up.
@@ -121,157 +111,18 @@ func (p *Planner) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
 	return added
 }
 
-func (p *Planner) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
+func (q *demandQueues) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
 	if task.version.Phase() != catalog.Pending {
-		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, p.now)
+		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, q.now)
 	}
-	isSpare := p.needsOnlySpare(task, c)
+	isSpare := q.tasks.needsOnlySpare(task, c)
 	if task.queuedAs == reason && task.isQueuedForSpare == isSpare {
 		return
 	}
 	task.queuedAs = noReason
 	// A backoff does not outlast a rise in urgency.
-	if p.now >= task.retryAt || nodeprotocol.Precedes(reason, task.lastQueuedAs) {
+	if q.now >= task.retryAt || nodeprotocol.Precedes(reason, task.lastQueuedAs) {
 		task.queuedAs, task.lastQueuedAs, task.isQueuedForSpare = reason, reason, isSpare
-		p.queues[reason].insert(p.newDemand(task, reason, isSpare))
-	}
-}
-
-func (p *Planner) serveDemands() {
-	p.balancer.largestBlockedSize = 0
-	p.updateSplitBudget()
-	p.splitLateVersions()
-	for _, reason := range servingOrder {
-		if !p.isDeferred(reason) {
-			p.serveQueue(reason)
-		}
-	}
-}
-
-func (p *Planner) isDeferred(reason pb.Reason) bool {
-	return p.step.MassFailure && (reason == repair || reason == drain || reason == hot)
-}
-
-func (p *Planner) serveQueue(reason pb.Reason) {
-	queue := &p.queues[reason]
-	var total, resumed blockedWork
-	byDataset := map[placement.Dataset]blockedWork{}
-	// The demands that stay are collected at the start of the queue.
-	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
-	for index < len(queue.demands) && p.canContinue() {
-		entry, visitsBefore := queue.demands[index], p.visitsLeft
-		isQueueBlocked := blockedDatasetCount == len(queue.counts) || total.exceedsLimit(maxBlockedDatasets)
-		if isQueueBlocked && resumed.exceedsLimit(1) {
-			break
-		}
-		isBehindBlocked := isQueueBlocked || byDataset[entry.dataset].exceedsLimit(1)
-		if isBehindBlocked && (index < resumeIndex || resumed.exceedsLimit(1)) {
-			queue.demands[keptCount] = entry
-			index, keptCount = index+1, keptCount+1
-			continue
-		}
-		if entry.task.queuedAs != reason {
-			queue.countRemoval(entry)
-			index++
-			continue
-		}
-		switch p.serveDemand(entry.task, reason, p.getFreeSeconds(reason, len(queue.demands)-index+keptCount)) {
-		case demandEnded:
-			entry.task.queuedAs = noReason
-			queue.countRemoval(entry)
-		case demandBlocked:
-			p.balancer.largestBlockedSize = max(p.balancer.largestBlockedSize, p.getCharge(entry.task.version))
-			queue.demands[keptCount] = entry
-			keptCount++
-			visitCount := visitsBefore - p.visitsLeft
-			if isBehindBlocked {
-				resumed, queue.resumeIndex = resumed.addDemand(visitCount), keptCount
-				break
-			}
-			total, byDataset[entry.dataset] = total.addDemand(visitCount), byDataset[entry.dataset].addDemand(visitCount)
-			if byDataset[entry.dataset].exceedsLimit(1) {
-				blockedDatasetCount++
-			}
-		case demandContinues:
-			p.interleaveDemand(queue.demands[index:])
-			continue
-		}
-		index++
-	}
-	if !resumed.exceedsLimit(1) {
-		queue.resumeIndex = 0
-	}
-	index -= keptCount
-	copy(queue.demands[index:], queue.demands[:keptCount])
-	clear(queue.demands[:index])
-	queue.demands = queue.demands[index:]
-}
-
-// canContinue reports whether the step is within its limits on work.
-func (p *Planner) canContinue() bool { return p.visitsLeft > 0 && !p.step.IsFull() }
-
-// getFreeSeconds returns request.freeSeconds: the least time that the fleet needs for
-// waitingCount demands. Each correction counts by itself.
-func (p *Planner) getFreeSeconds(reason pb.Reason, waitingCount int) float64 {
-	if reason == smallChange {
-		return 0
-	}
-	waitingBytes := float64(waitingCount) * p.fleet.model.meanSize
-	if reason == largeChange || reason == bulkChange {
-		// Each demand stands for several replicas. Repairs may take some of the time.
-		const replicasPerDemand, timeShare = 3, 2.0 / 3
-		waitingBytes = timeShare * min(replicasPerDemand*waitingBytes, float64(p.admission.reservedBytes))
-	}
-	return waitingBytes / p.fleet.getTotalRate()
-}
-
-// demandOutcome says whether a task stays in its queue, and why.
-type demandOutcome int
-
-const (
-	demandEnded demandOutcome = iota
-	// demandBlocked means that the suitable workers are busy.
-	demandBlocked
-	// demandContinues means that it got one replica, and needs more.
-	demandContinues
-)
-
-// serveDemand assigns the missing replicas, or the next one of a large or bulk change.
-func (p *Planner) serveDemand(task *task, reason pb.Reason, freeSeconds float64) demandOutcome {
-	version := task.version
-	if task.reviewedIn != p.stepCount {
-		if task.isDirty {
-			// Its review is overdue, and may find that it needs nothing.
-			return demandBlocked
-		}
-		task.reviewedIn, task.planned = p.stepCount, nil
-	}
-	if version.Phase() != catalog.Visible && !p.isRepairable(version) && (task.change == nil || !task.change.isStarted || p.awaitsAdoption(task, reason)) {
-		return demandEnded
-	}
-	c := p.classifyReplicas(task)
-	for hasAssigned := false; ; hasAssigned = true {
-		if current := p.getDeficit(task, &c, c.incoming); current != reason {
-			p.markDirty(task)
-			return demandEnded
-		}
-		if p.needsOnlySpare(task, &c) && !task.isQueuedForSpare && len(p.queues[reason].demands) > 1 && !version.IsPart() {
-			// The floors of the other versions go first.
-			p.markDirty(task)
-			return demandEnded
-		}
-		if hasAssigned && p.canInterleave(version, reason, freeSeconds) {
-			return demandContinues
-		}
-		r := p.newRequest(task, &c, getDownloadReason(reason, &c, c.incoming))
-		r.freeSeconds, r.needsOtherOperator = freeSeconds, reason == operatorDeficit
-		if p.isDeferred(r.reason) {
-			p.backOff(task, "waiting for silent workers to return")
-			return demandEnded
-		}
-		outcome := p.placeReplica(task, &c, &r)
-		if outcome != demandContinues {
-			return outcome
-		}
+		q.byReason[reason].insert(q.newDemand(task, reason, isSpare))
 	}
 }

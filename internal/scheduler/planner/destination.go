@@ -9,6 +9,18 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// selector finds the destination and the source of one replica. It adds no operation.
+type selector struct {
+	*cycleContext
+	fleet   *fleet
+	tasks   *taskTable
+	queues  *demandQueues
+	changes *changeTracker
+
+	// drawCount seeds the pseudorandom choice of workers.
+	drawCount uint32
+}
+
 // request describes one replica to place.
 type request struct {
 	version           placement.Version
@@ -50,36 +62,27 @@ type request struct {
 	age float64
 }
 
-func (p *Planner) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
+func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
 	version := task.version
 	r := request{
-		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: p.isHot(task),
-		spread: p.getSiteSpread(version, c.holders, c.incoming), age: p.getAge(task),
+		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: s.tasks.isHot(task),
+		spread: s.fleet.getSiteSpread(version, c.holders, c.incoming), age: s.tasks.getAge(task),
 	}
 	operators := listOperators(c.holders, c.incoming)
 	r.isExtra = len(operators) >= version.Floor() && !isEmergency(reason)
-	r.joiners, r.commonRelays = p.listJoiners(&r, c), listCommonRelays(version, c.holders, c.incoming)
-	r.isSpare = p.needsOnlySpare(task, c)
+	r.joiners, r.commonRelays = s.listJoiners(&r, c), listCommonRelays(version, c.holders, c.incoming)
+	r.isSpare = s.tasks.needsOnlySpare(task, c)
 	if !r.isExtra || r.isSpare {
 		r.excludedOperators = operators
 	}
 	r.hasFloorWithDraining = len(c.drainingHolders) > 0 && len(listOperators(c.holders, c.drainingHolders, c.incoming)) >= version.Floor()
 	if r.hasFloorWithDraining {
-		r.minOperatorFreeBytes = p.getMinOperatorFreeBytes(p.getCharge(version))
+		r.minOperatorFreeBytes = s.getMinOperatorFreeBytes(s.fleet.getCharge(version))
 	}
 	if version.Phase() == catalog.Pending && !r.isExtra {
-		r.requiredOperator = p.findRequiredOperator(&r)
+		r.requiredOperator = s.findRequiredOperator(&r)
 	}
 	return r
-}
-
-// getAge returns the seconds that a visible version has waited for a copy: for a peer,
-// for an emptier worker, or on a straggler.
-func (p *Planner) getAge(task *task) float64 {
-	if task.firstQueuedAt == 0 {
-		return 0
-	}
-	return (p.now - task.firstQueuedAt).Seconds()
 }
 
 // allows checks the rules of placement.
@@ -102,44 +105,44 @@ func (r *request) allowsWorker(candidate *node) bool {
 }
 
 // canHold checks the rules and preferences that waiting for a download slot does not lift.
-func (p *Planner) canHold(r *request, candidate *node) bool {
-	p.visitsLeft--
+func (s *selector) canHold(r *request, candidate *node) bool {
+	s.visitsLeft--
 	if r.requiredOperator != "" && r.requiredOperator != candidate.worker.Operator() {
 		return false
 	}
-	return r.allows(candidate) && (!r.isHot || p.hasQueryHeadroom(candidate)) && p.canOperatorSpareSpace(r, candidate.worker.Operator())
+	return r.allows(candidate) && (!r.isHot || s.fleet.hasQueryHeadroom(candidate)) && s.canOperatorSpareSpace(r, candidate.worker.Operator())
 }
 
 // relaxUntilFeasible drops preferences until some usable worker, busy or not, can
 // hold the replica, and reports whether one can.
-func (p *Planner) relaxUntilFeasible(r *request) bool {
-	if r.isExtra && (r.reason == hot || r.isSpare) && p.getSpareBytes(r.isSpare) < p.getCharge(r.version) {
+func (s *selector) relaxUntilFeasible(r *request) bool {
+	if r.isExtra && (r.reason == hot || r.isSpare) && s.changes.getSpareBytes(r.isSpare) < s.fleet.getCharge(r.version) {
 		return false
 	}
-	if r.hasFloorWithDraining && !p.fitsBesideMissingReplicas(p.getCharge(r.version)) {
+	if r.hasFloorWithDraining && !s.changes.fitsBesideMissingReplicas(s.fleet.getCharge(r.version)) {
 		// Its change does not need this replica, but may need the reserved space.
 		return false
 	}
 	if r.isSpare {
-		return p.isFeasible(r)
+		return s.isFeasible(r)
 	}
 	original := *r
-	if p.relaxPlacement(r) {
+	if s.relaxPlacement(r) {
 		return true
 	}
 	*r = original
 	r.acceptsFailing = true
-	return p.relaxPlacement(r)
+	return s.relaxPlacement(r)
 }
 
-func (p *Planner) relaxPlacement(r *request) bool {
-	for !p.isFeasible(r) {
+func (s *selector) relaxPlacement(r *request) bool {
+	for !s.isFeasible(r) {
 		switch {
 		case r.requiredOperator != "":
 			r.requiredOperator = ""
 		case r.isHot:
 			r.isHot = false
-		case len(r.excludedOperators) > 0 && !r.needsOtherOperator && p.canRepeatOperator(r):
+		case len(r.excludedOperators) > 0 && !r.needsOtherOperator && s.canRepeatOperator(r):
 			r.excludedOperators = nil
 		default:
 			return false
@@ -148,13 +151,13 @@ func (p *Planner) relaxPlacement(r *request) bool {
 	return true
 }
 
-func (p *Planner) canRepeatOperator(r *request) bool {
+func (s *selector) canRepeatOperator(r *request) bool {
 	if r.version.Phase() == catalog.Pending {
 		// Its publication needs distinct operators, so that copy would release no draining holder.
 		return false
 	}
-	if r.reason == drain || p.state.IsRestoring() {
-		return !p.canAwaitOperator(r)
+	if r.reason == drain || s.state.IsRestoring() {
+		return !s.canAwaitOperator(r)
 	}
 	return isEmergency(r.reason) || r.reason == repair
 }
@@ -162,9 +165,9 @@ func (p *Planner) canRepeatOperator(r *request) bool {
 // canAwaitOperator reports whether a drain or a restore waits for a worker of another operator that is
 // silent, lagging or starting, or has yet to drop retired copies. A lagging worker never becomes
 // lost, so it counts only for the first repair_delay.
-func (p *Planner) canAwaitOperator(r *request) bool {
-	age, repairDelay := p.getDrainAge(r), p.settings.RepairDelay.Seconds()
-	return age < stalledRepairDelays*repairDelay && p.containsNode(p.fleet.members, func(candidate *node) bool {
+func (s *selector) canAwaitOperator(r *request) bool {
+	age, repairDelay := s.getDrainAge(r), s.settings.RepairDelay.Seconds()
+	return age < stalledRepairDelays*repairDelay && s.fleet.containsNode(s.fleet.members, func(candidate *node) bool {
 		if candidate.isLagging && age >= repairDelay {
 			return false
 		}
@@ -173,11 +176,11 @@ func (p *Planner) canAwaitOperator(r *request) bool {
 }
 
 // getDrainAge extends request.age to the committed start of the drain, which survives a change of the leader.
-func (p *Planner) getDrainAge(r *request) float64 {
+func (s *selector) getDrainAge(r *request) float64 {
 	age := r.age
 	for replica := range r.version.Replicas() {
 		if replica.State() == placement.Listed && replica.Worker().IsDraining() {
-			age = max(age, (p.state.Elapsed() - replica.Worker().DrainStartedAt()).Seconds())
+			age = max(age, (s.state.Elapsed() - replica.Worker().DrainStartedAt()).Seconds())
 		}
 	}
 	return age
@@ -193,39 +196,30 @@ func getUnlistedSpace(worker placement.Worker) int64 {
 	return worker.Spec().GetCapacity() - worker.Usage().Charges[placement.Listed]
 }
 
-func (p *Planner) containsNode(index nodeIndex, matches func(*node) bool) (isFound bool) {
-	index.Scan(func(item indexItem) bool {
-		p.visitsLeft--
-		isFound = matches(item.node)
-		return !isFound
-	})
-	return isFound
-}
-
-func (p *Planner) isFeasible(r *request) (isFeasible bool) {
-	p.fleet.usable.Reverse(func(item indexItem) bool {
-		isFeasible = p.canHold(r, item.node)
+func (s *selector) isFeasible(r *request) (isFeasible bool) {
+	s.fleet.usable.Reverse(func(item indexItem) bool {
+		isFeasible = s.canHold(r, item.node)
 		return !isFeasible && item.key >= float64(r.version.Size())
 	})
-	return isFeasible || slices.ContainsFunc(p.listUsableContentHolders(r.version), func(worker placement.Worker) bool {
-		return p.canBuildLocally(r, placement.LocalSource{Worker: worker})
+	return isFeasible || slices.ContainsFunc(s.fleet.listUsableContentHolders(r.version), func(worker placement.Worker) bool {
+		return s.canBuildLocally(r, placement.LocalSource{Worker: worker})
 	})
 }
 
 // findCheapestOffer compares the best worker of each pool, and those that can build the
 // version locally. The offer has no node if no destination can take the replica.
-func (p *Planner) findCheapestOffer(r *request) offer {
-	model := &p.fleet.model
+func (s *selector) findCheapestOffer(r *request) offer {
+	model := &s.fleet.model
 	cheapest := offer{cost: math.Inf(1)}
 	considerOffer := func(candidate offer) {
-		candidate.cost = p.getCost(r, &candidate)
+		candidate.cost = s.getCost(r, &candidate)
 		if candidate.cost < cheapest.cost {
 			cheapest = candidate
 		}
 	}
-	for _, source := range p.state.FindLocalSources(r.version) {
-		if p.canBuildLocally(r, source) {
-			considerOffer(model.quoteLocalBuild(r.reason, p.fleet.getNode(source.Worker), r.version.Size(), source.TransferSize))
+	for _, source := range s.state.FindLocalSources(r.version) {
+		if s.canBuildLocally(r, source) {
+			considerOffer(model.quoteLocalBuild(r.reason, s.fleet.getNode(source.Worker), r.version.Size(), source.TransferSize))
 		}
 	}
 	if cheapest.node != nil {
@@ -237,12 +231,12 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		if r.needsIdleWorker && candidate.loads[r.reason].ownCount > 0 {
 			return false
 		}
-		return p.canHold(r, candidate) && p.fleet.canPreempt(candidate, r.reason) && (!needsOriginShare || p.isWithinOriginBudget(candidate, r.version.Size()))
+		return s.canHold(r, candidate) && s.fleet.canPreempt(candidate, r.reason) && (!needsOriginShare || s.fleet.isWithinOriginBudget(candidate, r.version.Size()))
 	}
-	matchesOutsideDomain := func(candidate *node) bool { return matches(candidate) && !p.repeatsDomain(r, candidate) }
+	matchesOutsideDomain := func(candidate *node) bool { return matches(candidate) && !s.repeatsDomain(r, candidate) }
 	considerDownload := func(candidate *node) {
 		if candidate != nil {
-			considerOffer(model.quoteRequest(r, candidate))
+			considerOffer(model.quoteVersion(r.reason, candidate, r.version))
 		}
 	}
 	orders := []pb.Reason{r.reason}
@@ -252,11 +246,11 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 		// The order of large changes ignores the band, as an old request does.
 		orders = append(orders, largeChange)
 	}
-	for _, current := range p.fleet.pools {
+	for _, current := range s.fleet.pools {
 		for _, order := range orders {
 			candidate := current.byCost[order].findFirst(matches)
 			considerDownload(candidate)
-			if candidate != nil && p.repeatsDomain(r, candidate) {
+			if candidate != nil && s.repeatsDomain(r, candidate) {
 				considerDownload(current.byCost[order].findFirst(matchesOutsideDomain))
 			}
 		}
@@ -266,11 +260,65 @@ func (p *Planner) findCheapestOffer(r *request) offer {
 
 // canBuildLocally accepts a lagging holder, whose delay is part of its cost. Without
 // acceptsDraining it refuses a draining one, because each new copy would prolong the drain by a retention.
-func (p *Planner) canBuildLocally(r *request, source placement.LocalSource) bool {
-	worker, holder := source.Worker, p.fleet.getNode(source.Worker)
+func (s *selector) canBuildLocally(r *request, source placement.LocalSource) bool {
+	worker, holder := source.Worker, s.fleet.getNode(source.Worker)
 	// The worker stores the patch until it has built the copy.
-	hasSpace := holder.getFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && p.canOperatorSpareSpace(r, worker.Operator()) ||
-		slices.Contains(p.state.ListContentHolders(r.version), worker)
-	isWorking := worker.IsEligible() && holder.isHeard && !p.fleet.overdue[worker] && !holder.health.hasDiskFault()
+	hasSpace := holder.getFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && s.canOperatorSpareSpace(r, worker.Operator()) ||
+		slices.Contains(s.state.ListContentHolders(r.version), worker)
+	isWorking := worker.IsEligible() && holder.isHeard && !s.fleet.overdue[worker] && !holder.health.hasDiskFault()
 	return isWorking && (!worker.IsDraining() || r.acceptsDraining) && hasSpace && r.allowsWorker(holder)
+}
+
+// drawOffer returns the offer of a pseudorandom destination whose operator has not
+// reported a failure, if there is one.
+func (s *selector) drawOffer(r *request) (drawn offer) {
+	f := s.fleet
+	failedOperators := listOperators(r.failedOn)
+	considerNode := func(item indexItem) bool {
+		candidate := item.node
+		isWitness := candidate.health.penalty == 0 && !slices.Contains(failedOperators, candidate.worker.Operator())
+		if candidate.entry.isDestination && isWitness && s.canHold(r, candidate) {
+			drawn = f.model.quoteVersion(r.reason, candidate, r.version)
+		}
+		return drawn.node == nil
+	}
+	s.drawCount++
+	first, _ := f.usable.GetAt(int(getRank(uint32(r.version.ID())^getRank(s.drawCount)) % uint32(max(f.usable.Len(), 1))))
+	f.usable.Ascend(first, considerNode)
+	if drawn.node == nil {
+		f.usable.Scan(considerNode)
+	}
+	return drawn
+}
+
+// findRequiredOperator returns an operator that must take this replica for the pending
+// changes to fit, or "". An operator takes one copy of a chunk, so its free space beyond
+// one copy of the unplaced bytes is of no use to them. If fast workers ran far ahead
+// of a slow operator, the last chunks would find space at too few operators.
+func (s *selector) findRequiredOperator(r *request) string {
+	t, floor := &s.fleet.operators, r.version.Floor()
+	unplacedBytes := s.changes.getUnplacedBytes()
+	copyBytes := unplacedBytes / int64(floor)
+	var required string
+	var unusableBytes int64
+	count := 0
+	t.bySpace.Reverse(func(operator operatorSpace) bool {
+		if operator.freeBytes < copyBytes {
+			return false
+		}
+		if required == "" && !slices.Contains(r.excludedOperators, operator.name) {
+			required = operator.name
+		}
+		unusableBytes += operator.freeBytes - copyBytes
+		count++
+		return count < floor
+	})
+	finalFreeBytes := t.totalFree - unplacedBytes
+	// The end of each disk may be too small for a chunk.
+	fragmentedBytes := int64(s.fleet.usable.Len()) * s.fleet.getCharge(r.version)
+	margin := min(copyBytes+fragmentedBytes, finalFreeBytes/2)
+	if count == floor || finalFreeBytes-unusableBytes >= margin {
+		return ""
+	}
+	return required
 }

@@ -15,20 +15,20 @@ func hasHungDisk(worker placement.Worker) bool {
 }
 
 // observeDiskHang dates a hang by committed time, which survives a failover.
-func (p *Planner) observeDiskHang(current *node) {
+func (f *fleet) observeDiskHang(current *node) {
 	switch worker := current.worker; {
 	case !hasHungDisk(worker):
 		current.hangDeadline = 0
 	case current.hangDeadline == 0:
-		current.hangDeadline = p.now + max(p.settings.RepairDelay-p.state.Elapsed()+worker.QuarantineChangedAt(), 0)
-		p.hangTimers.push(current.hangDeadline, current)
+		current.hangDeadline = f.now + max(f.settings.RepairDelay-f.state.Elapsed()+worker.QuarantineChangedAt(), 0)
+		f.hangTimers.push(current.hangDeadline, current)
 	}
 }
 
-func (p *Planner) expireDiskHangs() {
-	for current := range p.hangTimers.popDue(p.now) {
-		if current.hangDeadline != 0 && current.hangDeadline <= p.now {
-			p.sweep.addWorker(current.worker)
+func (f *fleet) expireDiskHangs() {
+	for current := range f.hangTimers.popDue(f.now) {
+		if current.hangDeadline != 0 && current.hangDeadline <= f.now {
+			f.listener.sweepWorker(current.worker)
 		}
 	}
 }

@@ -124,8 +124,8 @@ func (n *node) findDownload(version placement.Version) *download {
 	return nil
 }
 
-func (p *Planner) findDownload(version placement.Version, worker placement.Worker) *download {
-	if current := p.fleet.nodes[worker]; current != nil {
+func (f *fleet) findDownload(version placement.Version, worker placement.Worker) *download {
+	if current := f.nodes[worker]; current != nil {
 		return current.findDownload(version)
 	}
 	return nil
@@ -138,25 +138,25 @@ func (n *node) hasOriginDownload() bool {
 }
 
 // addDownload queues the download that an offer describes.
-func (p *Planner) addDownload(version placement.Version, reason pb.Reason, accepted *offer, source *node) *download {
+func (f *fleet) addDownload(version placement.Version, reason pb.Reason, accepted *offer, source *node) *download {
 	current := accepted.node
 	if len(current.downloads) == 0 {
-		current.health.completedAt = p.now
+		current.health.completedAt = f.now
 	}
 	entry := &download{
-		version: version, size: version.Size(), destination: current, reason: reason, firstReason: reason, number: p.state.Number() + 1,
-		assignedAt: p.now, comparedAt: p.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize,
+		version: version, size: version.Size(), destination: current, reason: reason, firstReason: reason, number: f.state.Number() + 1,
+		assignedAt: f.now, comparedAt: f.now, isLocal: accepted.isLocal, transferSize: accepted.transferSize,
 		isPart: version.IsPart(), isJoin: isJoining(version) && !accepted.isLocal && !accepted.prefersOrigin,
 	}
 	if replica := version.FindReplica(current.worker); !replica.IsZero() {
 		entry.number = replica.Since()
 	}
-	p.setSource(entry, source)
-	p.copyBytes[reason] += version.Size()
-	duration := entry.getDuration(&p.fleet.model)
-	entry.shiftFinishTime(p.now.Seconds() + accepted.wait - current.health.getPenalty() + duration)
-	entry.expectedDuration = convertSeconds(entry.dueAt - p.now.Seconds())
-	current.insertDownload(entry, &p.fleet.model)
+	f.setSource(entry, source)
+	f.copyBytes[reason] += version.Size()
+	duration := entry.getDuration(&f.model)
+	entry.shiftFinishTime(f.now.Seconds() + accepted.wait - current.health.getPenalty() + duration)
+	entry.expectedDuration = convertSeconds(entry.dueAt - f.now.Seconds())
+	current.insertDownload(entry, &f.model)
 	if !isEmergency(reason) {
 		current.preemptedSeconds[reason] += duration
 	}
@@ -182,56 +182,56 @@ func (n *node) insertDownload(entry *download, model *costModel) {
 }
 
 // observeDownload brings the bookkeeping in line with an ASSIGNED record.
-func (p *Planner) observeDownload(version placement.Version, replica placement.Replica) {
-	current := p.fleet.getNode(replica.Worker())
+func (f *fleet) observeDownload(version placement.Version, replica placement.Replica) {
+	current := f.getNode(replica.Worker())
 	if entry := current.findDownload(version); entry != nil {
 		if entry.reason != replica.Reason() {
 			// Another worker may be cheaper for the new reason.
-			entry.reason, entry.dueAt = replica.Reason(), p.now.Seconds()
+			entry.reason, entry.dueAt = replica.Reason(), f.now.Seconds()
 			slices.SortStableFunc(current.downloads, compareDownloads)
 		}
 		return
 	}
-	if p.adopting[replicaKey{version.ID(), current.worker.ID()}] {
-		quoted := p.fleet.model.quoteLocalBuild(replica.Reason(), current, version.Size(), 0)
-		p.addDownload(version, replica.Reason(), &quoted, nil)
+	if f.adopting[adoptionKey{version.ID(), current.worker.ID()}] {
+		quoted := f.model.quoteLocalBuild(replica.Reason(), current, version.Size(), 0)
+		f.addDownload(version, replica.Reason(), &quoted, nil)
 		return
 	}
 	var source *node
-	if worker := p.state.Worker(replica.Source()); !worker.IsZero() {
-		source = p.fleet.getNode(worker)
+	if worker := f.state.Worker(replica.Source()); !worker.IsZero() {
+		source = f.getNode(worker)
 	}
 	// If it is a local build, the worker's first report says so.
-	quoted := p.fleet.model.quoteRequest(&request{version: version, reason: replica.Reason()}, current)
+	quoted := f.model.quoteVersion(replica.Reason(), current, version)
 	quoted.prefersOrigin = replica.Source() == placement.OriginSource
-	entry := p.addDownload(version, replica.Reason(), &quoted, source)
-	entry.dueAt, entry.isInherited = p.now.Seconds(), true
+	entry := f.addDownload(version, replica.Reason(), &quoted, source)
+	entry.dueAt, entry.isInherited = f.now.Seconds(), true
 }
 
-func (p *Planner) setSource(entry *download, source *node) {
+func (f *fleet) setSource(entry *download, source *node) {
 	if previous := entry.source; previous != nil {
 		previous.uploads = slices.DeleteFunc(previous.uploads, func(other *download) bool { return other == entry })
-		p.fleet.markStale(previous)
+		f.markStale(previous)
 	}
 	entry.source = source
 	if source != nil {
 		source.uploads = append(source.uploads, entry)
-		p.fleet.markStale(source)
+		f.markStale(source)
 	}
 }
 
 // pruneDownloads removes the downloads that the state does not hold.
-func (p *Planner) pruneDownloads(current *node) {
+func (f *fleet) pruneDownloads(current *node) {
 	current.downloads = slices.DeleteFunc(current.downloads, func(entry *download) bool {
 		replica := entry.version.FindReplica(current.worker)
 		if !replica.IsZero() && replica.State() == placement.Assigned {
 			return false
 		}
 		if !replica.IsZero() && (replica.State() == placement.Confirmed || replica.State() == placement.Listed || replica.State() == placement.Retired) {
-			p.recordCompletion(entry)
+			f.recordCompletion(entry)
 		}
-		p.setSource(entry, nil)
-		p.copyBytes[entry.firstReason] -= entry.version.Size()
+		f.setSource(entry, nil)
+		f.copyBytes[entry.firstReason] -= entry.version.Size()
 		return true
 	})
 	if len(current.downloads) == 0 {
@@ -239,24 +239,32 @@ func (p *Planner) pruneDownloads(current *node) {
 	}
 }
 
-func (p *Planner) recordCompletion(entry *download) {
+func (f *fleet) recordCompletion(entry *download) {
 	current := entry.destination
-	if task := p.tasks[entry.version]; task != nil && current.health.overrunSeconds == 0 {
-		p.onTimeSuccessAt, task.hasOnTimeCopy = p.now, true
+	isOnTime := current.health.overrunSeconds == 0
+	if f.listener.observeCompletion(entry.version, isOnTime) && isOnTime {
+		f.onTimeSuccessAt = f.now
 	}
-	if task := p.tasks[entry.version]; task != nil {
-		task.stalledAt, task.objectStallCount, task.yieldsUntil = 0, 0, 0
-	}
-	current.health.recordSuccess(entry, p.now)
+	current.health.recordSuccess(entry, f.now)
 	if entry.isFromOrigin() && (!entry.readsPeer || entry.lastError != "") {
-		p.recordOriginSuccess()
+		f.recordOriginSuccess()
 	}
 	if entry.isFromOrigin() && !entry.readsPeer {
-		p.endHostStall(entry.version)
+		f.endHostStall(entry.version)
 	}
 	for _, reason := range servingOrder {
 		if nodeprotocol.Precedes(reason, entry.reason) {
 			current.preemptedSeconds[reason] = 0
 		}
 	}
+}
+
+// expectAdoption notes that the current step assigns a retired copy, which needs no transfer.
+func (f *fleet) expectAdoption(version placement.Version, worker placement.Worker) {
+	f.adopting[adoptionKey{version.ID(), worker.ID()}] = true
+}
+
+type adoptionKey struct {
+	versionID uint64
+	workerID  uint32
 }

@@ -15,14 +15,14 @@ import (
 // CountEndangered returns the visible chunks with fewer listed replicas on
 // connected workers than their floor, and those with none.
 func (p *Planner) CountEndangered() (belowFloor, unavailable int64) {
-	return p.belowFloorCount, p.unavailableCount
+	return p.tasks.belowFloorCount, p.tasks.unavailableCount
 }
 
 // ListEndangered returns up to limit of the chunks that CountEndangered counts,
 // those with the fewest replicas first.
 func (p *Planner) ListEndangered(limit int) []placement.Version {
 	var versions []placement.Version
-	for version, task := range p.tasks {
+	for version, task := range p.tasks.byVersion {
 		if task.isBelowFloor && version.Phase() == catalog.Visible {
 			versions = append(versions, version)
 		}
@@ -41,7 +41,7 @@ func (p *Planner) GetRemainingBytes(version placement.Version) int64 {
 	missingCount := countMissingCopies(version)
 	remainingBytes := int64(missingCount) * version.Size()
 	for replica := range version.Replicas() {
-		entry := p.findDownload(version, replica.Worker())
+		entry := p.fleet.findDownload(version, replica.Worker())
 		if entry != nil && replica.Worker().IsEligible() && missingCount > 0 {
 			remainingBytes -= entry.written
 			missingCount--
@@ -56,32 +56,18 @@ func countMissingCopies(version placement.Version) int {
 
 // SumRemainingBytes sums GetRemainingBytes over the chunks that are below their floor. It examines only those with a download in progress.
 func (p *Planner) SumRemainingBytes() int64 {
-	remainingBytes, isCounted := p.missingBytes, map[*task]bool{}
+	remainingBytes, isCounted := p.tasks.missingBytes, map[*task]bool{}
 	for _, current := range p.fleet.nodes {
 		for _, entry := range current.downloads {
 			if entry.written == 0 {
 				continue
 			}
-			if task := p.tasks[entry.version]; task != nil && task.isBelowFloor && !isCounted[task] {
+			if task := p.tasks.byVersion[entry.version]; task != nil && task.isBelowFloor && !isCounted[task] {
 				remainingBytes, isCounted[task] = remainingBytes+p.GetRemainingBytes(entry.version)-task.missingBytes, true
 			}
 		}
 	}
 	return remainingBytes
-}
-
-// ExplainWorker returns why the worker's start or downloads keep failing, or "". It takes constant time.
-func (p *Planner) ExplainWorker(worker placement.Worker) string {
-	if current := p.fleet.nodes[worker]; current != nil {
-		if current.hasStartTimedOut && worker.Liveness() == placement.Alive {
-			return startTimeoutReason
-		}
-		if current.connection.isFlapping && worker.Liveness() != placement.Dead {
-			return flappingReason
-		}
-		return current.health.describeFailures()
-	}
-	return ""
 }
 
 // GetDownloadRate returns the worker's last observed bytes per second.
@@ -95,7 +81,7 @@ func (p *Planner) GetDownloadRate(worker placement.Worker) (rate float64, isMeas
 // ExplainChange returns how many additions of a pending change have their floor,
 // and what the change waits for.
 func (p *Planner) ExplainChange(change placement.Change) (readyCount int, reason string) {
-	current := p.admission.changes[change]
+	current := p.changes.byChange[change]
 	switch {
 	case p.state.IsRestoring():
 		return 0, "waiting for the restore to finish"
@@ -106,7 +92,7 @@ func (p *Planner) ExplainChange(change placement.Change) (readyCount int, reason
 	}
 	readyCount = int(current.readyCount)
 	for _, version := range change.Adds() {
-		if task := p.tasks[version]; task != nil && !task.isReady {
+		if task := p.tasks.byVersion[version]; task != nil && !task.isReady {
 			return readyCount, fmt.Sprintf("chunk %d:%d: %s", version.Start(), version.End(), p.ExplainVersion(version))
 		}
 	}
@@ -119,12 +105,12 @@ func (p *Planner) ExplainChange(change placement.Change) (readyCount int, reason
 // ExplainVersion returns what a version waits for, or "" if it needs nothing.
 func (p *Planner) ExplainVersion(version placement.Version) string {
 	if version.Phase() == catalog.Pending && !version.Change().IsStarted() {
-		if current := p.admission.changes[version.Change()]; current != nil && current.waitingReason != "" {
+		if current := p.changes.byChange[version.Change()]; current != nil && current.waitingReason != "" {
 			return current.waitingReason
 		}
 		return "queued"
 	}
-	task := p.tasks[version]
+	task := p.tasks.byVersion[version]
 	switch {
 	case task == nil || version.Phase() == catalog.Expired:
 		return ""
@@ -156,7 +142,7 @@ func (p *Planner) ExplainVersion(version placement.Version) string {
 // describeDownloads describes one of the version's downloads, preferably one with an error.
 func (p *Planner) describeDownloads(version placement.Version) (text string) {
 	for replica := range version.Replicas() {
-		entry := p.findDownload(version, replica.Worker())
+		entry := p.fleet.findDownload(version, replica.Worker())
 		if entry != nil && (text == "" || entry.lastError != "") {
 			text = fmt.Sprintf("worker %s is %s", replica.Worker().Name(), p.ExplainDownload(version, replica.Worker()))
 		}
@@ -166,7 +152,7 @@ func (p *Planner) describeDownloads(version placement.Version) (text string) {
 
 // ExplainDownload describes the progress of an assigned replica.
 func (p *Planner) ExplainDownload(version placement.Version, worker placement.Worker) string {
-	entry := p.findDownload(version, worker)
+	entry := p.fleet.findDownload(version, worker)
 	if entry == nil {
 		return "downloading"
 	}
@@ -186,12 +172,8 @@ func (p *Planner) ExplainDownload(version placement.Version, worker placement.Wo
 	return text
 }
 
-// describeUnusableWorkers names the other cause of a lack of space, if there is one.
-func (p *Planner) describeUnusableWorkers() string {
-	count := p.fleet.members.Len() - p.fleet.usable.Len()
-	if count == 0 {
-		return ""
-	}
-	return fmt.Sprintf("; %d of %d workers take no downloads, because they are starting, silent, unreachable, lagging, quarantined or have a disk error (see `node list`)",
-		count, p.fleet.members.Len())
-}
+// ExplainWorker returns why the worker's start or downloads keep failing, or "". It takes constant time.
+func (p *Planner) ExplainWorker(worker placement.Worker) string { return p.fleet.explainWorker(worker) }
+
+// ExplainOrigin returns why downloads from the origin keep failing, or "".
+func (p *Planner) ExplainOrigin() string { return p.fleet.explainOrigin() }

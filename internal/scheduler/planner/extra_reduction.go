@@ -21,32 +21,32 @@ type extraReduction struct {
 	settledAt, expiresAt time.Duration
 }
 
-func (p *Planner) canReduceExtras() bool {
-	return p.extraReduction.usedBytes > 0 && p.now >= p.extraReduction.settledAt
+func (h *hotReplicas) canReduceExtras() bool {
+	return h.extraReduction.usedBytes > 0 && h.now >= h.extraReduction.settledAt
 }
 
 // reduceExtras sets a limit that lasts until the copies that it retires are dropped.
-func (p *Planner) reduceExtras() {
-	e, delay := &p.extraReduction, p.settings.HeartbeatInterval+4*p.settings.Cycle
-	e.limitBytes, e.settledAt = e.usedBytes/2, p.now+delay
-	e.expiresAt = e.settledAt + p.state.Retention() + 2*p.settings.SilenceTimeout() + delay
+func (h *hotReplicas) reduceExtras() {
+	e, delay := &h.extraReduction, h.settings.HeartbeatInterval+4*h.settings.Cycle
+	e.limitBytes, e.settledAt = e.usedBytes/2, h.now+delay
+	e.expiresAt = e.settledAt + h.state.Retention() + 2*h.settings.SilenceTimeout() + delay
 }
 
 // countExtraBytes estimates what each worker would release without extra replicas. Like
 // selectSurplusReplica, it leaves each floor to the emptiest holders of distinct operators.
-func (p *Planner) countExtraBytes() map[*node]int64 {
-	e := &p.extraReduction
+func (h *hotReplicas) countExtraBytes() map[*node]int64 {
+	e := &h.extraReduction
 	if e.bytesByNode != nil {
 		return e.bytesByNode
 	}
 	e.bytesByNode = map[*node]int64{}
 	getFill := func(holder *node) float64 { return holder.getShare(holder.entry.activeBytes - e.bytesByNode[holder]) }
-	for _, tracked := range p.hotspots.tracked.Values() {
+	for _, tracked := range h.tracked.Values() {
 		version := tracked.version
 		var holders []*node
 		for replica := range version.Replicas() {
 			if replica.State() == placement.Listed {
-				holders = append(holders, p.fleet.getNode(replica.Worker()))
+				holders = append(holders, h.fleet.getNode(replica.Worker()))
 			}
 		}
 		slices.SortStableFunc(holders, func(a, b *node) int { return cmp.Compare(getFill(a), getFill(b)) })
@@ -63,37 +63,37 @@ func (p *Planner) countExtraBytes() map[*node]int64 {
 }
 
 // claimWorkersForChange is called at each postponement of the change.
-func (p *Planner) claimWorkersForChange(change placement.Change) {
-	if !p.canReduceExtras() || len(change.Adds()) == 0 || !p.lacksCapacity(change) {
+func (h *hotReplicas) claimWorkersForChange(change placement.Change) {
+	if !h.canReduceExtras() || len(change.Adds()) == 0 || !h.changes.lacksCapacity(change) {
 		return
 	}
 	largest := findLargestAddition(change)
 	hasSpace := func(candidate *node) bool {
-		return getUnlistedSpace(candidate.worker)+p.countExtraBytes()[candidate] >= candidate.worker.GetCharge(largest)
+		return getUnlistedSpace(candidate.worker)+h.countExtraBytes()[candidate] >= candidate.worker.GetCharge(largest)
 	}
-	if p.getClaimedBytes(change) <= p.hotspots.spaceAboveFloors && p.canSpreadOverOperators(change, p.countExtraBytes()) &&
-		p.countOperators(p.fleet.members, change, hasSpace) >= change.Dataset().Replicas() &&
-		(p.countOperatorsWithCapacity(p.fleet.members, change) < change.Dataset().Replicas() || !p.canSpreadOverOperators(change, nil)) {
-		p.reduceExtras()
+	if h.changes.getClaimedBytes(change) <= h.spaceAboveFloors && h.changes.canSpreadOverOperators(change, h.countExtraBytes()) &&
+		h.changes.countOperators(h.fleet.members, change, hasSpace) >= change.Dataset().Replicas() &&
+		(h.changes.countOperatorsWithCapacity(h.fleet.members, change) < change.Dataset().Replicas() || !h.changes.canSpreadOverOperators(change, nil)) {
+		h.reduceExtras()
 	}
 }
 
 // claimWorkerForReplica is called if no worker can hold the replica.
-func (p *Planner) claimWorkerForReplica(r *request) {
-	if r.isExtra || !p.canReduceExtras() {
+func (h *hotReplicas) claimWorkerForReplica(r *request) {
+	if r.isExtra || !h.canReduceExtras() {
 		return
 	}
 	// Each further reduction would cost a retention, so this one makes space for all repairs.
-	size, missingCount, isBlockedByExtras := max(p.getCharge(r.version), 1), max(2*p.belowFloorCount, 1), false
-	fitsAfterDrops := p.containsNode(p.fleet.usable, func(candidate *node) bool {
+	size, missingCount, isBlockedByExtras := max(h.fleet.getCharge(r.version), 1), max(2*h.tasks.belowFloorCount, 1), false
+	fitsAfterDrops := h.fleet.containsNode(h.fleet.usable, func(candidate *node) bool {
 		if r.allowsWorker(candidate) {
-			space, extraBytes := candidate.entry.capacity-candidate.entry.activeBytes, p.countExtraBytes()[candidate]
+			space, extraBytes := candidate.entry.capacity-candidate.entry.activeBytes, h.countExtraBytes()[candidate]
 			missingCount -= max(space/size, 0)
 			isBlockedByExtras = isBlockedByExtras || extraBytes > 0 && space+extraBytes >= size
 		}
 		return missingCount <= 0
 	})
 	if isBlockedByExtras && !fitsAfterDrops {
-		p.reduceExtras()
+		h.reduceExtras()
 	}
 }

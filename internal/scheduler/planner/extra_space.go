@@ -19,53 +19,52 @@ type spaceClaim struct {
 }
 
 // getSpaceAboveFloors returns the capacity that neither the visible floors nor the headroom of repairs need.
-func (p *Planner) getSpaceAboveFloors() int64 {
-	space := p.fleet.capacity - p.getHeadroom(false)
-	for dataset := range p.state.Datasets() {
-		space -= p.estimateVisibleCharge(dataset) * int64(dataset.Replicas())
+func (h *hotReplicas) getSpaceAboveFloors() int64 {
+	space := h.fleet.capacity - h.fleet.getHeadroom(false)
+	for dataset := range h.state.Datasets() {
+		space -= h.estimateVisibleCharge(dataset) * int64(dataset.Replicas())
 	}
 	return space
 }
 
 // getClaimedBytes returns the part of spaceAboveFloors that the change needs.
-func (p *Planner) getClaimedBytes(change placement.Change) int64 {
-	return p.getFootprint(change) + p.getHeadroom(change.IsBulk()) - p.getHeadroom(false)
+func (t *changeTracker) getClaimedBytes(change placement.Change) int64 {
+	return t.getFootprint(change) + t.fleet.getHeadroom(change.IsBulk()) - t.fleet.getHeadroom(false)
 }
 
 // claimExtraSpace is called at each postponement of the change.
-func (p *Planner) claimExtraSpace(change placement.Change) {
-	h, byteCount := &p.hotspots, p.getClaimedBytes(change)
-	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || p.now >= h.claim.expiresAt) {
-		h.claim = spaceClaim{byteCount, p.now + 2*p.settings.SilenceTimeout() + 2*p.settings.Cycle}
+func (h *hotReplicas) claimExtraSpace(change placement.Change) {
+	byteCount := h.changes.getClaimedBytes(change)
+	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || h.now >= h.claim.expiresAt) {
+		h.claim = spaceClaim{byteCount, h.now + 2*h.settings.SilenceTimeout() + 2*h.settings.Cycle}
 	}
 }
 
-// limitExtraSpace sets hotspots.unusedBytes. If that is negative, it shrinks all extras in proportion, and returns true.
-func (p *Planner) limitExtraSpace() bool {
-	h := &p.hotspots
-	h.spaceAboveFloors = p.getSpaceAboveFloors()
+// limitExtraSpace sets unusedBytes. If that is negative, it shrinks all extras in proportion, and returns true.
+func (h *hotReplicas) limitExtraSpace() bool {
+	h.spaceAboveFloors = h.getSpaceAboveFloors()
 	limit := h.spaceAboveFloors / 2
-	if p.now < h.claim.expiresAt {
+	if h.now < h.claim.expiresAt {
 		limit = min(limit, h.spaceAboveFloors-h.claim.byteCount)
 	}
-	if p.now < p.extraReduction.expiresAt {
-		limit = min(limit, p.extraReduction.limitBytes)
+	if h.now < h.extraReduction.expiresAt {
+		limit = min(limit, h.extraReduction.limitBytes)
 	}
 	limit = max(limit, 0)
 	var visible []placement.Version
 	var usedBytes int64
 	for _, tracked := range h.tracked.Values() {
 		if version := tracked.version; version.Phase() == catalog.Visible && version.ExtraReplicas() > 0 {
-			visible, usedBytes = append(visible, version), usedBytes+p.getCharge(version)*int64(version.ExtraReplicas())
+			visible, usedBytes = append(visible, version), usedBytes+h.fleet.getCharge(version)*int64(version.ExtraReplicas())
 		}
 	}
-	p.extraReduction.usedBytes, p.extraReduction.bytesByNode = usedBytes, nil
+	h.extraReduction.usedBytes, h.extraReduction.bytesByNode = usedBytes, nil
 	if h.unusedBytes = limit - usedBytes; h.unusedBytes >= 0 {
 		return false
 	}
 	for _, version := range visible {
 		extraCount := int64(float64(version.ExtraReplicas()) * float64(limit) / float64(usedBytes))
-		p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extraCount})
+		h.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extraCount})
 	}
 	return true
 }
@@ -73,7 +72,7 @@ func (p *Planner) limitExtraSpace() bool {
 // inheritExtras lets a correction to a hot chunk place its extra replicas along with its floor, whose
 // space must be reserved already. Pending extras never shrink, so it gets none if they need over half of
 // the spare space, or if an earlier start had some, which may have caused its suspension.
-func (p *Planner) inheritExtras(current *changeTask) {
+func (h *hotReplicas) inheritExtras(current *changeTask) {
 	change, extras := current.change, map[placement.Version]int{}
 	var extraBytes int64
 	for _, removed := range change.Removes() {
@@ -83,20 +82,27 @@ func (p *Planner) inheritExtras(current *changeTask) {
 		}
 		successors := placement.FindOverlapping(change.Adds(), removed.Start(), removed.End())
 		for _, added := range successors {
-			p.hotspots.trackSuccessor(added, removed)
+			h.trackSuccessor(added, removed)
 			count := (extraCount + len(successors) - 1) / len(successors)
 			extras[added] += count
-			extraBytes += int64(count) * p.getCharge(added)
+			extraBytes += int64(count) * h.fleet.getCharge(added)
 		}
 	}
 	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds(), func(added placement.Version) bool { return added.ExtraReplicas() > 0 })
-	if len(extras) == 0 || current.hadExtras || extraBytes > p.getSpareBytes(change.IsBulk())/2 {
+	if len(extras) == 0 || current.hadExtras || extraBytes > h.changes.getSpareBytes(change.IsBulk())/2 {
 		extras = nil
 	}
 	current.inheritedExtras = extras
 	for _, added := range change.Adds() {
 		if extras[added] != int(added.ExtraReplicas()) {
-			p.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID(), Amount: int64(extras[added])})
+			h.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID(), Amount: int64(extras[added])})
 		}
 	}
+}
+
+// estimateVisibleCharge adds the mean overhead of the listed replicas to each visible chunk.
+func (h *hotReplicas) estimateVisibleCharge(dataset placement.Dataset) int64 {
+	totals := h.state.Totals()
+	overhead := (totals.Charges[placement.Listed] - totals.Bytes[placement.Listed]) / max(totals.Count[placement.Listed], 1)
+	return dataset.VisibleBytes() + overhead*dataset.VisibleChunks()
 }

@@ -23,15 +23,15 @@ type connectionHistory struct {
 	outageCount    int
 }
 
-func (p *Planner) observeConnection(current *node) {
-	h, repairDelay := &current.connection, p.settings.RepairDelay
+func (f *fleet) observeConnection(current *node) {
+	h, repairDelay := &current.connection, f.settings.RepairDelay
 	if h.isConnected == (current.worker.IsConnected() && !hasHungDisk(current.worker)) {
 		return
 	}
 	if h.isConnected = !h.isConnected; !h.isConnected {
-		uptime := p.now - h.changedAt
+		uptime := f.now - h.changedAt
 		if current.worker.Liveness() != placement.Alive {
-			uptime = max(uptime-p.settings.SilenceTimeout(), 0)
+			uptime = max(uptime-f.settings.SilenceTimeout(), 0)
 		}
 		h.changedAt, h.excessDowntime = h.changedAt+uptime, max(h.excessDowntime-uptime, 0)
 		if h.excessDowntime == 0 {
@@ -39,34 +39,25 @@ func (p *Planner) observeConnection(current *node) {
 		}
 		return
 	}
-	if h.changedAt > p.massFailureAt {
-		h.excessDowntime = min(h.excessDowntime+p.now-h.changedAt, 2*repairDelay)
+	if h.changedAt > f.massFailureAt {
+		h.excessDowntime = min(h.excessDowntime+f.now-h.changedAt, 2*repairDelay)
 		h.outageCount++
 	}
-	h.changedAt, h.isFlapping = p.now, h.isFlapping || h.outageCount >= minFlappingOutages && h.excessDowntime > repairDelay
+	h.changedAt, h.isFlapping = f.now, h.isFlapping || h.outageCount >= minFlappingOutages && h.excessDowntime > repairDelay
 	if h.isFlapping {
-		p.flappingTimers.push(p.now+h.excessDowntime, current)
+		f.flappingTimers.push(f.now+h.excessDowntime, current)
 	}
 }
 
-// isUnreliable reports whether the worker's copy of the task's version is to be replaced, although it serves.
-func (p *Planner) isUnreliable(task *task, worker placement.Worker) bool {
-	return p.fleet.getNode(worker).connection.isFlapping || worker == task.unreliableHolder && hasDrainingCopy(task.version)
-}
-
-func hasDrainingCopy(version placement.Version) bool {
-	return version.HasReplica(func(replica placement.Replica) bool { return replica.Worker().IsDraining() })
-}
-
-func (p *Planner) expireFlapping() {
-	if p.step.MassFailure {
-		p.massFailureAt = p.now
+func (f *fleet) expireFlapping() {
+	if f.step.MassFailure {
+		f.massFailureAt = f.now
 	}
-	for current := range p.flappingTimers.popDue(p.now) {
-		if h := &current.connection; h.isFlapping && h.isConnected && p.now-h.changedAt >= h.excessDowntime {
+	for current := range f.flappingTimers.popDue(f.now) {
+		if h := &current.connection; h.isFlapping && h.isConnected && f.now-h.changedAt >= h.excessDowntime {
 			h.isFlapping = false
-			p.fleet.markStale(current)
-			p.sweep.addWorker(current.worker)
+			f.markStale(current)
+			f.listener.sweepWorker(current.worker)
 		}
 	}
 }

@@ -7,8 +7,22 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// fleet indexes the workers, so that a destination is found without a scan.
+// listener takes the events of the fleet on which versions depend.
+type listener interface {
+	// markVersion and sweepWorker request a review of one version, and of all versions of a worker.
+	markVersion(placement.Version)
+	sweepWorker(placement.Worker)
+	observeFailure(*download, pb.FailureKind)
+	// observeCompletion reports whether the version is unsettled.
+	observeCompletion(version placement.Version, isOnTime bool) bool
+}
+
+// fleet accounts for each worker's space, downloads and health. It indexes the workers, so that
+// a destination is found without a scan.
 type fleet struct {
+	*cycleContext
+	listener listener
+
 	nodes map[placement.Worker]*node
 	// stale holds the nodes whose index entries may be out of date.
 	stale []*node
@@ -41,6 +55,25 @@ type fleet struct {
 	defaultedCount int
 	// originRate sums getOriginRate over all workers.
 	originRate int64
+	// copyBytes sums the sizes of the downloads, by the reason of their assignment.
+	copyBytes [reasonCount]int64
+	adopting  map[adoptionKey]bool
+
+	// startTimers holds the nodes by startDeadline, and hangTimers by hangDeadline.
+	startTimers, hangTimers timerQueue[*node]
+	// flappingTimers holds the flapping nodes by the time at which they would be stable.
+	flappingTimers timerQueue[*node]
+	// massFailureAt is the last step with MassFailure, or zero.
+	massFailureAt time.Duration
+
+	// originSuccessAt is when a download from the origin was last completed.
+	originSuccessAt time.Duration
+	originFailures  originFailures
+	originStalls    originStalls
+	// onTimeSuccessAt is when a download was last completed without overrun.
+	onTimeSuccessAt time.Duration
+	// commonOverruns caches getCommonOverrun for the current step.
+	commonOverruns map[time.Duration]float64
 }
 
 // indexEntry is what a node currently contributes to the indexes and sums.
@@ -53,12 +86,23 @@ type indexEntry struct {
 	capacity, activeBytes, freeBytes, originRate   int64
 }
 
-func newFleet() fleet {
-	return fleet{
-		nodes: map[placement.Worker]*node{}, overdue: map[placement.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
+// newFleet tracks the workers of the committed state.
+func newFleet(context *cycleContext, events listener) *fleet {
+	f := &fleet{
+		cycleContext: context, listener: events, adopting: map[adoptionKey]bool{}, commonOverruns: map[time.Duration]float64{},
+		originStalls: originStalls{hostDeadlines: map[string]time.Duration{}, hostSuccesses: map[string]time.Duration{}},
+		nodes:        map[placement.Worker]*node{}, overdue: map[placement.Worker]bool{}, model: costModel{fillStep: 1, cycleSeconds: 1},
 		members: newNodeIndex(), usable: newNodeIndex(), available: newNodeIndex(), sites: newSiteTable(), operators: newOperatorTable(),
 		blockSizes: blockSizes{memberCounts: map[uint32]int64{}, typical: &pb.WorkerSpec{}},
 	}
+	for worker := range f.state.Workers() {
+		current := f.getNode(worker)
+		f.markStale(current)
+		f.observeDiskHang(current)
+		f.observeConnection(current)
+		f.observeStart(current, f.state.GetCommitAge(worker.Incarnation()))
+	}
+	return f
 }
 
 func (f *fleet) getNode(worker placement.Worker) *node {
@@ -109,18 +153,17 @@ func (f *fleet) getTotalRate() float64 { return float64(max(f.budget, 1)) }
 
 // refreshFleet forgets what the last step proposed, which the state now holds or
 // has refused, and brings the indexes up to date.
-func (p *Planner) refreshFleet() {
-	f := &p.fleet
+func (f *fleet) refreshFleet(pending pendingWork) {
 	// Pruning marks the sources of the pruned downloads.
 	for index := 0; index < len(f.stale); index++ {
 		if current := f.stale[index]; current.hasProposals {
-			p.pruneDownloads(current)
+			f.pruneDownloads(current)
 		}
 	}
 	for _, current := range f.stale {
 		current.isStale, current.hasProposals, current.plannedBytes, current.relistedBytes = false, false, 0, 0
 		f.reindex(current)
-		if p.state.Worker(current.worker.ID()).IsZero() {
+		if f.state.Worker(current.worker.ID()).IsZero() {
 			delete(f.nodes, current.worker)
 			delete(f.overdue, current.worker)
 		}
@@ -129,11 +172,11 @@ func (p *Planner) refreshFleet() {
 	f.stale = f.stale[:0]
 	f.blockSizes.updateTypical()
 
-	if p.now >= f.medianExpiresAt {
+	if f.now >= f.medianExpiresAt {
 		f.updateMedianShare()
-		f.medianExpiresAt = p.now + p.settings.SilenceTimeout()
+		f.medianExpiresAt = f.now + f.settings.SilenceTimeout()
 	}
-	model := p.buildCostModel()
+	model := f.buildCostModel(pending)
 	if model.isCloseTo(&f.model) {
 		return
 	}
@@ -211,4 +254,16 @@ func (f *fleet) accumulate(entry *indexEntry, sign int64) {
 	if !entry.isUsable && entry.activeBytes == 0 {
 		f.idleCapacity += sign * entry.capacity
 	}
+}
+
+// startStep takes the losses that the step records, and ends the timeouts that are due.
+func (f *fleet) startStep() {
+	clear(f.commonOverruns)
+	if len(f.adopting) > 0 {
+		f.adopting = map[adoptionKey]bool{}
+	}
+	f.collectLosses()
+	f.expireStarts()
+	f.expireDiskHangs()
+	f.expireFlapping()
 }

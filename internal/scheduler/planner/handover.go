@@ -12,9 +12,9 @@ import (
 // maxSavedPenalties bounds a barrier while an outage of the origin penalizes the whole fleet.
 const maxSavedPenalties = 1024
 
-// SaveTimers adds the running penalties to timers, those of the emptiest workers first.
-func (p *Planner) SaveTimers(timers *pb.LeaderTimers, now time.Duration) {
-	p.fleet.members.Scan(func(item indexItem) bool {
+// savePenalties adds the running penalties to timers, those of the emptiest workers first.
+func (f *fleet) savePenalties(timers *pb.LeaderTimers, now time.Duration) {
+	f.members.Scan(func(item indexItem) bool {
 		if h := &item.node.health; h.failureCount > 0 {
 			timers.Penalties = append(timers.Penalties, &pb.WorkerPenalty{
 				Worker: item.node.worker.ID(), RemainingMilliseconds: (h.penaltyUntil - now).Milliseconds(),
@@ -25,24 +25,20 @@ func (p *Planner) SaveTimers(timers *pb.LeaderTimers, now time.Duration) {
 	})
 }
 
-// ResumeTimers takes what the previous leader's SaveTimers committed. It precedes the first Plan.
-func (p *Planner) ResumeTimers(timers *pb.LeaderTimers) {
-	if len(timers.GetPenalties()) > 0 {
-		// A penalty depends on the cost model, and SaveTimers on fleet.members.
-		p.refreshFleet()
-	}
+// resumePenalties takes what the previous leader's savePenalties added to timers.
+func (f *fleet) resumePenalties(timers *pb.LeaderTimers) {
 	for _, saved := range timers.GetPenalties() {
-		worker := p.state.Worker(saved.GetWorker())
+		worker := f.state.Worker(saved.GetWorker())
 		if worker.IsZero() {
 			continue
 		}
-		current := p.fleet.getNode(worker)
+		current := f.getNode(worker)
 		h := &current.health
 		h.failureCount, h.lastFailure, h.failedAtOrigin = 1, "an earlier leader saw the error", saved.GetFailedAtOrigin()
-		h.penaltyCount, h.penaltyUntil = int(saved.GetDoublingCount()), p.now+time.Duration(saved.GetRemainingMilliseconds())*time.Millisecond
-		if h.penaltyUntil > p.now {
-			h.penalty = p.getFailurePenalty()
+		h.penaltyCount, h.penaltyUntil = int(saved.GetDoublingCount()), f.now+time.Duration(saved.GetRemainingMilliseconds())*time.Millisecond
+		if h.penaltyUntil > f.now {
+			h.penalty = f.getFailurePenalty()
 		}
-		p.fleet.markStale(current)
+		f.markStale(current)
 	}
 }

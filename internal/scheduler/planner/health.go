@@ -3,6 +3,8 @@ package planner
 import (
 	"fmt"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 )
 
 // maxFailureDoublings limits how long a worker whose downloads fail goes untried.
@@ -51,36 +53,36 @@ func (h *health) recordSuccess(entry *download, now time.Duration) {
 }
 
 // recordFailure makes the worker the last choice, for a time that doubles with each relapse.
-func (p *Planner) recordFailure(current *node, message string, isAtOrigin bool) {
+func (f *fleet) recordFailure(current *node, message string, isAtOrigin bool) {
 	h := &current.health
 	// Failures count as one while no worker gets anything from the origin, which may be down.
-	isNew := !isAtOrigin || h.failureCount == 0 || p.originSuccessAt >= h.failedAt
-	h.lastFailure, h.failedAtOrigin, h.failedAt = message, isAtOrigin, p.now
+	isNew := !isAtOrigin || h.failureCount == 0 || f.originSuccessAt >= h.failedAt
+	h.lastFailure, h.failedAtOrigin, h.failedAt = message, isAtOrigin, f.now
 	if isNew {
 		h.failureCount++
 	}
 	if isAtOrigin {
-		p.originFailures.add(current, isNew, p.now)
+		f.originFailures.add(current, isNew, f.now)
 	}
 	if h.penalty > 0 {
 		return
 	}
-	h.penalty = p.getFailurePenalty()
-	h.penaltyUntil = p.now + p.settings.RepairDelay<<min(h.penaltyCount, maxFailureDoublings)
+	h.penalty = f.getFailurePenalty()
+	h.penaltyUntil = f.now + f.settings.RepairDelay<<min(h.penaltyCount, maxFailureDoublings)
 	if isNew {
 		h.penaltyCount++
 	}
-	p.fleet.markStale(current)
+	f.markStale(current)
 }
 
 // getFailurePenalty exceeds every price and queue of a healthy worker.
-func (p *Planner) getFailurePenalty() time.Duration {
+func (f *fleet) getFailurePenalty() time.Duration {
 	const penaltyTransfers = 100
-	return p.settings.RepairDelay + convertSeconds(penaltyTransfers*p.fleet.model.transferSeconds)
+	return f.settings.RepairDelay + convertSeconds(penaltyTransfers*f.model.transferSeconds)
 }
 
 // updateHealth takes a report's disk_error, and ends what has expired.
-func (p *Planner) updateHealth(current *node, diskError string) {
+func (f *fleet) updateHealth(current *node, diskError string) {
 	h := &current.health
 	if h.diskError != diskError {
 		h.diskError = diskError
@@ -88,17 +90,17 @@ func (p *Planner) updateHealth(current *node, diskError string) {
 			// The doubling continues, in case the disk only seems repaired.
 			h.failureCount, h.penalty = 0, 0
 		}
-		p.fleet.markStale(current)
-		p.reviewDownloads(current)
+		f.markStale(current)
+		f.reviewDownloads(current)
 	}
-	if h.penalty != 0 && p.now >= h.penaltyUntil {
+	if h.penalty != 0 && f.now >= h.penaltyUntil {
 		h.penalty = 0
-		p.fleet.markStale(current)
+		f.markStale(current)
 	}
-	if p.now >= h.lost.expiresAt {
+	if f.now >= h.lost.expiresAt {
 		h.lost.versionIDs = nil
 	}
-	if h.failureCount > 0 && p.now > h.penaltyUntil+p.settings.RepairDelay<<maxFailureDoublings {
+	if h.failureCount > 0 && f.now > h.penaltyUntil+f.settings.RepairDelay<<maxFailureDoublings {
 		h.failureCount, h.penaltyCount = 0, 0
 	}
 }
@@ -122,4 +124,28 @@ func (h *health) describeFailures() string {
 func convertSeconds(seconds float64) time.Duration {
 	const maxDuration = 365 * 24 * time.Hour
 	return time.Duration(min(seconds, maxDuration.Seconds()) * float64(time.Second))
+}
+
+// explainWorker returns why the worker's start or downloads keep failing, or "".
+func (f *fleet) explainWorker(worker placement.Worker) string {
+	if current := f.nodes[worker]; current != nil {
+		if current.hasStartTimedOut && worker.Liveness() == placement.Alive {
+			return startTimeoutReason
+		}
+		if current.connection.isFlapping && worker.Liveness() != placement.Dead {
+			return flappingReason
+		}
+		return current.health.describeFailures()
+	}
+	return ""
+}
+
+// describeUnusableWorkers names the other cause of a lack of space, if there is one.
+func (f *fleet) describeUnusableWorkers() string {
+	count := f.members.Len() - f.usable.Len()
+	if count == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d of %d workers take no downloads, because they are starting, silent, unreachable, lagging, quarantined or have a disk error (see `node list`)",
+		count, f.members.Len())
 }

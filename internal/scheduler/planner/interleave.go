@@ -10,18 +10,18 @@ const maxInterleavingWindow = 2048
 
 // canInterleave reports whether the version's next replica can wait without delaying
 // its change, because the rest of the queue takes longer than its transfer.
-func (p *Planner) canInterleave(version placement.Version, reason pb.Reason, freeSeconds float64) bool {
-	meanRate := p.fleet.getTotalRate() / float64(max(p.fleet.members.Len(), 1))
+func (q *demandQueues) canInterleave(version placement.Version, reason pb.Reason, freeSeconds float64) bool {
+	meanRate := q.fleet.getTotalRate() / float64(max(q.fleet.members.Len(), 1))
 	return (reason == largeChange || reason == bulkChange) && float64(version.Size())/meanRate < freeSeconds
 }
 
 // interleaveDemand moves demands[0], which has just got a replica and needs more, to a
 // pseudorandom index. Otherwise workers that finish together, as those on one link do,
 // would keep getting the same chunks. The window is half the number of parallel downloads.
-func (p *Planner) interleaveDemand(demands []demand) {
-	parallelCount := float64(p.fleet.usable.Len())
-	if budget := p.settings.OriginBudget; budget > 0 {
-		parallelCount = min(parallelCount, parallelCount*budget/p.fleet.getTotalRate())
+func (q *demandQueues) interleaveDemand(demands []demand) {
+	parallelCount := float64(q.fleet.usable.Len())
+	if budget := q.settings.OriginBudget; budget > 0 {
+		parallelCount = min(parallelCount, parallelCount*budget/q.fleet.getTotalRate())
 	}
 	moved, current := demands[0], demands[0].task
 	window := min(int(parallelCount/2)+1, len(demands), maxInterleavingWindow)

@@ -17,9 +17,9 @@ func isJoining(version placement.Version) bool {
 
 // getJoinReason lets a join yield to corrections and repairs in a small fleet, of which its downloads and
 // uploads would occupy a large share. Elsewhere it precedes repairs, because parts multiply the risk of an outage.
-func (p *Planner) getJoinReason(version placement.Version) pb.Reason {
+func (t *taskTable) getJoinReason(version placement.Version) pb.Reason {
 	const maxFleetShare = 1.0 / 8
-	if float64(2*version.Floor()) > maxFleetShare*float64(len(p.fleet.nodes)) {
+	if float64(2*version.Floor()) > maxFleetShare*float64(len(t.fleet.nodes)) {
 		return largeChange
 	}
 	return smallChange
@@ -27,19 +27,19 @@ func (p *Planner) getJoinReason(version placement.Version) pb.Reason {
 
 // shouldJoinFromOrigin applies the rule of mass repairs: while they use every budget, the uploads of the parts' holders
 // would delay them, and halve the join's speed. Any doubt about the origin, or a limit on it, selects the parts.
-func (p *Planner) shouldJoinFromOrigin(task *task) bool {
-	isOriginUsable := p.settings.OriginBudget == 0 && len(task.failedOn) == 0 && !p.isOriginFailing() && !p.isObjectSuspect(task.version) && !p.isHostStalled(task.version)
-	return isOriginUsable && (p.arePeersSaturated(repair) || p.arePeersSaturated(lastCopy))
+func (s *selector) shouldJoinFromOrigin(task *task) bool {
+	isOriginUsable := s.settings.OriginBudget == 0 && len(task.failedOn) == 0 && !s.fleet.isOriginFailing() && !s.tasks.isObjectSuspect(task.version) && !s.fleet.isHostStalled(task.version)
+	return isOriginUsable && (s.queues.arePeersSaturated(repair) || s.queues.arePeersSaturated(lastCopy))
 }
 
 // reserveWholeCopies continues the reservation of a published change. A join that
 // cannot fit reserves nothing, so that it blocks no change.
-func (p *Planner) reserveWholeCopies(task *task) {
+func (t *changeTracker) reserveWholeCopies(task *task) {
 	missingCount := 0
 	if version := task.version; isJoining(version) && !task.lacksJoinCapacity {
 		missingCount = max(version.Floor()-version.CountEligible(placement.Assigned)-version.CountEligible(placement.Confirmed), 0)
 	}
-	p.reserveReplicas(task, missingCount)
+	t.reserveReplicas(task, missingCount)
 }
 
 // allowsJoinAfterDrops counts confirmed copies as lasting, because those of another join that cannot fit are never dropped.
@@ -50,15 +50,15 @@ func (r *request) allowsJoinAfterDrops(candidate *node) bool {
 
 // joinParts switches to the whole copies at their floor. It waits for the running
 // downloads of a hot chunk's extra replicas, without which the floor would take the whole load.
-func (p *Planner) joinParts(task *task, c *replicaSummary) {
+func (v *reviewer) joinParts(task *task, c *replicaSummary) {
 	version := task.version
 	awaitsExtras := len(c.holders)+len(c.drainingHolders) < getTarget(version) && slices.ContainsFunc(c.incoming, func(worker placement.Worker) bool {
-		return !p.fleet.getNode(worker).isUnderperforming()
+		return !v.fleet.getNode(worker).isUnderperforming()
 	})
 	if len(listOperators(c.holders, c.drainingHolders)) >= version.Floor() && !awaitsExtras {
-		p.emitOnVersion(task, placement.OpJoinParts)
+		v.tasks.emitOnVersion(task, placement.OpJoinParts)
 	} else {
-		p.retireDrainingCopies(task, c)
+		v.retireDrainingCopies(task, c)
 	}
 }
 

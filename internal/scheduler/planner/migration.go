@@ -13,14 +13,14 @@ import (
 const migrationReason = "waiting for workers to adopt its files; `chunksched migration finish` downloads those that no worker has"
 
 // isAdoptionOnly reports whether the task's version belongs to an import that a migration holds.
-func (p *Planner) isAdoptionOnly(task *task) bool {
-	return task.change != nil && p.state.IsAdoptionOnly(task.change.change)
+func (t *changeTracker) isAdoptionOnly(task *task) bool {
+	return task.change != nil && t.state.IsAdoptionOnly(task.change.change)
 }
 
 // awaitsAdoption reports whether a migration withholds the downloads for deficit. A version
 // with the deficit drain has its floor, so its draining holder is replaced as a visible version's is.
-func (p *Planner) awaitsAdoption(task *task, deficit pb.Reason) bool {
-	return deficit != drain && p.isAdoptionOnly(task)
+func (t *changeTracker) awaitsAdoption(task *task, deficit pb.Reason) bool {
+	return deficit != drain && t.isAdoptionOnly(task)
 }
 
 // hasRetiredCopy reports whether a connected worker has a copy that the change can adopt.
@@ -29,8 +29,8 @@ func hasRetiredCopy(change placement.Change) bool {
 }
 
 // reviewStartedChanges follows the start or end of a migration, on which their demands and reservations depend.
-func (p *Planner) reviewStartedChanges() {
-	for _, current := range p.admission.started.Values() {
-		p.sweep.addVersions(current.change.Adds()...)
+func (t *changeTracker) reviewStartedChanges() {
+	for _, current := range t.started.Values() {
+		t.tasks.sweep.addVersions(current.change.Adds()...)
 	}
 }

@@ -13,7 +13,7 @@ type missingReplicas struct {
 	holdingOperators []string
 }
 
-// missingReplicaTotals sums missingReplicas. Unlike admission.reservedBytes, it includes the imports of a migration.
+// missingReplicaTotals sums missingReplicas. Unlike changeTracker.reservedBytes, it includes the imports of a migration.
 type missingReplicaTotals struct {
 	// bytesOutside[k] bounds the bytes that any k operators cannot take, whatever their space.
 	bytesOutside []int64
@@ -61,23 +61,18 @@ func (t *missingReplicaTotals) recordAssignment(task *task, operator string) {
 }
 
 // fitsBesideMissingReplicas reports whether the fleet has size bytes beyond the missing replicas and the headroom.
-func (p *Planner) fitsBesideMissingReplicas(size int64) bool {
-	missingBytes := p.admission.missing.bytesOutside[0]
-	return missingBytes == 0 || p.fleet.freeBytes-missingBytes-p.getHeadroom(false) >= size
-}
-
-// getSizeWithFragmentation adds the end of each disk, which may be too small for a chunk.
-func (p *Planner) getSizeWithFragmentation(size int64) int64 {
-	return size * int64(1+p.fleet.usable.Len())
+func (t *changeTracker) fitsBesideMissingReplicas(size int64) bool {
+	missingBytes := t.missing.bytesOutside[0]
+	return missingBytes == 0 || t.fleet.freeBytes-missingBytes-t.fleet.getHeadroom(false) >= size
 }
 
 // getMinOperatorFreeBytes returns request.minOperatorFreeBytes. If the missing replicas may need all space
 // outside the k operators with the most, only an operator that stays among those k can spare size bytes.
-func (p *Planner) getMinOperatorFreeBytes(size int64) (minFreeBytes int64) {
-	bytesOutside := p.admission.missing.bytesOutside
-	operatorCount, freeOutside := 0, p.fleet.operators.totalFree
-	p.fleet.operators.bySpace.Reverse(func(operator operatorSpace) bool {
-		if needed := bytesOutside[operatorCount]; needed > 0 && freeOutside-needed < p.getSizeWithFragmentation(size) {
+func (s *selector) getMinOperatorFreeBytes(size int64) (minFreeBytes int64) {
+	bytesOutside := s.changes.missing.bytesOutside
+	operatorCount, freeOutside := 0, s.fleet.operators.totalFree
+	s.fleet.operators.bySpace.Reverse(func(operator operatorSpace) bool {
+		if needed := bytesOutside[operatorCount]; needed > 0 && freeOutside-needed < s.fleet.getSizeWithFragmentation(size) {
 			minFreeBytes = operator.freeBytes + size
 			return false
 		}
@@ -88,11 +83,11 @@ func (p *Planner) getMinOperatorFreeBytes(size int64) (minFreeBytes int64) {
 }
 
 // canOperatorSpareSpace reports whether the missing replicas do not need the space that r takes at operator.
-func (p *Planner) canOperatorSpareSpace(r *request, operator string) bool {
+func (s *selector) canOperatorSpareSpace(r *request, operator string) bool {
 	if r.minOperatorFreeBytes == 0 {
 		return true
 	}
-	missing, freeBytes := &p.admission.missing, p.fleet.operators.freeBytes[operator]
+	missing, freeBytes := &s.changes.missing, s.fleet.operators.freeBytes[operator]
 	maxNeededBytes := missing.versionBytes - missing.heldBytes[operator]
-	return freeBytes >= r.minOperatorFreeBytes || maxNeededBytes == 0 || freeBytes-maxNeededBytes >= p.getSizeWithFragmentation(p.getCharge(r.version))
+	return freeBytes >= r.minOperatorFreeBytes || maxNeededBytes == 0 || freeBytes-maxNeededBytes >= s.fleet.getSizeWithFragmentation(s.fleet.getCharge(r.version))
 }

@@ -9,20 +9,6 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// Short names of the reasons; see pb.Reason.
-const (
-	noReason    = pb.Reason_REASON_UNSPECIFIED
-	unavailable = pb.Reason_REASON_UNAVAILABLE
-	lastCopy    = pb.Reason_REASON_LAST_COPY
-	repair      = pb.Reason_REASON_REPAIR
-	smallChange = pb.Reason_REASON_CHANGE
-	largeChange = pb.Reason_REASON_LARGE_CHANGE
-	drain       = pb.Reason_REASON_DRAIN
-	hot         = pb.Reason_REASON_HOT
-	bulkChange  = pb.Reason_REASON_BULK_CHANGE
-	balance     = pb.Reason_REASON_BALANCE
-)
-
 const (
 	// maxDownloads limits a worker's queue of one reason, however small the chunks are.
 	maxDownloads = 128
@@ -30,12 +16,6 @@ const (
 	// ahead of them, the worker takes no more of that reason until one of them is complete, or they are failing.
 	maxPreemption = 6
 )
-
-// isEmergency reports whether the reason means that at most one copy is reachable.
-func isEmergency(reason pb.Reason) bool { return reason == unavailable || reason == lastCopy }
-
-// isUrgent reports whether a download of this reason preempts repairs.
-func isUrgent(reason pb.Reason) bool { return nodeprotocol.Precedes(reason, repair) }
 
 // node is the planner's bookkeeping for one worker.
 type node struct {
@@ -51,7 +31,7 @@ type node struct {
 	connection   connectionHistory
 	// hasDeferredAdoption means that a review passed over one of its copies because it lags.
 	hasDeferredAdoption bool
-	// hasDeferredRelisting means that it is in Planner.deferredRelistings.
+	// hasDeferredRelisting means that it is in balancer.deferredRelistings.
 	hasDeferredRelisting bool
 	// delay is the highest recent Lag.Delay beyond a cycle, which holds until delayUntil.
 	delay, delayUntil time.Duration
@@ -227,29 +207,29 @@ func (n *node) getCopyShare(version placement.Version) float64 {
 	return n.getShare(n.worker.GetCharge(version))
 }
 
-func (p *Planner) observeAssignment(delta placement.WorkerAssignment) {
+func (f *fleet) observeAssignment(delta placement.WorkerAssignment) {
 	worker := delta.Worker
-	current := p.fleet.getNode(worker)
-	p.fleet.markStale(current)
-	p.pruneDownloads(current)
+	current := f.getNode(worker)
+	f.markStale(current)
+	f.pruneDownloads(current)
 	for _, entry := range delta.Assignment.GetEntries() {
 		if entry.GetDownload() != nil {
-			version := p.state.Version(entry.GetVersion())
-			p.observeDownload(version, version.FindReplica(worker))
+			version := f.state.Version(entry.GetVersion())
+			f.observeDownload(version, version.FindReplica(worker))
 		}
 	}
-	p.observeStart(current, 0)
-	p.observeDiskHang(current)
-	p.observeConnection(current)
+	f.observeStart(current, 0)
+	f.observeDiskHang(current)
+	f.observeConnection(current)
 	if updated := getCondition(worker); updated != current.condition {
-		current.condition, current.health.completedAt = updated, p.now
-		p.reviewDownloads(current)
-		p.sweep.addWorker(worker)
+		current.condition, current.health.completedAt = updated, f.now
+		f.reviewDownloads(current)
+		f.listener.sweepWorker(worker)
 	}
 }
 
-func (p *Planner) reviewDownloads(current *node) {
+func (f *fleet) reviewDownloads(current *node) {
 	for _, entry := range current.downloads {
-		p.markDirty(p.getTask(entry.version))
+		f.listener.markVersion(entry.version)
 	}
 }

@@ -1,6 +1,8 @@
 package planner
 
-import "github.com/tidwall/btree"
+import (
+	"github.com/tidwall/btree"
+)
 
 // nodeIndex is a set of nodes ordered by a key, and by getRank for equal keys.
 type nodeIndex struct{ *btree.BTreeG[indexItem] }
@@ -39,4 +41,13 @@ func (index nodeIndex) updateNode(current *node, wasIn bool, oldKey float64, isI
 	if isIn {
 		index.Set(indexItem{newKey, getRank(current.worker.ID()), current})
 	}
+}
+
+func (f *fleet) containsNode(index nodeIndex, matches func(*node) bool) (isFound bool) {
+	index.Scan(func(item indexItem) bool {
+		f.visitsLeft--
+		isFound = matches(item.node)
+		return !isFound
+	})
+	return isFound
 }

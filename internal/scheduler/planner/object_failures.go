@@ -33,17 +33,17 @@ func (t *task) recordObjectFailure(worker placement.Worker, message string) {
 }
 
 // resetObjectFailures follows the replacement of a false root, which has failed every honest download.
-func (p *Planner) resetObjectFailures(task *task) {
+func (t *taskTable) resetObjectFailures(task *task) {
 	task.objectFailures, task.failedOn = nil, nil
 	task.retryAt, task.retryCount, task.failedRoundCount = 0, 0, 0
-	p.markDirty(task)
+	t.markDirty(task)
 }
 
 // getFailureQuorum returns a majority of the operators that could try the version, and
 // at least three if there are three.
-func (p *Planner) getFailureQuorum(task *task) int {
+func (v *reviewer) getFailureQuorum(task *task) int {
 	operators := listOperators(task.objectFailures)
-	p.fleet.members.Scan(func(item indexItem) bool {
+	v.fleet.members.Scan(func(item indexItem) bool {
 		worker := item.node.worker
 		hasSpace := item.node.getFreeBytes() >= worker.GetCharge(task.version) || !task.version.FindReplica(worker).IsZero()
 		if hasSpace && !slices.Contains(operators, worker.Operator()) {
@@ -54,9 +54,9 @@ func (p *Planner) getFailureQuorum(task *task) int {
 	return min(max(len(operators)/2+1, minObjectFailures), len(operators), maxFailureQuorum)
 }
 
-func (p *Planner) hasCompleteCopy(version placement.Version) bool {
+func (t *taskTable) hasCompleteCopy(version placement.Version) bool {
 	for replica := range version.Replicas() {
-		replicaState := p.getState(version, replica)
+		replicaState := t.getState(version, replica)
 		isComplete := replicaState == placement.Confirmed || replicaState == placement.Listed
 		if isComplete && !isLost(replica.Worker()) {
 			return true
@@ -66,60 +66,38 @@ func (p *Planner) hasCompleteCopy(version placement.Version) bool {
 }
 
 // handleObjectFailures reports whether the version gets no further download for now.
-func (p *Planner) handleObjectFailures(task *task, c *replicaSummary) (isSuspended bool) {
+func (v *reviewer) handleObjectFailures(task *task, c *replicaSummary) (isSuspended bool) {
 	if len(task.objectFailures) == 0 {
 		return false
 	}
 	version := task.version
-	if task.change != nil && p.hasCompleteCopy(version) {
+	if task.change != nil && v.tasks.hasCompleteCopy(version) {
 		// The object is right, so the fault is those workers'.
 		for _, worker := range task.objectFailures {
-			if current := p.fleet.nodes[worker]; current != nil && !task.wasWidelyRefused {
-				p.recordFailure(current, task.failureMessage+", although another worker got the object", true)
+			if current := v.fleet.nodes[worker]; current != nil && !task.wasWidelyRefused {
+				v.fleet.recordFailure(current, task.failureMessage+", although another worker got the object", true)
 			}
 		}
 		task.objectFailures = nil
 		return false
 	}
-	if len(task.objectFailures) < minObjectFailures || len(listOperators(task.objectFailures)) < p.getFailureQuorum(task) {
+	if len(task.objectFailures) < minObjectFailures || len(listOperators(task.objectFailures)) < v.getFailureQuorum(task) {
 		return false
 	}
 	message := fmt.Sprintf("chunk %d:%d: %s (%d attempts)", version.Start(), version.End(), task.failureMessage, len(task.objectFailures))
 	switch {
 	case len(c.incoming) > 0:
 		// That download may yet prove the others wrong.
-	case task.hasRefusal || p.hasCompleteCopy(version):
+	case task.hasRefusal || v.tasks.hasCompleteCopy(version):
 		task.objectFailures, task.failedOn, task.wasWidelyRefused = nil, nil, task.hasRefusal
 		task.retryCount = task.failedRoundCount
 		task.failedRoundCount++
-		p.backOff(task, message)
+		v.tasks.backOff(task, message)
 	case task.change != nil && !task.change.change.IsDecided():
-		p.failChange(task, message)
+		v.changes.failChange(task, message)
 	default:
 		task.objectFailures, task.failedOn = nil, nil
-		p.postponeTask(task, message, p.settings.RepairDelay)
+		v.tasks.postponeTask(task, message, v.settings.RepairDelay)
 	}
 	return true
-}
-
-// drawOffer returns the offer of a pseudorandom destination whose operator has not
-// reported a failure, if there is one.
-func (p *Planner) drawOffer(r *request) (drawn offer) {
-	f := &p.fleet
-	failedOperators := listOperators(r.failedOn)
-	considerNode := func(item indexItem) bool {
-		candidate := item.node
-		isWitness := candidate.health.penalty == 0 && !slices.Contains(failedOperators, candidate.worker.Operator())
-		if candidate.entry.isDestination && isWitness && p.canHold(r, candidate) {
-			drawn = f.model.quoteRequest(r, candidate)
-		}
-		return drawn.node == nil
-	}
-	p.drawCount++
-	first, _ := f.usable.GetAt(int(getRank(uint32(r.version.ID())^getRank(p.drawCount)) % uint32(max(f.usable.Len(), 1))))
-	f.usable.Ascend(first, considerNode)
-	if drawn.node == nil {
-		f.usable.Scan(considerNode)
-	}
-	return drawn
 }

@@ -21,27 +21,27 @@ func (f *originFailures) add(current *node, isCounted bool, now time.Duration) {
 }
 
 // isOriginFailing reports whether too many workers have failed for the fault to be theirs.
-func (p *Planner) isOriginFailing() bool {
-	return len(p.originFailures.nodes) >= min(maxBlamedWorkers, p.fleet.members.Len()/2+1)
+func (f *fleet) isOriginFailing() bool {
+	return len(f.originFailures.nodes) >= min(maxBlamedWorkers, f.members.Len()/2+1)
 }
 
 // recordOriginSuccess decides whose fault the originFailures were.
-func (p *Planner) recordOriginSuccess() {
-	wasOutage := p.isOriginFailing()
-	for _, current := range p.originFailures.nodes {
+func (f *fleet) recordOriginSuccess() {
+	wasOutage := f.isOriginFailing()
+	for _, current := range f.originFailures.nodes {
 		current.health.isLastFailureAmbiguous = false
 		if wasOutage {
 			current.health.failureCount = max(current.health.failureCount-1, 0)
 		}
 	}
-	p.originSuccessAt, p.originFailures = p.now, originFailures{}
+	f.originSuccessAt, f.originFailures = f.now, originFailures{}
 }
 
-// ExplainOrigin returns why downloads from the origin keep failing, or "".
-func (p *Planner) ExplainOrigin() string {
-	failures := &p.originFailures
+// explainOrigin returns why downloads from the origin keep failing, or "".
+func (f *fleet) explainOrigin() string {
+	failures := &f.originFailures
 	// A stalled download is recorded again only after its penalty.
-	if !p.isOriginFailing() || p.now > failures.lastAt+3*p.settings.RepairDelay {
+	if !f.isOriginFailing() || f.now > failures.lastAt+3*f.settings.RepairDelay {
 		return ""
 	}
 	return fmt.Sprintf("%s (workers affected: %d)", failures.lastMessage, len(failures.nodes))

@@ -11,38 +11,20 @@ import (
 // maxOverdueChecksPerStep limits the versions of overdue workers that one step examines.
 const maxOverdueChecksPerStep = 4 * maxReviewsPerStep
 
-// ObserveOverdue takes each change of whether the worker's report is overdue.
-func (p *Planner) ObserveOverdue(worker placement.Worker, isOverdue bool) {
-	current := p.fleet.getNode(worker)
-	if isOverdue {
-		p.fleet.overdue[worker] = true
-	} else {
-		delete(p.fleet.overdue, worker)
-	}
-	p.fleet.markStale(current)
-	p.reviewDownloads(current)
-	p.overdueChanges = append(p.overdueChanges, worker)
-}
-
-// isReporting reports whether the worker is neither overdue, suspect nor dead.
-func (f *fleet) isReporting(worker placement.Worker) bool {
-	return worker.Liveness() == placement.Alive && !f.overdue[worker]
-}
-
 // markOverdueVersions marks the versions whose review can depend on overdueChanges.
 // The sweep would take several steps to find them.
-func (p *Planner) markOverdueVersions() {
-	isReporting := func(replica placement.Replica) bool { return p.fleet.isReporting(replica.Worker()) }
-	for checkCount := 0; checkCount < maxOverdueChecksPerStep && len(p.overdueChanges) > 0; p.overdueChanges = p.overdueChanges[1:] {
-		worker := p.overdueChanges[0]
+func (t *taskTable) markOverdueVersions() {
+	isReporting := func(replica placement.Replica) bool { return t.fleet.isReporting(replica.Worker()) }
+	for checkCount := 0; checkCount < maxOverdueChecksPerStep && len(t.overdueChanges) > 0; t.overdueChanges = t.overdueChanges[1:] {
+		worker := t.overdueChanges[0]
 		if worker.Liveness() != placement.Alive {
 			// The commit that changes its liveness sweeps its versions.
 			continue
 		}
 		checkCount += worker.VersionCount()
 		for version := range worker.Versions() {
-			if p.tasks[version] != nil || version.IsLive() && (!isSettled(version) || !version.HasReplica(isReporting)) {
-				p.markDirty(p.getTask(version))
+			if t.byVersion[version] != nil || version.IsLive() && (!isSettled(version) || !version.HasReplica(isReporting)) {
+				t.markVersion(version)
 			}
 		}
 	}

@@ -41,8 +41,8 @@ func usesAnyRelay(worker placement.Worker, relays []*pb.Relay) bool {
 }
 
 // repeatsDomain reports whether the candidate shares a failure domain other than a site with the request's other replicas.
-func (p *Planner) repeatsDomain(r *request, candidate *node) bool {
-	return usesAnyRelay(candidate.worker, r.commonRelays) || p.repeatsCohort(r, candidate)
+func (s *selector) repeatsDomain(r *request, candidate *node) bool {
+	return usesAnyRelay(candidate.worker, r.commonRelays) || s.repeatsCohort(r, candidate)
 }
 
 // keepsIndependentPath is false for a move that would put the last replica behind the relay of all others.

@@ -12,7 +12,7 @@ import (
 // much again. Listing such a copy in place of a fuller worker's is a move without a transfer.
 
 // relistForBalance starts at most one such move, for a version that needs nothing else.
-func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
+func (b *balancer) relistForBalance(task *task, c *replicaSummary) {
 	version := task.version
 	// A dirty task has operations in this step, which c does not show.
 	isStable := version.Phase() == catalog.Visible && !task.isDirty && c.reportingCount == len(c.holders) && len(c.holders) == version.Floor()
@@ -24,46 +24,46 @@ func (p *Planner) relistForBalance(task *task, c *replicaSummary) {
 		if replica.State() != placement.Retired {
 			continue
 		}
-		destination := p.fleet.getNode(replica.Worker())
-		if !p.canRelistOn(destination) {
-			p.deferRelisting(destination)
+		destination := b.fleet.getNode(replica.Worker())
+		if !b.canRelistOn(destination) {
+			b.deferRelisting(destination)
 			continue
 		}
-		source := p.findRelistingSource(version, c.holders, destination)
+		source := b.findRelistingSource(version, c.holders, destination)
 		if source == nil {
 			continue
 		}
-		p.emit(task, placement.OpList, replica.Worker(), noReason)
+		b.tasks.emit(task, placement.OpList, replica.Worker(), noReason)
 		destination.relistedBytes += replica.Worker().GetCharge(version)
-		p.fleet.reindex(destination)
-		p.fleet.markStale(destination)
-		p.setMoveSource(task, source)
-		p.fleet.reindex(source)
+		b.fleet.reindex(destination)
+		b.fleet.markStale(destination)
+		b.tasks.setMoveSource(task, source)
+		b.fleet.reindex(source)
 		return
 	}
 }
 
 // canRelistOn is false for temporary reasons. A worker that has just woken is lagging, for example.
-func (p *Planner) canRelistOn(destination *node) bool {
-	return p.canRebalance() && destination.entry.isDestination && !destination.connection.isFlapping
+func (b *balancer) canRelistOn(destination *node) bool {
+	return b.canRebalance() && destination.entry.isDestination && !destination.connection.isFlapping
 }
 
-func (p *Planner) deferRelisting(destination *node) {
+func (b *balancer) deferRelisting(destination *node) {
 	if !destination.hasDeferredRelisting && destination.worker.IsMember() {
 		destination.hasDeferredRelisting = true
-		p.deferredRelistings = append(p.deferredRelistings, destination)
+		b.deferredRelistings = append(b.deferredRelistings, destination)
 	}
 }
 
 // resumeRelistings precedes the step's reviews, so that they come before its balance moves.
-func (p *Planner) resumeRelistings() {
-	if !p.canRebalance() {
+func (b *balancer) resumeRelistings() {
+	if !b.canRebalance() {
 		return
 	}
-	p.deferredRelistings = slices.DeleteFunc(p.deferredRelistings, func(destination *node) bool {
-		canRelist, worker := p.canRelistOn(destination), destination.worker
+	b.deferredRelistings = slices.DeleteFunc(b.deferredRelistings, func(destination *node) bool {
+		canRelist, worker := b.canRelistOn(destination), destination.worker
 		if canRelist {
-			p.sweep.addWorker(worker)
+			b.tasks.sweep.addWorker(worker)
 		}
 		destination.hasDeferredRelisting = !canRelist && worker.IsMember() && worker.Usage().Count[placement.Retired] > 0
 		return !destination.hasDeferredRelisting
@@ -71,16 +71,16 @@ func (p *Planner) resumeRelistings() {
 }
 
 // findRelistingSource returns the fullest holder that the destination's copy can replace, or nil.
-func (p *Planner) findRelistingSource(version placement.Version, holders []placement.Worker, destination *node) (source *node) {
+func (b *balancer) findRelistingSource(version placement.Version, holders []placement.Worker, destination *node) (source *node) {
 	// The copies of a worker that was quarantined for wrong answers may be damaged.
 	isTrusted := destination.worker.QuarantineCount() == 0 && !destination.hasLost(version)
-	if !isTrusted || destination.entry.fill >= p.fleet.getMeanFill()*filledRatio {
+	if !isTrusted || destination.entry.fill >= b.fleet.getMeanFill()*filledRatio {
 		return nil
 	}
 	for _, worker := range holders {
-		holder := p.fleet.getNode(worker)
+		holder := b.fleet.getNode(worker)
 		isFullest := source == nil || holder.entry.fill > source.entry.fill
-		if isFullest && p.isBetterPlacement(version, holder, destination) {
+		if isFullest && b.isBetterPlacement(version, holder, destination) {
 			source = holder
 		}
 	}

@@ -24,33 +24,33 @@ type replicaSummary struct {
 }
 
 // getState returns the state of a replica once the current step's reports are recorded.
-func (p *Planner) getState(version placement.Version, replica placement.Replica) pb.ReplicaState {
-	if replica.State() == placement.Assigned && p.confirming[replicaKey{version.ID(), replica.Worker().ID()}] {
+func (t *taskTable) getState(version placement.Version, replica placement.Replica) pb.ReplicaState {
+	if replica.State() == placement.Assigned && t.confirming[replicaKey{version.ID(), replica.Worker().ID()}] {
 		return placement.Confirmed
 	}
 	return replica.State()
 }
 
-func (p *Planner) classifyReplicas(task *task) replicaSummary {
+func (t *taskTable) classifyReplicas(task *task) replicaSummary {
 	version := task.version
 	var c replicaSummary
-	if task.reviewedIn == p.stepCount {
+	if task.reviewedIn == t.stepCount {
 		c.incoming = append(c.incoming, task.planned...)
 	}
 	for replica := range version.Replicas() {
 		worker := replica.Worker()
-		switch p.getState(version, replica) {
+		switch t.getState(version, replica) {
 		case placement.Confirmed, placement.Listed:
-			p.addCopy(&c, task, worker)
+			t.addCopy(&c, task, worker)
 		case placement.Retired:
 			if version.Phase() == catalog.Replaced {
-				p.addCopy(&c, task, worker)
+				t.addCopy(&c, task, worker)
 			}
 		case placement.Assigned:
-			entry := p.findDownload(version, worker)
+			entry := t.fleet.findDownload(version, worker)
 			switch {
-			case entry == nil || p.isAbandoned(entry):
-			case p.isStraggling(entry):
+			case entry == nil || t.fleet.isAbandoned(entry):
+			case t.fleet.isStraggling(entry):
 				c.stragglers = append(c.stragglers, worker)
 			default:
 				c.incoming = append(c.incoming, worker)
@@ -60,34 +60,15 @@ func (p *Planner) classifyReplicas(task *task) replicaSummary {
 	return c
 }
 
-// isAbandoned reports whether the download is cancelled without waiting for a replacement.
-func (p *Planner) isAbandoned(entry *download) bool {
-	worker := entry.destination.worker
-	canDelayDrain := isUrgent(entry.reason) && !p.hasStallTimedOut(entry)
-	return entry.destination.isLost() || entry.hasFailed || (worker.IsDraining() && !canDelayDrain && !p.dependsOnContentHolders(entry.version))
-}
-
-func (p *Planner) isStraggling(entry *download) bool {
-	current := entry.destination
-	switch {
-	case entry.isStraggler || current.worker.Liveness() != placement.Alive || current.health.diskError != "":
-		return true
-	case p.fleet.overdue[current.worker]:
-		return isUrgent(entry.reason)
-	}
-	// A lagging worker that has begun the download needs no further assignment.
-	return current.isLagging && entry.written == 0
-}
-
-func (p *Planner) addCopy(c *replicaSummary, task *task, worker placement.Worker) {
-	if !worker.IsEligible() && p.fleet.getNode(worker).isLost() {
-		mayResume := p.now < p.fleet.getNode(worker).hangDeadline && !worker.IsDraining() && !p.isUnreliable(task, worker)
+func (t *taskTable) addCopy(c *replicaSummary, task *task, worker placement.Worker) {
+	if !worker.IsEligible() && t.fleet.getNode(worker).isLost() {
+		mayResume := t.now < t.fleet.getNode(worker).hangDeadline && !worker.IsDraining() && !t.isUnreliable(task, worker)
 		if mayResume && task.version.Phase() == catalog.Visible && !isJoining(task.version) {
 			c.holders = append(c.holders, worker)
 		}
 		return
 	}
-	isReporting := p.fleet.isReporting(worker)
+	isReporting := t.fleet.isReporting(worker)
 	if worker.Liveness() == placement.Alive {
 		c.aliveCount++
 	}
@@ -104,8 +85,8 @@ func (p *Planner) addCopy(c *replicaSummary, task *task, worker placement.Worker
 		default:
 			c.holders = append(c.holders, worker)
 		}
-	case p.fleet.getNode(worker).connection.isFlapping:
-	case worker.IsMember() && !p.isUnreliable(task, worker):
+	case t.fleet.getNode(worker).connection.isFlapping:
+	case worker.IsMember() && !t.isUnreliable(task, worker):
 		c.holders = append(c.holders, worker)
 	default:
 		c.drainingCount++
@@ -134,27 +115,27 @@ func listOperators(groups ...[]placement.Worker) []string {
 }
 
 // getDeficit returns the most urgent reason to add a replica if the given downloads finish.
-func (p *Planner) getDeficit(task *task, c *replicaSummary, incoming []placement.Worker) pb.Reason {
+func (t *taskTable) getDeficit(task *task, c *replicaSummary, incoming []placement.Worker) pb.Reason {
 	version := task.version
 	if version.Phase() == catalog.Replaced {
-		return p.getReplacedDeficit(version, c.aliveCount+len(incoming))
+		return t.getReplacedDeficit(version, c.aliveCount+len(incoming))
 	}
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.HasParts() {
 		if isJoining(version) && (count < getTarget(version) || lacksOperators) {
-			return p.getJoinReason(version)
+			return t.getJoinReason(version)
 		}
 		return noReason
 	}
 	if version.Phase() == catalog.Pending {
-		switch target := p.getPendingTarget(task); {
+		switch target := t.getPendingTarget(task); {
 		case count+len(c.drainingHolders) < target || len(listOperators(c.holders, c.drainingHolders, incoming)) < floor:
 			return task.change.reason
 		case count < target || lacksOperators:
 			return drain
 		case count == floor:
-			return p.getSpareReason(task)
+			return t.getSpareReason(task)
 		}
 		return noReason
 	}
@@ -193,8 +174,8 @@ func getDownloadReason(deficit pb.Reason, c *replicaSummary, incoming []placemen
 }
 
 // needsOnlySpare reports whether a pending version has all other replicas placed.
-func (p *Planner) needsOnlySpare(task *task, c *replicaSummary) bool {
-	if task.change == nil || len(c.holders)+len(c.incoming) < p.getPendingTarget(task) {
+func (t *taskTable) needsOnlySpare(task *task, c *replicaSummary) bool {
+	if task.change == nil || len(c.holders)+len(c.incoming) < t.getPendingTarget(task) {
 		return false
 	}
 	return len(listOperators(c.holders, c.incoming)) >= task.version.Floor()
@@ -206,6 +187,26 @@ func removeWorker(workers []placement.Worker, removed placement.Worker) []placem
 }
 
 // getPendingTarget counts the extra replicas that the current step gives the version.
-func (p *Planner) getPendingTarget(task *task) int {
+func (t *taskTable) getPendingTarget(task *task) int {
 	return max(getTarget(task.version), task.version.Floor()+task.change.inheritedExtras[task.version])
+}
+
+// isUnreliable reports whether the worker's copy of the task's version is to be replaced, although it serves.
+func (t *taskTable) isUnreliable(task *task, worker placement.Worker) bool {
+	return t.fleet.getNode(worker).connection.isFlapping || worker == task.unreliableHolder && hasDrainingCopy(task.version)
+}
+
+func hasDrainingCopy(version placement.Version) bool {
+	return version.HasReplica(func(replica placement.Replica) bool { return replica.Worker().IsDraining() })
+}
+
+// listHolders returns the workers of the listed replicas.
+func listHolders(version placement.Version) []placement.Worker {
+	holders := make([]placement.Worker, 0, version.ReplicaCount())
+	for replica := range version.Replicas() {
+		if replica.State() == placement.Listed {
+			holders = append(holders, replica.Worker())
+		}
+	}
+	return holders
 }

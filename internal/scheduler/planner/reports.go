@@ -48,54 +48,55 @@ type Lag struct {
 	Delay time.Duration
 }
 
-// ObserveReport takes an accepted report of the worker's current incarnation.
-func (p *Planner) ObserveReport(worker placement.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
-	p.now = now
-	current := p.fleet.getNode(worker)
+// observeReport takes an accepted report of the worker's current incarnation.
+func (f *fleet) observeReport(worker placement.Worker, report *pb.WorkerReport, lag Lag) {
+	now := f.now
+	current := f.getNode(worker)
 	if !current.isHeard {
-		p.restoreCompletionTime(current)
+		f.restoreCompletionTime(current)
 	}
 	if !current.isHeard || current.isLagging != lag.IsLagging {
 		current.isHeard, current.isLagging = true, lag.IsLagging
-		p.fleet.markStale(current)
-		p.reviewDownloads(current)
+		f.markStale(current)
+		f.reviewDownloads(current)
 	}
 	if current.hasDeferredAdoption && !current.isLagging {
 		current.hasDeferredAdoption = false
-		p.sweep.addWorker(worker)
+		f.listener.sweepWorker(worker)
 	}
 	// A report shows no delay while there are no commits, so the highest is kept for a while.
-	delay := max(lag.Delay-p.settings.Cycle, 0)
+	delay := max(lag.Delay-f.settings.Cycle, 0)
 	if delay >= current.delay || now >= current.delayUntil {
 		if delay != current.delay {
-			p.fleet.markStale(current)
+			f.markStale(current)
 		}
-		current.delay, current.delayUntil = delay, now+2*p.settings.SilenceTimeout()
+		current.delay, current.delayUntil = delay, now+2*f.settings.SilenceTimeout()
 	}
 	current.observeBuildRate(report.GetBuildRate())
-	p.updateHealth(current, truncate(report.GetDiskError()))
+	f.updateHealth(current, truncate(report.GetDiskError()))
 	for _, progress := range report.GetProgress() {
-		if entry := p.findReported(current, progress.GetVersion(), report); entry != nil {
-			p.observeProgress(entry, progress)
+		if entry := f.findReported(current, progress.GetVersion(), report); entry != nil {
+			f.observeProgress(entry, progress)
 		}
 	}
 	for _, failure := range report.GetFailures() {
-		if entry := p.findReported(current, failure.GetVersion(), report); entry != nil && !entry.hasFailed {
-			p.observeFailure(entry, failure)
+		if entry := f.findReported(current, failure.GetVersion(), report); entry != nil && !entry.hasFailed {
+			entry.hasFailed, entry.lastError = true, truncate(failure.GetMessage())
+			f.listener.observeFailure(entry, failure.GetKind())
 		}
 	}
-	p.sampleThroughput(current, report)
+	f.sampleThroughput(current, report)
 	if len(current.downloads) > 0 {
-		p.updateFinishTimes(current)
+		f.updateFinishTimes(current)
 	}
 	if len(current.downloads)+len(current.uploads) > 0 {
-		p.fleet.updateBacklog(current)
+		f.updateBacklog(current)
 	}
 }
 
 // findReported returns nil if the report predates the download's assignment.
-func (p *Planner) findReported(current *node, versionID uint64, report *pb.WorkerReport) *download {
-	entry := current.findDownload(p.state.Version(versionID))
+func (f *fleet) findReported(current *node, versionID uint64, report *pb.WorkerReport) *download {
+	entry := current.findDownload(f.state.Version(versionID))
 	if entry == nil {
 		return nil
 	}
@@ -106,7 +107,7 @@ func (p *Planner) findReported(current *node, versionID uint64, report *pb.Worke
 	return entry
 }
 
-func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress) {
+func (f *fleet) observeProgress(entry *download, progress *pb.DownloadProgress) {
 	size, written := entry.version.Size(), progress.GetReceived()
 	entry.lastError = truncate(progress.GetError())
 	// A worker of an earlier release names no source.
@@ -119,7 +120,7 @@ func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress
 		}
 		entry.readsPeer = source == pb.TransferSource_TRANSFER_SOURCE_PEER
 		if !entry.readsPeer {
-			p.setSource(entry, nil)
+			f.setSource(entry, nil)
 		}
 		if entry.isLocal != wasLocal {
 			slices.SortStableFunc(entry.destination.downloads, compareDownloads)
@@ -130,36 +131,12 @@ func (p *Planner) observeProgress(entry *download, progress *pb.DownloadProgress
 		return
 	}
 	if entry.buildStartedAt == 0 {
-		entry.buildStartedAt, entry.firstWritten = p.now, entry.written
+		entry.buildStartedAt, entry.firstWritten = f.now, entry.written
 	}
 	if entry.written < size {
 		// Reported progress can be a cycle old, which would make a short sample look slow.
-		entry.buildSeconds = max(p.now-entry.buildStartedAt-p.settings.Cycle/2, 0).Seconds() * float64(size) / float64(cmp.Or(max(entry.written-entry.firstWritten, 0), entry.written))
+		entry.buildSeconds = max(f.now-entry.buildStartedAt-f.settings.Cycle/2, 0).Seconds() * float64(size) / float64(cmp.Or(max(entry.written-entry.firstWritten, 0), entry.written))
 	}
-}
-
-func (p *Planner) observeFailure(entry *download, failure *pb.DownloadFailure) {
-	current, task := entry.destination, p.getTask(entry.version)
-	entry.hasFailed, entry.lastError = true, truncate(failure.GetMessage())
-	task.failedOn = append(task.failedOn, current.worker)
-	p.markDirty(task)
-	failureCount := len(task.failedOn)
-	if parent := p.findParentTask(entry.version); parent != nil {
-		failureCount = p.recordPartFailure(parent)
-	}
-	if failure.GetKind() == pb.FailureKind_FAILURE_KIND_OBJECT {
-		task.recordObjectFailure(current.worker, entry.lastError)
-		return
-	}
-	if len(task.objectFailures) == 0 {
-		task.failureMessage = entry.lastError
-	}
-	isAtOrigin := failure.GetKind() == pb.FailureKind_FAILURE_KIND_ACCESS
-	if isAtOrigin && failureCount > maxBlamedWorkers {
-		p.postponeTask(task, task.describeFailure(), p.settings.SilenceTimeout())
-		return
-	}
-	p.recordFailure(current, entry.lastError, isAtOrigin)
 }
 
 // truncate bounds a worker's text, which can end up in the log.
@@ -172,14 +149,14 @@ func truncate(message string) string {
 	return string(runes[:min(len(runes), maxRunes)])
 }
 
-func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
+func (f *fleet) sampleThroughput(current *node, report *pb.WorkerReport) {
 	estimate := &current.throughput
-	if estimate.isSlow && p.now >= estimate.slowUntil && !current.hasOriginDownload() {
+	if estimate.isSlow && f.now >= estimate.slowUntil && !current.hasOriginDownload() {
 		estimate.isSlow = false
-		p.fleet.markStale(current)
+		f.markStale(current)
 	}
 	// The budget releases bytes once a cycle, so a sample spans several cycles.
-	window := max(2*p.settings.HeartbeatInterval, 5*p.settings.Cycle)
+	window := max(2*f.settings.HeartbeatInterval, 5*f.settings.Cycle)
 	busyTime := time.Duration(report.GetBusyNanoseconds())
 	elapsed, received := busyTime-estimate.busyTime, report.GetReceivedBytes()-estimate.receivedBytes
 	isSameSession := estimate.session == report.GetSession()
@@ -199,18 +176,18 @@ func (p *Planner) sampleThroughput(current *node, report *pb.WorkerReport) {
 	}
 	// Small chunks are bound by latency. A low rate means nothing unless some
 	// download has outlasted the sample.
-	isSlow := estimate.rate < current.worker.Spec().GetDownloadBudget()*slowShare && len(current.downloads) > 0 && p.now-current.downloads[0].assignedAt >= window
+	isSlow := estimate.rate < current.worker.Spec().GetDownloadBudget()*slowShare && len(current.downloads) > 0 && f.now-current.downloads[0].assignedAt >= window
 	if isSlow {
 		if !estimate.isSlow {
 			estimate.slowCount++
 		}
-		estimate.slowUntil = p.now + p.settings.SilenceTimeout()<<min(estimate.slowCount, maxSlowDoublings)
+		estimate.slowUntil = f.now + f.settings.SilenceTimeout()<<min(estimate.slowCount, maxSlowDoublings)
 	} else {
 		estimate.slowCount = 0
 	}
 	if isSlow || estimate.isSlow {
 		estimate.isSlow = isSlow
-		p.fleet.markStale(current)
+		f.markStale(current)
 	}
 }
 
@@ -225,4 +202,21 @@ func (n *node) isLimitedByOwnLink() bool {
 // isStalled reports whether the worker's last sample showed next to no progress.
 func (n *node) isStalled() bool {
 	return n.throughput.isSlow && n.throughput.rate < n.worker.Spec().GetDownloadBudget()*stalledShare
+}
+
+// setOverdue takes each change of whether the worker's report is overdue.
+func (f *fleet) setOverdue(worker placement.Worker, isOverdue bool) {
+	current := f.getNode(worker)
+	if isOverdue {
+		f.overdue[worker] = true
+	} else {
+		delete(f.overdue, worker)
+	}
+	f.markStale(current)
+	f.reviewDownloads(current)
+}
+
+// isReporting reports whether the worker is neither overdue, suspect nor dead.
+func (f *fleet) isReporting(worker placement.Worker) bool {
+	return worker.Liveness() == placement.Alive && !f.overdue[worker]
 }

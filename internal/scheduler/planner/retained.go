@@ -1,12 +1,6 @@
 package planner
 
 import (
-	"iter"
-	"maps"
-	"slices"
-	"time"
-
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -23,51 +17,29 @@ func isRetained(version placement.Version, replica placement.Replica) bool {
 }
 
 // isRepairable reports whether the version is a replaced one that can get a copy. If it is read through its parts, those do.
-func (p *Planner) isRepairable(version placement.Version) bool {
+func (t *taskTable) isRepairable(version placement.Version) bool {
 	return version.Phase() == catalog.Replaced && version.GetWhole().Object() != catalog.ObjectWrong && !version.HasParts()
 }
 
 // getReplacedDeficit leaves an unread version without a copy, because that copy would
 // occupy, for a retention, disk space that a visible version may need.
-func (p *Planner) getReplacedDeficit(version placement.Version, copyCount int) pb.Reason {
+func (t *taskTable) getReplacedDeficit(version placement.Version, copyCount int) pb.Reason {
 	// A download, which an earlier leader may have ordered, outlasts the reads that caused it.
 	isAssigned := version.HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Assigned })
 	switch {
-	case copyCount > 0 || !isAssigned && !p.hotspots.readReplacedIDs[version.ID()]:
+	case copyCount > 0 || !isAssigned && !t.reads.readReplacedIDs[version.ID()]:
 		return noReason
-	case p.state.IsRestoring():
+	case t.state.IsRestoring():
 		// No step of a restore serves this queue: the visible versions need the disk space first.
 		return bulkChange
 	}
 	return unavailable
 }
 
-// observeUnservedVersions takes the replaced versions whose reads have tried every replica.
-func (p *Planner) observeUnservedVersions(versionIDs []uint64, now time.Duration) {
-	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
-		if version := p.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
-			p.hotspots.unservedAt[id] = now
-		}
-	}
-}
-
-// reviewReadReplacedVersions follows an update of the read rates.
-func (p *Planner) reviewReadReplacedVersions() {
-	h := &p.hotspots
-	maps.DeleteFunc(h.unservedAt, func(_ uint64, reportedAt time.Duration) bool {
-		return p.now-reportedAt > 2*p.settings.SilenceTimeout()
-	})
-	clear(h.readReplacedIDs)
-	for _, versionIDs := range []iter.Seq[uint64]{maps.Keys(h.rates), maps.Keys(h.unservedAt)} {
-		for id := range versionIDs {
-			if version := p.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
-				h.readReplacedIDs[id] = true
-			}
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(h.readReplacedIDs)) {
-		if version := p.state.Version(id); version.CountEligible(placement.Retired) == 0 {
-			p.markDirty(p.getTask(version))
+func (h *hotReplicas) reviewReadReplacedVersions() {
+	for _, id := range h.reads.updateReplacedIDs() {
+		if version := h.state.Version(id); version.CountEligible(placement.Retired) == 0 {
+			h.tasks.markVersion(version)
 		}
 	}
 }

@@ -10,151 +10,133 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
+// reviewer compares the replicas of each marked version with its target.
+type reviewer struct {
+	*cycleContext
+	fleet     *fleet
+	tasks     *taskTable
+	queues    *demandQueues
+	changes   *changeTracker
+	selector  *selector
+	splitter  *splitter
+	balancer  *balancer
+	siteMover *siteMover
+}
+
 // review emits every operation that a version needs and that takes no download,
 // and queues the version if it needs downloads.
-func (p *Planner) review(task *task) {
-	if p.tasks[task.version] != task {
+func (v *reviewer) review(task *task) {
+	if v.tasks.byVersion[task.version] != task {
 		return
 	}
-	if task.reviewedIn == p.stepCount {
+	if task.reviewedIn == v.stepCount {
 		// The state does not yet show what this step has planned.
-		p.markDirty(task)
+		v.tasks.markDirty(task)
 		return
 	}
-	task.reviewedIn, task.planned = p.stepCount, nil
+	task.reviewedIn, task.planned = v.stepCount, nil
 	version := task.version
-	p.releaseUselessRecords(task)
-	p.updateAvailability(task)
-	task.change = p.admission.findStarted(version.Change(), task)
+	v.releaseUselessRecords(task)
+	v.tasks.updateAvailability(task)
+	task.change = v.changes.findStarted(version.Change(), task)
 	if task.change == nil {
-		p.reserveWholeCopies(task)
+		v.changes.reserveWholeCopies(task)
 	}
-	if version.Phase() != catalog.Visible && task.change == nil && !p.isRepairable(version) {
-		p.finishTask(task)
+	if version.Phase() != catalog.Visible && task.change == nil && !v.tasks.isRepairable(version) {
+		v.finishTask(task)
 		return
 	}
-	if p.splitIfHeld(task) {
+	if v.splitter.splitIfHeld(task) {
 		task.queuedAs = noReason
 		return
 	}
 	if task.abandonsParts && awaitsParts(version) && !version.Change().IsDecided() {
-		p.emitOnVersion(task, placement.OpDiscardParts)
+		v.tasks.emitOnVersion(task, placement.OpDiscardParts)
 	}
 
-	c := p.classifyReplicas(task)
+	c := v.tasks.classifyReplicas(task)
 	switch {
 	case isJoining(version):
-		p.joinParts(task, &c)
+		v.joinParts(task, &c)
 	case version.Phase() == catalog.Visible:
-		p.updateListing(task, &c)
+		v.updateListing(task, &c)
 	case task.change != nil:
-		p.retireDrainingCopies(task, &c)
+		v.retireDrainingCopies(task, &c)
 		if version.IsPart() {
-			p.markLateParts(task, &c)
+			v.markLateParts(task, &c)
 		}
 	}
-	p.markStragglers(task, &c)
-	p.releaseOriginShares(task, &c)
-	p.releaseStalledShares(task, &c)
+	v.markStragglers(task, &c)
+	v.releaseOriginShares(task, &c)
+	v.releaseStalledShares(task, &c)
 	for _, isDraining := range []bool{false, true} {
-		p.reuseRetiredCopies(task, &c, isDraining)
+		v.reuseRetiredCopies(task, &c, isDraining)
 	}
-	p.promoteDownloads(task, &c)
-	p.cancelSurplusDownloads(task, &c)
-	isSuspended := p.handleObjectFailures(task, &c)
+	v.promoteDownloads(task, &c)
+	v.cancelSurplusDownloads(task, &c)
+	isSuspended := v.handleObjectFailures(task, &c)
 	if task.change != nil {
-		p.updateReadiness(task, &c)
+		v.changes.updateReadiness(task, &c)
 	}
 
-	reason := p.getDeficit(task, &c, c.incoming)
+	reason := v.tasks.getDeficit(task, &c, c.incoming)
 	switch {
 	case isSuspended:
 		task.queuedAs = noReason
-	case reason != noReason && p.awaitsAdoption(task, reason):
+	case reason != noReason && v.changes.awaitsAdoption(task, reason):
 		task.queuedAs, task.waitingReason = noReason, migrationReason
 	case reason != noReason:
 		if task.waitingReason == migrationReason {
 			task.waitingReason = ""
 		}
-		p.enqueue(task, &c, reason)
+		v.queues.enqueue(task, &c, reason)
 	case task.change == nil && !isJoining(version) && len(c.incoming)+len(c.stragglers) == 0:
-		p.relistForBalance(task, &c)
-		p.finishTask(task)
+		v.balancer.relistForBalance(task, &c)
+		v.finishTask(task)
 	default:
 		task.queuedAs, task.waitingReason = noReason, ""
 	}
 }
 
 // finishTask forgets a version that needs nothing, unless a step or a count still refers to it.
-func (p *Planner) finishTask(task *task) {
+func (v *reviewer) finishTask(task *task) {
 	task.queuedAs, task.waitingReason = noReason, ""
 	if task.isDirty {
 		return
 	}
-	p.setMoveSource(task, nil)
-	if p.fleet.hasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor && !task.version.IsPart() {
-		p.siteMover.addCandidate(task.version)
+	v.tasks.setMoveSource(task, nil)
+	if v.fleet.hasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor && !task.version.IsPart() {
+		v.siteMover.addCandidate(task.version)
 	}
 	if !task.isBelowFloor {
-		delete(p.tasks, task.version)
+		delete(v.tasks.byVersion, task.version)
 	}
 }
 
-func (p *Planner) releaseUselessRecords(task *task) {
+func (v *reviewer) releaseUselessRecords(task *task) {
 	version := task.version
 	for replica := range version.Replicas() {
-		worker, replicaState := replica.Worker(), p.getState(version, replica)
+		worker, replicaState := replica.Worker(), v.tasks.getState(version, replica)
 		if worker.Liveness() == placement.Dead && replicaState != placement.Listed {
-			if !isRetained(version, replica) || p.state.IsRevoked(worker.Name()) {
-				p.emit(task, placement.OpForget, worker, noReason)
+			if !isRetained(version, replica) || v.state.IsRevoked(worker.Name()) {
+				v.tasks.emit(task, placement.OpForget, worker, noReason)
 			}
 		} else if replicaState == placement.Assigned {
-			if entry := p.findDownload(version, worker); entry != nil && p.isAbandoned(entry) {
-				p.emit(task, placement.OpCancel, worker, noReason)
+			if entry := v.fleet.findDownload(version, worker); entry != nil && v.fleet.isAbandoned(entry) {
+				v.tasks.emit(task, placement.OpCancel, worker, noReason)
 			}
 		}
 	}
 }
 
-func (p *Planner) updateAvailability(task *task) {
-	if parent := p.findParentTask(task.version); parent != nil {
-		task = parent
-	}
-	version, listedCount := task.version, 0
-	isVisible := version.Phase() == catalog.Visible && !version.IsPart()
-	if isVisible {
-		listedCount = CountServingReplicas(version)
-	}
-	setCountedFlag(&task.isBelowFloor, &p.belowFloorCount, isVisible && listedCount < version.Floor())
-	setCountedFlag(&task.isUnavailable, &p.unavailableCount, isVisible && listedCount == 0)
-	var missingBytes int64
-	if task.isBelowFloor {
-		missingBytes = int64(countMissingCopies(version)) * version.Size()
-	}
-	p.missingBytes, task.missingBytes = p.missingBytes+missingBytes-task.missingBytes, missingBytes
-}
-
-// setCountedFlag sets a flag and maintains the count of such flags that are true.
-func setCountedFlag(flag *bool, count *int64, value bool) {
-	if *flag == value {
-		return
-	}
-	*flag = value
-	if value {
-		*count++
-	} else {
-		*count--
-	}
-}
-
 // updateListing lists the confirmed replicas or, if there are none, retires one
 // that is surplus. So a move lists its new replica before it retires the old one.
-func (p *Planner) updateListing(task *task, c *replicaSummary) {
+func (v *reviewer) updateListing(task *task, c *replicaSummary) {
 	version := task.version
 	isListing := false
 	for replica := range version.Replicas() {
-		if p.getState(version, replica) == placement.Confirmed && replica.Worker().IsEligible() {
-			p.emit(task, placement.OpList, replica.Worker(), noReason)
+		if v.tasks.getState(version, replica) == placement.Confirmed && replica.Worker().IsEligible() {
+			v.tasks.emit(task, placement.OpList, replica.Worker(), noReason)
 			isListing = true
 		}
 	}
@@ -166,17 +148,17 @@ func (p *Planner) updateListing(task *task, c *replicaSummary) {
 		// Its worker was not eligible at the publication. A retired copy can still be listed.
 		isUnlistable := replica.State() == placement.Confirmed && replica.Worker().IsQuarantined() && replica.Worker().Liveness() != placement.Dead
 		if isUnlistable && version.CountEligible(placement.Listed) >= version.Floor() {
-			p.emit(task, placement.OpRetire, replica.Worker(), noReason)
+			v.tasks.emit(task, placement.OpRetire, replica.Worker(), noReason)
 		}
 	}
-	if surplus := p.selectSurplusReplica(task, c); !surplus.IsZero() {
-		p.emit(task, placement.OpRetire, surplus, noReason)
+	if surplus := v.selectSurplusReplica(task, c); !surplus.IsZero() {
+		v.tasks.emit(task, placement.OpRetire, surplus, noReason)
 	}
 }
 
 // retireDrainingCopies retires each draining worker's copy of a pending version that adds
 // no operator to the floor, so that the drain does not wait for the rest of the change.
-func (p *Planner) retireDrainingCopies(task *task, c *replicaSummary) {
+func (v *reviewer) retireDrainingCopies(task *task, c *replicaSummary) {
 	version := task.version
 	if !hasDrainingCopy(version) {
 		return
@@ -191,13 +173,13 @@ func (p *Planner) retireDrainingCopies(task *task, c *replicaSummary) {
 		}
 		operatorCount := version.CountOperators(func(other placement.Replica) bool { return other.Worker() == worker || isHolder(other) })
 		if version.CountOperators(isHolder) >= min(version.Floor(), operatorCount) {
-			p.emit(task, placement.OpRetire, worker, noReason)
+			v.tasks.emit(task, placement.OpRetire, worker, noReason)
 			c.drainingHolders = removeWorker(c.drainingHolders, worker)
 		}
 	}
 }
 
-func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) placement.Worker {
+func (v *reviewer) selectSurplusReplica(task *task, c *replicaSummary) placement.Worker {
 	version := task.version
 	var selected placement.Worker
 	var selectedScore []float64
@@ -206,7 +188,7 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) placement.
 		if replica.State() != placement.Listed || !placement.CanUnlist(version, worker) || (slices.Contains(c.holders, worker) && !isSurplusHolder(version, c, worker)) {
 			continue
 		}
-		score := p.getSurplusScore(task, c, worker)
+		score := v.getSurplusScore(task, c, worker)
 		if selected.IsZero() || slices.Compare(score, selectedScore) > 0 {
 			selected, selectedScore = worker, score
 		}
@@ -215,9 +197,9 @@ func (p *Planner) selectSurplusReplica(task *task, c *replicaSummary) placement.
 }
 
 // getSurplusScore orders replicas lexicographically. The highest is retired first.
-func (p *Planner) getSurplusScore(task *task, c *replicaSummary, worker placement.Worker) []float64 {
-	current := p.fleet.getNode(worker)
-	spread := p.getSiteSpread(task.version, removeWorker(c.holders, worker))
+func (v *reviewer) getSurplusScore(task *task, c *replicaSummary, worker placement.Worker) []float64 {
+	current := v.fleet.getNode(worker)
+	spread := v.fleet.getSiteSpread(task.version, removeWorker(c.holders, worker))
 	toScore := func(applies bool) float64 {
 		if applies {
 			return 1
@@ -241,11 +223,11 @@ func isSurplusHolder(version placement.Version, c *replicaSummary, worker placem
 
 // reuseRetiredCopies meets a deficit from copies that are already on disk, in
 // preference also to downloads that are under way. It uses the workers whose Draining equals isDraining.
-func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining bool) {
+func (v *reviewer) reuseRetiredCopies(task *task, c *replicaSummary, isDraining bool) {
 	version := task.version
 	for replica := range version.Replicas() {
 		worker := replica.Worker()
-		if replica.State() != placement.Retired || worker.IsDraining() != isDraining || !worker.IsEligible() || p.fleet.overdue[worker] {
+		if replica.State() != placement.Retired || worker.IsDraining() != isDraining || !worker.IsEligible() || v.fleet.overdue[worker] {
 			continue
 		}
 		counted := task.planned
@@ -253,43 +235,43 @@ func (p *Planner) reuseRetiredCopies(task *task, c *replicaSummary, isDraining b
 			// An adoption looks like a download until it is confirmed.
 			counted = c.incoming
 		}
-		reason := p.getDeficit(task, c, counted)
+		reason := v.tasks.getDeficit(task, c, counted)
 		operators := listOperators(c.holders, counted)
 		addsOperator := len(operators) >= version.Floor() || !slices.Contains(operators, worker.Operator())
 		switch {
 		case reason == noReason:
 			return
-		case worker.IsDraining() && reason != unavailable && !p.awaitsAdoption(task, reason):
+		case worker.IsDraining() && reason != unavailable && !v.changes.awaitsAdoption(task, reason):
 			// A listing would restart its retention. It is not dropped while the version is below its floor.
 			continue
-		case !isEmergency(reason) && (!addsOperator || version.Phase() == catalog.Visible && p.isUnreliable(task, worker)):
+		case !isEmergency(reason) && (!addsOperator || version.Phase() == catalog.Visible && v.tasks.isUnreliable(task, worker)):
 			continue
-		case reason != unavailable && p.prefersDownload(version, c, worker):
+		case reason != unavailable && v.prefersDownload(version, c, worker):
 			continue
 		case version.Phase() == catalog.Visible && !isJoining(version):
-			p.emit(task, placement.OpList, worker, noReason)
+			v.tasks.emit(task, placement.OpList, worker, noReason)
 			if isDraining && task.unreliableHolder.IsZero() && len(c.holders) > 0 {
 				// The same holders could otherwise restart the drain's retention forever.
 				task.unreliableHolder = c.holders[0]
 			}
-		case p.fleet.getNode(worker).isLagging:
-			p.fleet.getNode(worker).hasDeferredAdoption = true
+		case v.fleet.getNode(worker).isLagging:
+			v.fleet.getNode(worker).hasDeferredAdoption = true
 			continue
 		default:
-			p.adoptCopy(task, p.fleet.getNode(worker), reason)
+			v.adoptCopy(task, v.fleet.getNode(worker), reason)
 		}
 		task.planned, c.incoming = append(task.planned, worker), append(c.incoming, worker)
 	}
 }
 
 // adoptCopy assigns a retired copy, which its worker only has to confirm.
-func (p *Planner) adoptCopy(task *task, holder *node, reason pb.Reason) {
-	p.emit(task, placement.OpAssign, holder.worker, reason)
-	p.adopting[replicaKey{task.version.ID(), holder.worker.ID()}] = true
+func (v *reviewer) adoptCopy(task *task, holder *node, reason pb.Reason) {
+	v.tasks.emit(task, placement.OpAssign, holder.worker, reason)
+	v.fleet.expectAdoption(task.version, holder.worker)
 }
 
 // promoteDownloads raises the priority of downloads that have become more urgent.
-func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
+func (v *reviewer) promoteDownloads(task *task, c *replicaSummary) {
 	version := task.version
 	if len(c.incoming) == len(task.planned) {
 		return
@@ -306,32 +288,32 @@ func (p *Planner) promoteDownloads(task *task, c *replicaSummary) {
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := getDownloadReason(p.getDeficit(task, c, counted), c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason()) {
-			p.emit(task, placement.OpAssign, replica.Worker(), urgency).SourceWorker = replica.Source()
+		if urgency := getDownloadReason(v.tasks.getDeficit(task, c, counted), c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason()) {
+			v.tasks.emit(task, placement.OpAssign, replica.Worker(), urgency).SourceWorker = replica.Source()
 		}
 		counted = append(counted, replica.Worker())
 	}
 }
 
 // cancelSurplusDownloads cancels each download without which there is no deficit.
-func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
+func (v *reviewer) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	version := task.version
 	if len(c.incoming)+len(c.stragglers) == 0 || awaitsParts(version) {
 		return
 	}
-	deficit := p.getDeficit(task, c, c.incoming)
-	if deficit != noReason && deficit != balance && !p.needsOnlySpare(task, c) {
+	deficit := v.tasks.getDeficit(task, c, c.incoming)
+	if deficit != noReason && deficit != balance && !v.tasks.needsOnlySpare(task, c) {
 		return
 	}
-	p.cancelStragglers(task, c)
+	v.cancelStragglers(task, c)
 	getWritten := func(worker placement.Worker) int64 {
-		if entry := p.fleet.getNode(worker).findDownload(version); entry != nil {
+		if entry := v.fleet.getNode(worker).findDownload(version); entry != nil {
 			return entry.written
 		}
 		return version.Size()
 	}
 	isInherited := func(worker placement.Worker) bool {
-		entry := p.findDownload(version, worker)
+		entry := v.fleet.findDownload(version, worker)
 		return entry != nil && entry.isInherited
 	}
 	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b placement.Worker) int {
@@ -339,19 +321,77 @@ func (p *Planner) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	})
 	for _, worker := range leastAdvancedFirst {
 		replica := version.FindReplica(worker)
-		if replica.State() != placement.Assigned || (replica.Reason() == balance && !p.settings.IsRebalancePaused()) {
+		if replica.State() != placement.Assigned || (replica.Reason() == balance && !v.settings.IsRebalancePaused()) {
 			continue
 		}
 		others := removeWorker(c.incoming, worker)
-		if slices.ContainsFunc(others, isInherited) && isInherited(worker) && p.getDeficit(task, c, nil) != noReason {
+		if slices.ContainsFunc(others, isInherited) && isInherited(worker) && v.tasks.getDeficit(task, c, nil) != noReason {
 			// An earlier leader may have started one as the replacement of the other.
 			continue
 		}
 		// A site that lacks the chunk would need the same download again.
-		isNeededAtSite := version.IsLive() && slices.Contains(p.getSiteSpread(version, c.holders, others).lacking, p.fleet.getNode(worker).entry.site)
-		if p.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason() == balance) {
-			p.emit(task, placement.OpCancel, worker, noReason)
+		isNeededAtSite := version.IsLive() && slices.Contains(v.fleet.getSiteSpread(version, c.holders, others).lacking, v.fleet.getNode(worker).entry.site)
+		if v.tasks.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason() == balance) {
+			v.tasks.emit(task, placement.OpCancel, worker, noReason)
 			c.incoming = others
+		}
+	}
+}
+
+// prefersDownload reports whether a copy that has reappeared after a loss stays retired. Its
+// reuse would cancel a working download, and the holder may lose it again at once.
+func (v *reviewer) prefersDownload(version placement.Version, c *replicaSummary, holder placement.Worker) bool {
+	isWorking := func(worker placement.Worker) bool {
+		entry := v.fleet.findDownload(version, worker)
+		return entry != nil && entry.lastError == "" && entry.destination.health.penalty == 0
+	}
+	return v.fleet.getNode(holder).hasLost(version) && slices.ContainsFunc(c.incoming, isWorking)
+}
+
+func (v *reviewer) reviewVersions() {
+	defer v.queues.sortDemands()
+	for task := range v.tasks.timers.popDue(v.now) {
+		if v.tasks.byVersion[task.version] == task {
+			v.tasks.markDirty(task)
+		}
+	}
+	v.tasks.markOverdueVersions()
+	v.reviewDirtyTasks()
+	sweepCount := min(max(v.tasks.sweep.getLength()/2, minSweepPerStep), maxReviewsPerStep)
+	if v.step.MassFailure {
+		// Chunks without a reachable copy are likely among them.
+		sweepCount = maxReviewsPerStep
+	}
+	for checksLeft := sweepCount * settledChecksPerReview; checksLeft > 0 && !v.step.IsFull(); {
+		switch version := v.tasks.sweep.popVersion(); {
+		case version.IsZero():
+			return
+		case v.tasks.byVersion[version] != nil || !isSettled(version):
+			v.review(v.tasks.getTask(version))
+		case v.tasks.sweep.getLength() > longSweepLength:
+			checksLeft--
+			continue
+		}
+		checksLeft -= settledChecksPerReview
+	}
+}
+
+// reviewDirtyTasks gives each queue at least half of a step's reviews. A review can mark its task again, for the next step.
+func (v *reviewer) reviewDirtyTasks() {
+	q := &v.tasks.dirty
+	urgentCount := min(len(q.urgent), max(maxReviewsPerStep/2, maxReviewsPerStep-len(q.other)))
+	otherCount := min(len(q.other), maxReviewsPerStep-urgentCount)
+	v.reviewFirstTasks(&q.urgent, urgentCount)
+	v.reviewFirstTasks(&q.other, otherCount)
+}
+
+func (v *reviewer) reviewFirstTasks(queue *[]*task, count int) {
+	for ; count > 0 && !v.step.IsFull(); count-- {
+		task := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		if task.isDirty {
+			task.isDirty, task.isUrgentlyDirty = false, false
+			v.review(task)
 		}
 	}
 }

@@ -34,9 +34,9 @@ func (w *sizeWindow) getLargeSize() int64 {
 }
 
 // getSheddingPrice returns the seconds that a small change waits to avoid a move off the candidate.
-func (p *Planner) getSheddingPrice(r *request, candidate *node) float64 {
-	size, largeSize, model := r.version.Size(), p.changeSizes.getLargeSize(), &p.fleet.model
-	if r.reason != smallChange || candidate.entry.fill+candidate.getShare(largeSize) <= p.getBandLimit(candidate) {
+func (s *selector) getSheddingPrice(r *request, candidate *node) float64 {
+	size, largeSize, model := r.version.Size(), s.changes.changeSizes.getLargeSize(), &s.fleet.model
+	if r.reason != smallChange || candidate.entry.fill+candidate.getShare(largeSize) <= s.fleet.getBandLimit(candidate) {
 		return 0
 	}
 	pricedBytes := min(size, max(largeSize-size, 0))

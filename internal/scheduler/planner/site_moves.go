@@ -22,6 +22,13 @@ const (
 // gets labels or a lost site returns, and moves them at the lowest priority. It scans
 // the replicas until one whole scan finds none.
 type siteMover struct {
+	*cycleContext
+	fleet    *fleet
+	tasks    *taskTable
+	changes  *changeTracker
+	selector *selector
+	balancer *balancer
+
 	// candidates holds the versions whose replicas or quotas have changed. They go first.
 	candidates btree.Map[uint64, placement.Version]
 	// unscanned holds the rest of the current scan, which has reached the replica
@@ -45,25 +52,25 @@ func (m *siteMover) addCandidate(version placement.Version) {
 	m.candidates.Set(version.ID(), version)
 }
 
-func (p *Planner) moveBetweenSites() {
-	m, f := &p.siteMover, &p.fleet
-	if !f.hasSites() || p.now < m.nextRunAt {
+func (m *siteMover) moveBetweenSites() {
+	f := m.fleet
+	if !f.hasSites() || m.now < m.nextRunAt {
 		return
 	}
-	m.nextRunAt = p.now + p.settings.Cycle/2
+	m.nextRunAt = m.now + m.settings.Cycle/2
 	if len(m.unscanned) == 0 && (m.hasMisplaced || m.changeCount != f.sites.changeCount) {
 		m.unscanned, m.hasMisplaced, m.changeCount = f.members.Items(), false, f.sites.changeCount
 	}
-	p.visitsLeft = min(p.visitsLeft, maxSiteVisitsPerStep)
+	m.visitsLeft = min(m.visitsLeft, maxSiteVisitsPerStep)
 	for range max(minSiteChecksPerStep, f.members.Len()/4) {
-		if !p.canContinue() {
+		if !m.canContinue() {
 			return
 		}
 		version := m.popVersion()
 		if version.IsZero() {
 			return
 		}
-		p.improveSites(version)
+		m.improveSites(version)
 	}
 }
 
@@ -84,65 +91,54 @@ func (m *siteMover) popVersion() placement.Version {
 }
 
 // improveSites starts a move of one misplaced replica of the version, if a worker is idle.
-func (p *Planner) improveSites(version placement.Version) {
+func (m *siteMover) improveSites(version placement.Version) {
 	if version.Phase() != catalog.Visible || version.IsPart() {
 		return
 	}
 	holders := listHolders(version)
-	spread := p.getSiteSpread(version, holders)
+	spread := m.fleet.getSiteSpread(version, holders)
 	if spread.misplacedCount == 0 {
 		return
 	}
-	p.siteMover.hasMisplaced = true
-	if p.tasks[version] != nil || p.getSpareBytes(true) < version.Size() {
+	m.hasMisplaced = true
+	if m.tasks.byVersion[version] != nil || m.changes.getSpareBytes(true) < version.Size() {
 		return
 	}
-	source := p.selectMisplacedHolder(version, holders)
+	source := m.selectMisplacedHolder(version, holders)
 	others := removeWorker(holders, source.worker)
 	r := request{version: version, reason: balance, isHot: version.ExtraReplicas() > 0}
 	if operators := listOperators(others); len(operators) < version.Floor() {
 		r.excludedOperators = operators
 	}
 	var destination *node
-	for _, current := range p.fleet.pools {
+	for _, current := range m.fleet.pools {
 		if !slices.Contains(spread.lacking, current.site) && slices.Contains(spread.occupied, current.site) {
 			continue
 		}
-		candidate := current.byCost[balance].findFirst(func(candidate *node) bool { return p.canHold(&r, candidate) && candidate.entry.isAvailable })
+		candidate := current.byCost[balance].findFirst(func(candidate *node) bool { return m.selector.canHold(&r, candidate) && candidate.entry.isAvailable })
 		// A worker that this takes beyond the band sheds a chunk that its site does not need.
-		if candidate == nil || p.isAboveBand(candidate) {
+		if candidate == nil || m.fleet.isAboveBand(candidate) {
 			continue
 		}
-		isImprovement := p.getSiteSpread(version, others, []placement.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
+		isImprovement := m.fleet.getSiteSpread(version, others, []placement.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
 		if isImprovement && (destination == nil || candidate.entry.fill < destination.entry.fill) {
 			destination = candidate
 		}
 	}
 	if destination != nil {
-		p.startMove(version, source, destination)
+		m.balancer.startMove(version, source, destination)
 	}
 }
 
 // selectMisplacedHolder returns the holder without which the others are best placed, and the fullest of those.
-func (p *Planner) selectMisplacedHolder(version placement.Version, holders []placement.Worker) (selected *node) {
+func (m *siteMover) selectMisplacedHolder(version placement.Version, holders []placement.Worker) (selected *node) {
 	lowestCount := 0
 	for _, worker := range holders {
-		current := p.fleet.getNode(worker)
-		count := p.getSiteSpread(version, removeWorker(holders, worker)).misplacedCount
+		current := m.fleet.getNode(worker)
+		count := m.fleet.getSiteSpread(version, removeWorker(holders, worker)).misplacedCount
 		if selected == nil || count < lowestCount || (count == lowestCount && current.entry.fill > selected.entry.fill) {
 			selected, lowestCount = current, count
 		}
 	}
 	return selected
-}
-
-// listHolders returns the workers of the listed replicas.
-func listHolders(version placement.Version) []placement.Worker {
-	holders := make([]placement.Worker, 0, version.ReplicaCount())
-	for replica := range version.Replicas() {
-		if replica.State() == placement.Listed {
-			holders = append(holders, replica.Worker())
-		}
-	}
-	return holders
 }

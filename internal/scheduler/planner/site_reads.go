@@ -1,15 +1,10 @@
 package planner
 
 import (
-	"maps"
-	"math"
 	"math/bits"
-	"slices"
 	"time"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
@@ -103,98 +98,4 @@ func (s *siteReads) findBitLength(limit float64) int {
 func (s *siteReads) updateThreshold(chunkCount, coverage float64) {
 	length := max(s.findBitLength(chunkCount*coverage/3), s.findBitLength(chunkCount/2)+popularityMargin-1)
 	s.threshold = max(uint32(1)<<min(length, 31), minPopularReads)
-}
-
-// countSiteReads adds a gateway's report to its site's counts.
-func (p *Planner) countSiteReads(name string, reads []*pb.VersionReads) {
-	f := &p.fleet
-	current := f.sites.byName[name]
-	if !f.hasSites() || name == "" || current == nil || current.memberCount == 0 {
-		return
-	}
-	s := &current.reads
-	if s.counts == nil || p.now-s.startedAt > coolingDelays*p.settings.RepairDelay {
-		s.previousCounts, s.previousThreshold = s.counts, s.threshold
-		s.counts, s.histogram, s.startedAt = map[chunkKey]uint32{}, [33]int{}, p.now
-	}
-	for _, entry := range reads {
-		version := p.state.Version(entry.GetVersion())
-		if version.IsZero() || version.Phase() != catalog.Visible {
-			continue
-		}
-		coverage := f.getCoverage(current, version.Floor())
-		if coverage == 1 {
-			continue
-		}
-		s.updateThreshold(float64(p.state.Totals().Count[placement.Listed])/float64(version.Floor()), coverage)
-		if s.addReads(getChunkKey(version), entry.GetReadCount()) {
-			p.siteMover.addCandidate(version)
-		}
-	}
-}
-
-// updateHotQuotas sizes each site's replicas of the busy versions, whose IDs are sorted,
-// for the reads of its own gateways.
-func (p *Planner) updateHotQuotas(busyIDs []uint64) {
-	if !p.fleet.hasSites() {
-		return
-	}
-	replicaLoad := p.getReplicaLoad()
-	for _, current := range p.fleet.sites.labelled {
-		maps.DeleteFunc(current.reads.hotQuotas, func(_ chunkKey, quota hotQuota) bool {
-			return p.now-quota.neededAt > coolingDelays*p.settings.RepairDelay
-		})
-		for index, rate := range p.sumSiteRates(current, busyIDs) {
-			if version := p.state.Version(busyIDs[index]); !version.IsZero() && version.Phase() == catalog.Visible {
-				p.updateHotQuota(current, version, rate/replicaLoad)
-			}
-		}
-	}
-}
-
-// sumSiteRates returns the reads per second at the site for each of the sorted IDs.
-func (p *Planner) sumSiteRates(current *site, versionIDs []uint64) []float64 {
-	rates := make([]float64, len(versionIDs))
-	p.hotspots.samples.Scan(func(_ string, sample readSample) bool {
-		if sample.site != current.name {
-			return true
-		}
-		for _, rate := range sample.rates {
-			if index, found := slices.BinarySearch(versionIDs, rate.version); found {
-				rates[index] += rate.perSecond
-			}
-		}
-		return true
-	})
-	return rates
-}
-
-// updateHotQuota takes a load at the site that needs this many replicas.
-func (p *Planner) updateHotQuota(current *site, version placement.Version, needed float64) {
-	s, key := &current.reads, getChunkKey(version)
-	count := s.hotQuotas[key].count
-	if needed < shrinkShare*float64(max(count-1, 1)) {
-		return
-	}
-	if needed > float64(count) && count < current.memberCount {
-		count = min(int(math.Ceil(needed*growthMargin)), current.memberCount)
-		p.siteMover.addCandidate(version)
-	}
-	if s.hotQuotas == nil {
-		s.hotQuotas = map[chunkKey]hotQuota{}
-	}
-	s.hotQuotas[key] = hotQuota{count, p.now}
-}
-
-// sumHotQuotas returns the replicas that the sites' reads of the version need together.
-func (p *Planner) sumHotQuotas(version placement.Version) int {
-	f, sum, isHot := &p.fleet, 0, false
-	for _, current := range f.sites.labelled {
-		sum += f.getQuota(current, version)
-		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
-	}
-	if !isHot || !f.hasSites() {
-		sum = 0
-	}
-	return max(sum, version.Floor())
 }

@@ -11,9 +11,6 @@ import (
 // can hold every chunk within the fill band or reads this one often, and more if its
 // reads need them.
 
-// repeatedSiteShare is the share of policy.sitePrice for a second replica at one site.
-const repeatedSiteShare = 0.25
-
 // site is the planner's bookkeeping for one label. Unlabelled nodes form the site "".
 type site struct {
 	name        string
@@ -82,8 +79,7 @@ type siteSpread struct {
 	misplacedCount int
 }
 
-func (p *Planner) getSiteSpread(version placement.Version, groups ...[]placement.Worker) siteSpread {
-	f := &p.fleet
+func (f *fleet) getSiteSpread(version placement.Version, groups ...[]placement.Worker) siteSpread {
 	var spread siteSpread
 	if !f.hasSites() {
 		return spread
@@ -113,27 +109,4 @@ func (p *Planner) getSiteSpread(version placement.Version, groups ...[]placement
 	repeatedCount := min(int(coverageSum), labelledCount) - len(spread.occupied)
 	spread.misplacedCount = max(min(quotaSum, len(workers))-withinQuotaCount, repeatedCount)
 	return spread
-}
-
-// getSitePrice returns the seconds that the download waits to avoid the destination's site.
-func (p *Planner) getSitePrice(r *request, destination *node) float64 {
-	candidate, price := destination.entry.site, policies[r.reason].sitePrice*p.fleet.model.transferSeconds
-	if r.version.IsPart() {
-		price *= min(float64(r.version.Size())/max(p.fleet.model.meanSize, 1), 1)
-	}
-	switch {
-	case usesAnyRelay(destination.worker, r.commonRelays):
-		return (1 + repeatedSiteShare) * price
-	case p.repeatsCohort(r, destination):
-		return repeatedSiteShare * price
-	case slices.Contains(r.spread.lacking, candidate):
-		return 0
-	case len(r.spread.lacking) == 0 && !slices.Contains(r.spread.occupied, candidate):
-		return 0
-	case len(r.spread.lacking) == 0:
-		return repeatedSiteShare * price
-	case slices.Contains(r.spread.occupied, candidate):
-		return (1 + repeatedSiteShare) * price
-	}
-	return price
 }

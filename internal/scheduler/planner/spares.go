@@ -29,36 +29,36 @@ const (
 	maxSpareLateness = 1.5
 )
 
-func (p *Planner) earnSpareCredit(size int64) {
-	meanWorkerBytes := float64(p.fleet.activeBytes) / float64(max(p.fleet.members.Len(), 1))
-	p.spareCredit = min(p.spareCredit+spareCreditShare*float64(size), spareCreditShare*maxCreditDepartures*meanWorkerBytes)
+func (t *changeTracker) earnSpareCredit(size int64) {
+	meanWorkerBytes := float64(t.fleet.activeBytes) / float64(max(t.fleet.members.Len(), 1))
+	t.spareCredit = min(t.spareCredit+spareCreditShare*float64(size), spareCreditShare*maxCreditDepartures*meanWorkerBytes)
 }
 
 // grantSpares decides on the spares of a change that starts. A local build needs none,
 // because it ends long before a spare could.
-func (p *Planner) grantSpares(current *changeTask) {
+func (t *changeTracker) grantSpares(current *changeTask) {
 	change := current.change
 	isCorrection := current.reason == smallChange && len(change.Removes()) > 0 && len(change.Adds()) > 0
-	if !isCorrection || float64(change.AddedBytes()) > p.spareCredit || len(p.state.FindLocalSources(change.Adds()[0])) > 0 {
+	if !isCorrection || float64(change.AddedBytes()) > t.spareCredit || len(t.state.FindLocalSources(change.Adds()[0])) > 0 {
 		return
 	}
-	p.spareCredit -= float64(change.AddedBytes())
+	t.spareCredit -= float64(change.AddedBytes())
 	current.spareReason = smallChange
 }
 
 // recordLoss notes that a pending version had its floor, and needs a whole transfer to regain it.
-func (p *Planner) recordLoss(task *task) {
+func (t *changeTracker) recordLoss(task *task) {
 	current := task.change
 	task.hasUncountedLoss = false
 	// The reviews after one departure take several steps.
-	if current.lossCount == 0 || p.now-current.lostAt > p.settings.SilenceTimeout() {
+	if current.lossCount == 0 || t.now-current.lostAt > t.settings.SilenceTimeout() {
 		current.lossCount++
-		current.lostAt = p.now
+		current.lostAt = t.now
 	}
 }
 
 // grantSparesAfterLosses is called for a change that is nearly placed.
-func (p *Planner) grantSparesAfterLosses(current *changeTask) {
+func (t *changeTracker) grantSparesAfterLosses(current *changeTask) {
 	if float64(current.lossCount) < minLossCount-math.Round(math.Log2(max(current.transferShare, minTransferShare))) || current.spareReason != noReason {
 		return
 	}
@@ -67,16 +67,16 @@ func (p *Planner) grantSparesAfterLosses(current *changeTask) {
 		current.spareReason = bulkChange
 	}
 	for _, version := range current.change.Adds() {
-		p.markDirty(p.getTask(version))
+		t.tasks.markVersion(version)
 	}
 }
 
 // getSpareReason returns the reason of a pending version's spare, if it should have one.
-func (p *Planner) getSpareReason(task *task) pb.Reason {
+func (t *taskTable) getSpareReason(task *task) pb.Reason {
 	if task.isSpareRefused {
 		return noReason
 	}
-	if parent := p.findParentTask(task.version); parent != nil {
+	if parent := t.findParentTask(task.version); parent != nil {
 		if parent.split.hasSpares {
 			return smallChange
 		}
@@ -86,15 +86,15 @@ func (p *Planner) getSpareReason(task *task) pb.Reason {
 }
 
 // isSpareUseful refuses a correction's spare that would queue, or finish long after the floor.
-func (p *Planner) isSpareUseful(r *request, incoming []placement.Worker, cheapest *offer) bool {
+func (s *selector) isSpareUseful(r *request, incoming []placement.Worker, cheapest *offer) bool {
 	if r.reason != smallChange {
 		return true
 	}
 	var floorSeconds float64
 	for _, worker := range incoming {
-		if entry := p.findDownload(r.version, worker); entry != nil {
-			floorSeconds = max(floorSeconds, entry.finishAt-p.now.Seconds())
+		if entry := s.fleet.findDownload(r.version, worker); entry != nil {
+			floorSeconds = max(floorSeconds, entry.finishAt-s.now.Seconds())
 		}
 	}
-	return cheapest.node != nil && p.fleet.isAboutToIdle(cheapest.wait) && cheapest.getFinishTime() <= maxSpareLateness*floorSeconds
+	return cheapest.node != nil && s.fleet.isAboutToIdle(cheapest.wait) && cheapest.getFinishTime() <= maxSpareLateness*floorSeconds
 }

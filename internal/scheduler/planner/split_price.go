@@ -24,10 +24,10 @@ type correctionLoad struct {
 }
 
 // recordCorrectionLoad adds a change that starts, and reports whether those before it exceed maxCorrectionLoad.
-func (p *Planner) recordCorrectionLoad(current *changeTask) (isHigh bool) {
-	load, window := &p.correctionLoad, loadWindowTransfers*p.fleet.model.transferSeconds
-	load.byteCount, load.updatedAt = load.byteCount*math.Exp((load.updatedAt-p.now).Seconds()/window), p.now
-	isHigh = load.byteCount > maxCorrectionLoad*window*p.fleet.getTotalRate()
+func (t *changeTracker) recordCorrectionLoad(current *changeTask) (isHigh bool) {
+	load, window := &t.correctionLoad, loadWindowTransfers*t.fleet.model.transferSeconds
+	load.byteCount, load.updatedAt = load.byteCount*math.Exp((load.updatedAt-t.now).Seconds()/window), t.now
+	isHigh = load.byteCount > maxCorrectionLoad*window*t.fleet.getTotalRate()
 	if current.reason == smallChange && !current.isAppend {
 		load.byteCount += current.transferShare * float64(current.footprint)
 	}
@@ -49,19 +49,19 @@ func (d *repairDebt) addSeconds(seconds float64, now time.Duration) {
 }
 
 // getRepairSeconds returns the time that the whole fleet needs for all known repairs.
-func (p *Planner) getRepairSeconds() float64 {
-	return (p.getBacklogBytes(repair) + p.getBacklogBytes(lastCopy) + p.getUnreviewedBytes()) / p.fleet.getTotalRate()
+func (s *splitter) getRepairSeconds() float64 {
+	return (s.queues.getBacklogBytes(repair) + s.queues.getBacklogBytes(lastCopy) + s.tasks.getUnreviewedBytes()) / s.fleet.getTotalRate()
 }
 
 // estimateRepairDelay returns the seconds by which parts of byteCount bytes delay the known repairs.
 // Those that wait for joiners leave the other workers' budget idle.
-func (p *Planner) estimateRepairDelay(byteCount float64) float64 {
-	totalRate := p.fleet.getTotalRate()
-	return p.splitBudget.repairRate / totalRate * byteCount / totalRate
+func (s *splitter) estimateRepairDelay(byteCount float64) float64 {
+	totalRate := s.fleet.getTotalRate()
+	return s.splitBudget.repairRate / totalRate * byteCount / totalRate
 }
 
 // canDelayRepairs reports whether parts of byteCount bytes keep the repairs within maxRepairSlowdown.
-func (p *Planner) canDelayRepairs(byteCount float64) bool {
-	delay := p.estimateRepairDelay(byteCount)
-	return delay == 0 || p.repairDebt.getSeconds(p.now)+delay <= maxRepairSlowdown*(p.settings.RepairDelay.Seconds()+p.getRepairSeconds())
+func (s *splitter) canDelayRepairs(byteCount float64) bool {
+	delay := s.estimateRepairDelay(byteCount)
+	return delay == 0 || s.repairDebt.getSeconds(s.now)+delay <= maxRepairSlowdown*(s.settings.RepairDelay.Seconds()+s.getRepairSeconds())
 }

@@ -15,21 +15,21 @@ const startTimeoutReason = "it has not completed its start within repair_delay, 
 func (n *node) isLost() bool { return isLost(n.worker) || n.hasStartTimedOut }
 
 // observeStart follows the status of a worker that has been starting for elapsed, if at all.
-func (p *Planner) observeStart(current *node, elapsed time.Duration) {
+func (f *fleet) observeStart(current *node, elapsed time.Duration) {
 	switch worker := current.worker; {
 	case worker.IsConnected():
 		current.startDeadline, current.hasStartTimedOut = 0, false
 	case worker.Liveness() == placement.Alive && current.startDeadline == 0:
-		current.startDeadline = p.now + max(p.settings.RepairDelay-elapsed, p.settings.HeartbeatInterval)
-		p.startTimers.push(current.startDeadline, current)
+		current.startDeadline = f.now + max(f.settings.RepairDelay-elapsed, f.settings.HeartbeatInterval)
+		f.startTimers.push(current.startDeadline, current)
 	}
 }
 
-func (p *Planner) expireStarts() {
-	for current := range p.startTimers.popDue(p.now) {
-		if current.startDeadline != 0 && current.startDeadline <= p.now {
+func (f *fleet) expireStarts() {
+	for current := range f.startTimers.popDue(f.now) {
+		if current.startDeadline != 0 && current.startDeadline <= f.now {
 			current.hasStartTimedOut = true
-			p.sweep.addWorker(current.worker)
+			f.listener.sweepWorker(current.worker)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -25,92 +24,16 @@ const (
 	overrunSpread = 2
 )
 
-// updateFinishTimes estimates the end of each of the worker's downloads after a report.
-func (p *Planner) updateFinishTimes(current *node) {
-	p.updateOverrun(current)
-	finishAt := p.now.Seconds() + current.health.overrunSeconds
-	for _, entry := range current.downloads {
-		finishAt += entry.getRemainingSeconds(&p.fleet.model)
-		entry.finishAt = finishAt
-		p.updateStall(entry)
-		if p.needsComparison(entry) {
-			p.markDirty(p.getTask(entry.version))
-		}
-	}
-}
-
-// updateOverrun does not depend on the progress that the worker claims. Between two
-// completions it can have worked on the first download of each priority. The longer
-// it exceeds that time, the longer it is expected to take still.
-func (p *Planner) updateOverrun(current *node) {
-	allowedSeconds := p.fleet.getTolerance() + current.delay.Seconds()
-	for index, entry := range current.downloads {
-		if index == 0 || comparePriorities(current.downloads[index-1], entry) != 0 {
-			allowedSeconds += entry.getDuration(&p.fleet.model)
-		}
-	}
-	h := &current.health
-	if p.settings.PauseDownloads && current.downloads[0].lastError != "" {
-		// A worker that has restarted during the pause does not resume its downloads.
-		h.completedAt = p.now
-	}
-	elapsed := p.now - h.completedAt
-	h.overrunSeconds = max(elapsed.Seconds()-allowedSeconds, 0)
-	isStalled := current.isStalled() || h.overrunSeconds > allowedSeconds
-	if isStalled && h.penalty == 0 && elapsed > p.settings.SilenceTimeout() {
-		first := current.downloads[0]
-		p.recordFailure(current, cmp.Or(first.lastError, fmt.Sprintf("nothing was completed in %s", elapsed.Round(time.Second))), first.isFromOrigin())
-	}
-}
-
-// restoreCompletionTime dates the queue that a worker has at its first report to this
-// leader by committed time, so that frequent failovers do not hide an overrun.
-func (p *Planner) restoreCompletionTime(current *node) {
-	if len(current.downloads) == 0 {
-		return
-	}
-	worker, first := current.worker, current.downloads[0]
-	// This spares the scan below for the workers of a mass repair, whose first download is recent.
-	if replica := first.version.FindReplica(worker); !replica.IsZero() && p.state.GetCommitAge(replica.Since()) < convertSeconds(first.getDuration(&p.fleet.model))+p.settings.SilenceTimeout() {
-		return
-	}
-	since := p.state.Number()
-	for _, entry := range current.downloads {
-		if replica := entry.version.FindReplica(worker); !replica.IsZero() {
-			since = min(since, replica.Since())
-		}
-	}
-	// No copy was completed after the last transition of its record.
-	for version := range worker.Versions() {
-		if replica := version.FindReplica(worker); replica.State() == placement.Confirmed || replica.State() == placement.Listed {
-			since = max(since, replica.Since())
-		}
-	}
-	current.health.completedAt = p.now - p.state.GetCommitAge(max(since, worker.Incarnation()))
-}
-
-// needsComparison reports whether the download is late, or was last compared long ago.
-func (p *Planner) needsComparison(entry *download) bool {
-	tolerance := p.fleet.getTolerance()
-	if entry.buildSeconds > 0 && isUrgent(entry.reason) {
-		// A measured build does not depend on the transfers of the fleet.
-		tolerance = p.fleet.model.slackSeconds
-	}
-	isLate := entry.finishAt > entry.dueAt+tolerance
-	isOutdated := (p.now - entry.comparedAt).Seconds() > comparisonTransfers*p.fleet.model.transferSeconds
-	return !entry.isStraggler && (isLate || isOutdated)
-}
-
 // markStragglers decides on each late download of the version.
-func (p *Planner) markStragglers(task *task, c *replicaSummary) {
+func (v *reviewer) markStragglers(task *task, c *replicaSummary) {
 	var isLate, hasMarked, hasSlowTransfer bool
 	for _, worker := range c.incoming {
-		entry := p.findDownload(task.version, worker)
-		if entry == nil || !p.needsComparison(entry) || p.now < task.replaceAfter {
+		entry := v.fleet.findDownload(task.version, worker)
+		if entry == nil || !v.fleet.needsComparison(entry) || v.now < task.replaceAfter {
 			continue
 		}
-		entry.dueAt, entry.comparedAt, isLate = entry.finishAt, p.now, true
-		entry.isStraggler = p.hasCheaperReplacement(task, *c, entry)
+		entry.dueAt, entry.comparedAt, isLate = entry.finishAt, v.now, true
+		entry.isStraggler = v.hasCheaperReplacement(task, *c, entry)
 		if entry.isStraggler && entry.destination.isUnderperforming() {
 			task.failedOn = append(task.failedOn, worker)
 			task.drawsAtRandom = task.drawsAtRandom || entry.isInherited
@@ -118,42 +41,39 @@ func (p *Planner) markStragglers(task *task, c *replicaSummary) {
 		hasMarked = hasMarked || entry.isStraggler
 		hasSlowTransfer = hasSlowTransfer || entry.isStraggler && !entry.isLocal
 	}
-	if (isLate || task.retriesSplit) && p.isSplittable(task) {
+	if (isLate || task.retriesSplit) && v.tasks.isSplittable(task) {
 		task.retriesSplit = false
-		p.lateTasks = append(p.lateTasks, task)
+		v.splitter.lateTasks = append(v.splitter.lateTasks, task)
 	}
 	if !hasMarked {
 		return
 	}
 	if hasSlowTransfer && (task.version.Phase() == catalog.Visible || len(c.holders)+len(c.drainingHolders) == 0) {
 		// When the origin is slow for everyone, a replacement gains nothing.
-		task.replaceAfter = p.now + p.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
+		task.replaceAfter = v.now + v.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
 		task.replacementCount++
 	}
-	*c = p.classifyReplicas(task)
+	*c = v.tasks.classifyReplicas(task)
 }
 
-// isUnderperforming reports whether the worker is late by itself, and not by its queue.
-func (n *node) isUnderperforming() bool { return n.throughput.isSlow || n.health.getPenalty() > 0 }
-
-func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *download) bool {
-	current, model := entry.destination, &p.fleet.model
+func (v *reviewer) hasCheaperReplacement(task *task, c replicaSummary, entry *download) bool {
+	current, model := entry.destination, &v.fleet.model
 	if entry.reason == balance {
 		// A move is for this destination. It ends only if the worker fails.
 		return current.health.penalty > 0
 	}
 	c.incoming = removeWorker(c.incoming, current.worker)
-	r := p.newRequest(task, &c, entry.reason)
-	r.needsOtherOperator = p.getDeficit(task, &c, c.incoming) == operatorDeficit
-	r.inheritsOriginShare = current.isUnderperforming() && p.canReleaseOriginShare(task, entry)
+	r := v.selector.newRequest(task, &c, entry.reason)
+	r.needsOtherOperator = v.tasks.getDeficit(task, &c, c.incoming) == operatorDeficit
+	r.inheritsOriginShare = current.isUnderperforming() && v.tasks.canReleaseOriginShare(task, entry)
 	if current.health.penalty > 0 {
-		p.relaxPlacement(&r)
+		v.selector.relaxPlacement(&r)
 	}
-	replacement := p.findCheapestOffer(&r)
+	replacement := v.selector.findCheapestOffer(&r)
 	if replacement.node == nil {
 		return false
 	}
-	remainingSeconds := entry.finishAt - p.now.Seconds()
+	remainingSeconds := entry.finishAt - v.now.Seconds()
 	var wastePrice float64
 	if entry.written > 0 {
 		// Both would run, so the bytes would be moved twice, as by a later move.
@@ -161,71 +81,41 @@ func (p *Planner) hasCheaperReplacement(task *task, c replicaSummary, entry *dow
 	}
 	if current.health.overrunSeconds > 0 {
 		// An idle worker has shown no overrun only because it has had no download.
-		replacement.wait += overrunSpread * p.getCommonOverrun(p.getStallLimit(task, entry))
+		replacement.wait += overrunSpread * v.fleet.getCommonOverrun(v.getStallLimit(task, entry))
 	}
 	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
 	if entry.buildSeconds > 0 && current.health.overrunSeconds == 0 {
-		remainingSeconds = p.getPricedDuration(&r, &offer{duration: remainingSeconds, isLocal: true, transferSize: entry.transferSize})
+		remainingSeconds = v.selector.getPricedDuration(&r, &offer{duration: remainingSeconds, isLocal: true, transferSize: entry.transferSize})
 	}
-	return isSooner && replacement.cost+wastePrice < remainingSeconds+p.getPlacementPrice(&r, current, entry.isLocal)
+	return isSooner && replacement.cost+wastePrice < remainingSeconds+v.selector.getPlacementPrice(&r, current, entry.isLocal)
 }
 
 // getStallLimit returns how long a stall of the late download may be one of all workers. That is
 // repair_delay, unless a download without overrun has shown otherwise. A disk that hangs reports an error sooner.
-func (p *Planner) getStallLimit(task *task, entry *download) time.Duration {
-	lateAt := p.now - convertSeconds(entry.destination.health.overrunSeconds)
+func (v *reviewer) getStallLimit(task *task, entry *download) time.Duration {
+	lateAt := v.now - convertSeconds(entry.destination.health.overrunSeconds)
 	// Under origin_budget, it would keep its share from other downloads.
-	canWait := !isEmergency(entry.reason) && p.settings.OriginBudget == 0
-	if !canWait || entry.lastError != "" || task.hasOnTimeCopy || p.onTimeSuccessAt > lateAt {
-		return p.settings.SilenceTimeout()
+	canWait := !isEmergency(entry.reason) && v.settings.OriginBudget == 0
+	if !canWait || entry.lastError != "" || task.hasOnTimeCopy || v.fleet.onTimeSuccessAt > lateAt {
+		return v.settings.SilenceTimeout()
 	}
-	return max(p.settings.SilenceTimeout(), p.settings.RepairDelay)
-}
-
-// getCommonOverrun returns the median overrun of the workers that have a download, or have just
-// completed one. It is positive if most are late, as on a shared disk or with a slow origin.
-// An unfinished download counts up to stallLimit, so workers that hang together are replaced too.
-func (p *Planner) getCommonOverrun(stallLimit time.Duration) float64 {
-	if cached, found := p.commonOverruns[stallLimit]; found {
-		return cached
-	}
-	timeout := p.settings.SilenceTimeout()
-	var overruns []float64
-	for _, current := range p.fleet.nodes {
-		h := &current.health
-		overrun := min(h.overrunSeconds, stallLimit.Seconds())
-		if h.succeededAt != 0 && p.now-h.succeededAt < timeout {
-			overruns = append(overruns, max(overrun, h.lastOverrunSeconds))
-		} else if overrun > 0 {
-			overruns = append(overruns, overrun)
-		}
-	}
-	p.commonOverruns[stallLimit] = 0
-	if slices.Sort(overruns); len(overruns) > 1 {
-		p.commonOverruns[stallLimit] = overruns[(len(overruns)-1)/2]
-	}
-	return p.commonOverruns[stallLimit]
+	return max(v.settings.SilenceTimeout(), v.settings.RepairDelay)
 }
 
 // cancelStragglers is called once their replacements are assigned. It keeps those that
 // may still finish first, up to the floor, until the replacements are complete.
-func (p *Planner) cancelStragglers(task *task, c *replicaSummary) {
+func (v *reviewer) cancelStragglers(task *task, c *replicaSummary) {
 	var entries []*download
 	for _, worker := range c.stragglers {
-		entries = append(entries, p.findDownload(task.version, worker))
+		entries = append(entries, v.fleet.findDownload(task.version, worker))
 	}
 	slices.SortStableFunc(entries, func(a, b *download) int { return cmp.Compare(a.finishAt, b.finishAt) })
 	keptCount := 0
 	for _, entry := range entries {
-		if len(c.incoming) > 0 && keptCount < task.version.Floor() && p.canFinishFirst(entry) {
+		if len(c.incoming) > 0 && keptCount < task.version.Floor() && v.fleet.canFinishFirst(entry) {
 			keptCount++
 			continue
 		}
-		p.emit(task, placement.OpCancel, entry.destination.worker, noReason)
+		v.tasks.emit(task, placement.OpCancel, entry.destination.worker, noReason)
 	}
-}
-
-func (p *Planner) canFinishFirst(entry *download) bool {
-	worker := entry.destination.worker
-	return worker.Liveness() == placement.Alive && (entry.written > 0 || entry.isLocal || p.fleet.overdue[worker])
 }

@@ -24,85 +24,84 @@ func (c *changeTask) outranks(other *changeTask) bool {
 	return c.change.ID() < other.change.ID()
 }
 
-func (a *admission) setStarved(current *changeTask) {
-	if a.starved == nil || current.outranks(a.starved) {
-		a.starved = current
+func (t *changeTracker) setStarved(current *changeTask) {
+	if t.starved == nil || current.outranks(t.starved) {
+		t.starved = current
 	}
 }
 
-func (a *admission) clearStarved(current *changeTask) {
-	if a.starved == current {
-		a.starved = nil
+func (t *changeTracker) clearStarved(current *changeTask) {
+	if t.starved == current {
+		t.starved = nil
 	}
 }
 
 // releaseClaim is for a change that cannot use disk space now.
-func (a *admission) releaseClaim(current *changeTask) {
+func (t *changeTracker) releaseClaim(current *changeTask) {
 	current.noSpaceSince = 0
-	a.clearStarved(current)
+	t.clearStarved(current)
 }
 
 // resolveStarvation handles a started change for which no worker has space,
 // because the reserved space is fragmented or has left the fleet.
-func (p *Planner) resolveStarvation(current *changeTask, r *request) {
-	a := &p.admission
-	waited := current.recordNoSpace(p.now)
-	if waited < p.settings.RepairDelay || current.proposedIn == p.stepCount {
+func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
+	waited := current.recordNoSpace(t.now)
+	if waited < t.settings.RepairDelay || current.proposedIn == t.stepCount {
 		return
 	}
-	if reason := p.explainNoCapacity(current.change); reason != "" {
-		// Admission keeps it suspended for as long as this reason holds.
+	if reason := t.explainNoCapacity(current.change); reason != "" {
+		// findStartBlocker keeps it suspended for as long as this reason holds.
 		current.backoffCount, current.restartAt, current.hasLostCapacity = 0, 0, true
-		p.suspendChange(current, reason)
+		t.suspendChange(current, reason)
 		return
 	}
-	if !p.containsNode(p.fleet.usable, r.allowsAfterDrops) && p.containsNode(p.fleet.members, r.allowsAfterDrops) {
+	if !t.fleet.containsNode(t.fleet.usable, r.allowsAfterDrops) && t.fleet.containsNode(t.fleet.members, r.allowsAfterDrops) {
 		// It lacks a worker, which no disk space replaces.
-		a.clearStarved(current)
-		if waited > p.settings.RepairDelay+3*p.state.Retention() {
-			p.suspendChange(current, "waiting for a worker with disk space"+p.describeUnusableWorkers())
+		t.clearStarved(current)
+		if waited > t.settings.RepairDelay+3*t.state.Retention() {
+			t.suspendChange(current, "waiting for a worker with disk space"+t.fleet.describeUnusableWorkers())
 		}
 		return
 	}
-	if waited > p.settings.RepairDelay+3*p.state.Retention() {
-		p.suspendWithBackoff(current, "no capacity: the free disk space is too fragmented for its chunks")
+	if waited > t.settings.RepairDelay+3*t.state.Retention() {
+		t.suspendWithBackoff(current, "no capacity: the free disk space is too fragmented for its chunks")
 		return
 	}
-	p.updateStarved(current)
-	if a.starved != current {
+	t.updateStarved(current)
+	if t.starved != current {
 		return
 	}
 	// Younger changes that cannot finish by themselves give up what they hold.
-	for _, other := range a.started.Values() {
-		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && other.proposedIn != p.stepCount {
-			p.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID()))
+	for _, other := range t.started.Values() {
+		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && other.proposedIn != t.stepCount {
+			t.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID()))
 		}
 	}
 }
 
 // suspendWithBackoff keeps the change suspended until its copies have been dropped and
 // repairs have had their turn. An earlier start would adopt the copies again.
-func (p *Planner) suspendWithBackoff(current *changeTask, reason string) {
+func (t *changeTracker) suspendWithBackoff(current *changeTask, reason string) {
 	const maxDoublings = 3
-	current.restartAt = p.now + 3*p.state.Retention()<<min(current.backoffCount, maxDoublings)
-	current.spaceAtSuspension = p.getSpaceAfterChange(current.change)
+	current.restartAt = t.now + 3*t.state.Retention()<<min(current.backoffCount, maxDoublings)
+	current.spaceAtSuspension = t.getSpaceAfterChange(current.change)
 	current.backoffCount++
-	p.suspendChange(current, reason)
+	t.suspendChange(current, reason)
 }
 
 // endBackoffs follows the end of a pause of deletions, which may have caused the lack of space.
-func (a *admission) endBackoffs() {
-	for _, current := range a.changes {
+func (t *changeTracker) endBackoffs() {
+	for _, current := range t.byChange {
 		current.restartAt = 0
 	}
 }
 
-func (p *Planner) suspendChange(current *changeTask, reason string) {
+func (t *changeTracker) suspendChange(current *changeTask, reason string) {
 	if current.change.IsDecided() {
 		return
 	}
-	p.proposeOnChange(current, placement.OpSuspendChange, "")
-	p.setStarted(current, false)
-	p.admission.releaseClaim(current)
-	p.postponeChange(current, reason, max(p.settings.HeartbeatInterval, 2*p.settings.Cycle))
+	t.proposeOnChange(current, placement.OpSuspendChange, "")
+	t.setStarted(current, false)
+	t.releaseClaim(current)
+	t.postponeChange(current, reason, max(t.settings.HeartbeatInterval, 2*t.settings.Cycle))
 }

@@ -1,0 +1,290 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// getSpareBytes returns the disk space that is neither used, reserved nor headroom.
+func (t *changeTracker) getSpareBytes(isBulk bool) int64 {
+	return t.fleet.freeBytes - t.reservedBytes - t.fleet.getHeadroom(isBulk)
+}
+
+// getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
+func (t *changeTracker) getSpaceForChanges(change placement.Change) int64 {
+	return t.fleet.capacity - t.state.Totals().Charges[placement.Listed] - t.fleet.getHeadroom(change.IsBulk())
+}
+
+// getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.
+func (t *changeTracker) getSpaceAfterChange(change placement.Change) int64 {
+	return t.getSpaceForChanges(change) - t.getFootprint(change)
+}
+
+func findLargestAddition(change placement.Change) placement.Version {
+	return slices.MaxFunc(change.Adds(), func(a, b placement.Version) int { return cmp.Compare(a.Size(), b.Size()) })
+}
+
+// changeReasons names the queue of demands for each index of changeTracker.waiting.
+var changeReasons = [...]pb.Reason{smallChange, largeChange, bulkChange}
+
+// startChanges starts waiting changes, oldest first, as far as their whole footprints fit.
+func (t *changeTracker) startChanges() {
+	t.resynchronizeChanges()
+	t.retryPostponedChanges()
+	for i, reason := range changeReasons {
+		t.startWaitingChanges(t.waiting[i], reason)
+	}
+}
+
+// startVisits is the share of a step's visits for the retries, and for each set of waiting changes.
+const startVisits = maxVisitsPerStep / 8
+
+// retryPostponedChanges takes them in turn. One that is still blocked does not rejoin
+// the waiting changes, where it would precede every younger one.
+func (t *changeTracker) retryPostponedChanges() {
+	minVisitsLeft := t.visitsLeft - startVisits
+	for current := range t.timers.popDue(t.now) {
+		if !current.change.IsPending() || current.isStarted || t.now < current.retryAt {
+			continue
+		}
+		if reason := t.findStartBlocker(current); reason != "" {
+			t.postponeChange(current, reason, t.settings.HeartbeatInterval)
+		} else {
+			t.getWaiting(current).addChange(current)
+		}
+		if t.visitsLeft <= minVisitsLeft {
+			return
+		}
+	}
+}
+
+// startWaitingChanges starts no more of a stream than the fleet can soon download. Each dataset
+// has its own limit, because the demands of another may wait for one stalled worker.
+func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReason pb.Reason) {
+	minVisitsLeft, startedCounts := t.visitsLeft-startVisits, map[changeStream]int{}
+	getReason := func(stream changeStream) pb.Reason {
+		if defaultReason == smallChange && t.isLarge(float64(t.correctionCounts[stream]), stream.dataset) {
+			return largeChange
+		}
+		return defaultReason
+	}
+	isQueueFull := func(stream changeStream) bool {
+		return startedCounts[stream]+t.queues.byReason[getReason(stream)].counts[stream.dataset] >= maxReviewsPerStep/2
+	}
+	// The queue does not drain while downloads are paused, but adoptions and links must go on.
+	isSkipped := func(stream changeStream) bool {
+		return isQueueFull(stream) && (!t.settings.PauseDownloads || startedCounts[stream] >= maxReviewsPerStep/2)
+	}
+	for current := range waiting.popOldest(isSkipped) {
+		change, stream := current.change, getChangeStream(current.change)
+		if isQueueFull(stream) && len(change.Adds()) > 0 && t.countHeldBytes(change) == 0 && !t.fleet.isContentHeld(change.Adds()[0]) {
+			t.postponeChange(current, "queued behind changes that wait for downloads", t.settings.SilenceTimeout())
+		} else if blocker := t.findStartBlocker(current); blocker != "" {
+			t.postponeChange(current, blocker, t.settings.HeartbeatInterval)
+		} else {
+			t.startChange(current)
+			startedCounts[stream]++
+			if current.reason == getReason(stream) {
+				startedCounts[stream] += len(change.Adds())
+			}
+		}
+		if t.visitsLeft <= minVisitsLeft || t.step.IsFull() {
+			return
+		}
+	}
+}
+
+func (t *changeTracker) postponeChange(current *changeTask, reason string, delay time.Duration) {
+	// postponementVisits stands for the work on a change that examines no worker.
+	const postponementVisits = 8
+	t.visitsLeft -= postponementVisits
+	current.waitingReason, current.retryAt = reason, t.now+delay
+	t.updateSums(current)
+	t.extras.claimExtraSpace(current.change)
+	t.extras.claimWorkersForChange(current.change)
+	t.timers.push(current.retryAt, current)
+}
+
+func (t *changeTracker) startChange(current *changeTask) {
+	t.proposeOnChange(current, placement.OpStartChange, "")
+	t.setStarted(current, true)
+	current.startedUnderLoad = t.recordCorrectionLoad(current)
+	t.grantSpares(current)
+	t.clearStarved(current)
+	t.extras.inheritExtras(current)
+}
+
+// findStartBlocker returns why the change cannot start now, or "".
+func (t *changeTracker) findStartBlocker(current *changeTask) string {
+	change := current.change
+	if len(change.Adds()) == 0 {
+		return ""
+	}
+	if t.state.IsAdoptionOnly(change) {
+		// It needs no disk space, so it must not keep others from it.
+		t.releaseClaim(current)
+		if hasRetiredCopy(change) {
+			return ""
+		}
+		return migrationReason
+	}
+	if current.hasLostCapacity {
+		// Its retired copies must not make it fit: repairs and drains need their space.
+		if reason := t.explainNoCapacity(change); reason != "" {
+			t.releaseClaim(current)
+			return reason
+		}
+	}
+	if t.now < current.restartAt && t.getSpaceAfterChange(change) <= current.spaceAtSuspension && current.waitingReason != "" {
+		return current.waitingReason
+	}
+	if len(change.Adds()) > 1 && !t.canSpreadOverOperators(change, nil) {
+		t.releaseClaim(current)
+		return cmp.Or(t.explainNoCapacity(change), fmt.Sprintf(noCapacityPrefix+"%d copies of %s do not fit on distinct operators",
+			change.Dataset().Replicas(), units.FormatSize(change.AddedBytes())))
+	}
+	if t.starved != nil && t.starved.outranks(current) && t.areSpaceClaimsActive() {
+		return fmt.Sprintf("waiting for disk space, which change %d gets first", t.starved.change.ID())
+	}
+	largest := findLargestAddition(change)
+	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= candidate.worker.GetCharge(largest) }
+	// A change whose copies are all held takes none of the headroom.
+	if t.fitsInSpace(change, max(t.getSpareBytes(change.IsBulk()), 0)) && t.countOperators(t.fleet.usable, change, hasSpace) >= change.Dataset().Replicas() {
+		return ""
+	}
+	if reason := t.explainNoCapacity(change); reason != "" {
+		t.releaseClaim(current)
+		return reason
+	}
+	if count := t.countOperatorsWithCapacity(t.fleet.usable, change); count < change.Dataset().Replicas() {
+		// It lacks a worker, which no disk space replaces.
+		t.releaseClaim(current)
+		return fmt.Sprintf("waiting for connected workers of %d operators with disk space; there are %d", change.Dataset().Replicas(), count) + t.fleet.describeUnusableWorkers()
+	}
+	// Younger changes overtake it for one retention, in which the copies that
+	// are now retired are dropped. It gets the space that they free from then on.
+	if waited := current.recordNoSpace(t.now); waited > 3*t.state.Retention() {
+		t.releaseClaim(current)
+	} else if waited > t.state.Retention() {
+		t.updateStarved(current)
+	}
+	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(t.getFootprint(change)), change.Dataset().Replicas()) +
+		t.fleet.describeUnusableWorkers()
+}
+
+// areSpaceClaimsActive is false while a pause or a stalled watermark blocks deletions, or
+// downloads are paused. A claim would then only delay the changes that fit.
+func (t *changeTracker) areSpaceClaimsActive() bool {
+	return !t.settings.PauseDownloads && !t.settings.AreDeletionsPaused() && t.state.Watermark() >= t.step.ExpiredNumber
+}
+
+// updateStarved gives the change the first claim to the space that deletions free.
+func (t *changeTracker) updateStarved(current *changeTask) {
+	if t.areSpaceClaimsActive() {
+		t.setStarved(current)
+	} else {
+		t.clearStarved(current)
+	}
+}
+
+// noCapacityPrefix begins the waiting reason of a change that cannot fit in the present fleet.
+const noCapacityPrefix = "no capacity: "
+
+func (t *changeTracker) lacksCapacity(change placement.Change) bool {
+	return strings.HasPrefix(t.byChange[change].waitingReason, noCapacityPrefix)
+}
+
+// countHeldBytes returns the size of the copies that the change can adopt.
+func (t *changeTracker) countHeldBytes(change placement.Change) int64 {
+	var size int64
+	for _, version := range change.Adds() {
+		size += t.fleet.getCharge(version) * int64(min(version.CountEligible(placement.Retired), version.Floor()))
+	}
+	return size
+}
+
+// fitsInSpace reports whether spareBytes hold the replicas that the change has to download.
+func (t *changeTracker) fitsInSpace(change placement.Change, spareBytes int64) bool {
+	if t.getFootprint(change) <= spareBytes+t.countHeldBytes(change) {
+		return true
+	}
+	if !t.fitsWithoutRetiredCopies(change) {
+		return false
+	}
+	for _, version := range change.Adds() {
+		heldCount := version.CountEligible(placement.Retired) + len(listOperators(t.fleet.listUsableContentHolders(version)))
+		if spareBytes -= t.fleet.getCharge(version) * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// countOperators counts, up to the change's floor, the operators that have a
+// matching worker in the index or a copy of its largest addition.
+func (t *changeTracker) countOperators(index nodeIndex, change placement.Change, matches func(*node) bool) int {
+	largest := findLargestAddition(change)
+	operators := listOperators(t.fleet.listUsableContentHolders(largest))
+	addOperator := func(worker placement.Worker) {
+		if !slices.Contains(operators, worker.Operator()) {
+			operators = append(operators, worker.Operator())
+		}
+	}
+	for replica := range largest.Replicas() {
+		if replica.State() == placement.Retired && replica.Worker().IsMember() {
+			addOperator(replica.Worker())
+		}
+	}
+	index.Reverse(func(item indexItem) bool {
+		t.visitsLeft--
+		if matches(item.node) {
+			addOperator(item.node.worker)
+		}
+		return len(operators) < change.Dataset().Replicas()
+	})
+	return len(operators)
+}
+
+// countOperatorsWithCapacity is countOperators as if only the listed replicas remained.
+func (t *changeTracker) countOperatorsWithCapacity(index nodeIndex, change placement.Change) int {
+	r := request{version: findLargestAddition(change)}
+	return t.countOperators(index, change, r.allowsAfterDrops)
+}
+
+// canSpreadOverOperators is false if the change would not fit even if only the listed
+// replicas remained, because an operator can take at most one copy of it.
+// releasedBytes is deducted from each worker's listed replicas.
+func (t *changeTracker) canSpreadOverOperators(change placement.Change, releasedBytes map[*node]int64) bool {
+	missingBytes, takenBytes := t.getFootprint(change), map[string]int64{}
+	t.fleet.members.Scan(func(item indexItem) bool {
+		worker := item.node.worker
+		space := max(getUnlistedSpace(worker)+releasedBytes[item.node], 0)
+		taken := min(space, t.getAddedCharge(change)-takenBytes[worker.Operator()])
+		takenBytes[worker.Operator()] += taken
+		missingBytes -= taken
+		t.visitsLeft--
+		return missingBytes > 0
+	})
+	return missingBytes <= 0
+}
+
+// explainNoCapacity returns why the change would not fit even if only the listed
+// replicas remained, or "". Such a change reserves nothing and blocks nothing.
+func (t *changeTracker) explainNoCapacity(change placement.Change) string {
+	if count := t.countOperatorsWithCapacity(t.fleet.members, change); count < change.Dataset().Replicas() {
+		return fmt.Sprintf(noCapacityPrefix+"a chunk of %s does not fit on workers of %d distinct operators, only of %d",
+			units.FormatSize(findLargestAddition(change).Size()), change.Dataset().Replicas(), count)
+	}
+	if space := t.getSpaceForChanges(change); t.getFootprint(change) > space {
+		return fmt.Sprintf(noCapacityPrefix+"the change needs %s and does not fit in the %s that the fleet has for changes",
+			units.FormatSize(t.getFootprint(change)), units.FormatSize(space))
+	}
+	return ""
+}

@@ -1,0 +1,181 @@
+package planner
+
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// dispatcher serves the queued demands in order, and assigns their downloads.
+type dispatcher struct {
+	*cycleContext
+	fleet       *fleet
+	tasks       *taskTable
+	queues      *demandQueues
+	changes     *changeTracker
+	hotReplicas *hotReplicas
+	selector    *selector
+	splitter    *splitter
+
+	inflow *inflowMeter
+	// awaitingSpace holds the emergencies for which no worker had space, by size.
+	awaitingSpace priorityQueue[uint64, *task]
+	// largestBlockedSize is the highest among the demands that the current step left waiting.
+	largestBlockedSize int64
+}
+
+// The rest of a dataset's demands is left for the next step once this many have found
+// every suitable worker busy, or have examined this many workers in vain.
+const (
+	maxBlockedDemands = 8
+	maxBlockedVisits  = 1000
+	// maxBlockedDatasets times these limits apply to a whole queue.
+	maxBlockedDatasets = 16
+)
+
+// blockedWork sums the demands that a scan has left waiting.
+type blockedWork struct{ demandCount, visitCount int }
+
+func (b blockedWork) addDemand(visitCount int) blockedWork {
+	return blockedWork{b.demandCount + 1, b.visitCount + visitCount}
+}
+
+func (b blockedWork) exceedsLimit(factor int) bool {
+	return b.demandCount >= factor*maxBlockedDemands || b.visitCount >= factor*maxBlockedVisits
+}
+
+func (d *dispatcher) serveDemands() {
+	d.largestBlockedSize = 0
+	d.splitter.updateSplitBudget()
+	d.splitter.splitLateVersions()
+	for _, reason := range servingOrder {
+		if !d.isDeferred(reason) {
+			d.serveQueue(reason)
+		}
+	}
+}
+
+func (d *dispatcher) isDeferred(reason pb.Reason) bool {
+	return d.step.MassFailure && (reason == repair || reason == drain || reason == hot)
+}
+
+func (d *dispatcher) serveQueue(reason pb.Reason) {
+	queue := &d.queues.byReason[reason]
+	var total, resumed blockedWork
+	byDataset := map[placement.Dataset]blockedWork{}
+	// The demands that stay are collected at the start of the queue.
+	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
+	for index < len(queue.demands) && d.canContinue() {
+		entry, visitsBefore := queue.demands[index], d.visitsLeft
+		isQueueBlocked := blockedDatasetCount == len(queue.counts) || total.exceedsLimit(maxBlockedDatasets)
+		if isQueueBlocked && resumed.exceedsLimit(1) {
+			break
+		}
+		isBehindBlocked := isQueueBlocked || byDataset[entry.dataset].exceedsLimit(1)
+		if isBehindBlocked && (index < resumeIndex || resumed.exceedsLimit(1)) {
+			queue.demands[keptCount] = entry
+			index, keptCount = index+1, keptCount+1
+			continue
+		}
+		if entry.task.queuedAs != reason {
+			queue.countRemoval(entry)
+			index++
+			continue
+		}
+		switch d.serveDemand(entry.task, reason, d.getFreeSeconds(reason, len(queue.demands)-index+keptCount)) {
+		case demandEnded:
+			entry.task.queuedAs = noReason
+			queue.countRemoval(entry)
+		case demandBlocked:
+			d.largestBlockedSize = max(d.largestBlockedSize, d.fleet.getCharge(entry.task.version))
+			queue.demands[keptCount] = entry
+			keptCount++
+			visitCount := visitsBefore - d.visitsLeft
+			if isBehindBlocked {
+				resumed, queue.resumeIndex = resumed.addDemand(visitCount), keptCount
+				break
+			}
+			total, byDataset[entry.dataset] = total.addDemand(visitCount), byDataset[entry.dataset].addDemand(visitCount)
+			if byDataset[entry.dataset].exceedsLimit(1) {
+				blockedDatasetCount++
+			}
+		case demandContinues:
+			d.queues.interleaveDemand(queue.demands[index:])
+			continue
+		}
+		index++
+	}
+	if !resumed.exceedsLimit(1) {
+		queue.resumeIndex = 0
+	}
+	index -= keptCount
+	copy(queue.demands[index:], queue.demands[:keptCount])
+	clear(queue.demands[:index])
+	queue.demands = queue.demands[index:]
+}
+
+// getFreeSeconds returns request.freeSeconds: the least time that the fleet needs for
+// waitingCount demands. Each correction counts by itself.
+func (d *dispatcher) getFreeSeconds(reason pb.Reason, waitingCount int) float64 {
+	if reason == smallChange {
+		return 0
+	}
+	waitingBytes := float64(waitingCount) * d.fleet.model.meanSize
+	if reason == largeChange || reason == bulkChange {
+		// Each demand stands for several replicas. Repairs may take some of the time.
+		const replicasPerDemand, timeShare = 3, 2.0 / 3
+		waitingBytes = timeShare * min(replicasPerDemand*waitingBytes, float64(d.changes.reservedBytes))
+	}
+	return waitingBytes / d.fleet.getTotalRate()
+}
+
+// demandOutcome says whether a task stays in its queue, and why.
+type demandOutcome int
+
+const (
+	demandEnded demandOutcome = iota
+	// demandBlocked means that the suitable workers are busy.
+	demandBlocked
+	// demandContinues means that it got one replica, and needs more.
+	demandContinues
+)
+
+// serveDemand assigns the missing replicas, or the next one of a large or bulk change.
+func (d *dispatcher) serveDemand(task *task, reason pb.Reason, freeSeconds float64) demandOutcome {
+	version := task.version
+	if task.reviewedIn != d.stepCount {
+		if task.isDirty {
+			// Its review is overdue, and may find that it needs nothing.
+			return demandBlocked
+		}
+		task.reviewedIn, task.planned = d.stepCount, nil
+	}
+	if version.Phase() != catalog.Visible && !d.tasks.isRepairable(version) && (task.change == nil || !task.change.isStarted || d.changes.awaitsAdoption(task, reason)) {
+		return demandEnded
+	}
+	c := d.tasks.classifyReplicas(task)
+	for hasAssigned := false; ; hasAssigned = true {
+		if current := d.tasks.getDeficit(task, &c, c.incoming); current != reason {
+			d.tasks.markDirty(task)
+			return demandEnded
+		}
+		if d.tasks.needsOnlySpare(task, &c) && !task.isQueuedForSpare && len(d.queues.byReason[reason].demands) > 1 && !version.IsPart() {
+			// The floors of the other versions go first.
+			d.tasks.markDirty(task)
+			return demandEnded
+		}
+		if hasAssigned && d.queues.canInterleave(version, reason, freeSeconds) {
+			return demandContinues
+		}
+		r := d.selector.newRequest(task, &c, getDownloadReason(reason, &c, c.incoming))
+		r.freeSeconds, r.needsOtherOperator = freeSeconds, reason == operatorDeficit
+		if d.isDeferred(r.reason) {
+			d.tasks.backOff(task, "waiting for silent workers to return")
+			return demandEnded
+		}
+		outcome := d.placeReplica(task, &c, &r)
+		if outcome != demandContinues {
+			return outcome
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package planner
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// readRates sums the reads that gateways report.
+type readRates struct {
+	*cycleContext
+	// samples holds each gateway's latest report, by name.
+	samples btree.Map[string, readSample]
+	// rates holds the reads per second by version ID, as of the last sumReadRates.
+	rates map[uint64]float64
+	// unservedAt holds when a gateway last reported each version as unserved.
+	unservedAt map[uint64]time.Duration
+	// readReplacedIDs holds the replaced versions of rates and unservedAt, as of the last updateReplacedIDs.
+	readReplacedIDs map[uint64]bool
+}
+
+type readSample struct {
+	site       string
+	rates      []readRate
+	receivedAt time.Duration
+}
+
+type readRate struct {
+	version   uint64
+	perSecond float64
+}
+
+func newReadRates(context *cycleContext) *readRates {
+	return &readRates{cycleContext: context, rates: map[uint64]float64{}, unservedAt: map[uint64]time.Duration{}, readReplacedIDs: map[uint64]bool{}}
+}
+
+// addSample keeps a gateway's report, and returns the reads of it that count.
+func (r *readRates) addSample(report *pb.GatewayReport, now time.Duration) (reads []*pb.VersionReads, hasWindow bool) {
+	r.observeUnservedVersions(report.GetUnservedVersions(), now)
+	window, reads := report.GetHotWindow().AsDuration(), report.GetHotVersions()
+	if window <= 0 {
+		return nil, false
+	}
+	previous, _ := r.samples.Get(report.GetName())
+	rates := previous.rates[:0]
+	reads = reads[:min(len(reads), maxReportedVersions)]
+	for _, entry := range reads {
+		rates = append(rates, readRate{entry.GetVersion(), float64(entry.GetReadCount()) / window.Seconds()})
+	}
+	r.samples.Set(report.GetName(), readSample{report.GetSite(), rates, now})
+	return reads, true
+}
+
+func (r *readRates) sumReadRates() {
+	clear(r.rates)
+	var silent []string
+	r.samples.Scan(func(name string, sample readSample) bool {
+		if r.now-sample.receivedAt > 2*r.settings.SilenceTimeout() {
+			silent = append(silent, name)
+			return true
+		}
+		for _, rate := range sample.rates {
+			r.rates[rate.version] += rate.perSecond
+		}
+		return true
+	})
+	for _, name := range silent {
+		r.samples.Delete(name)
+	}
+}
+
+// observeUnservedVersions takes the replaced versions whose reads have tried every replica.
+func (r *readRates) observeUnservedVersions(versionIDs []uint64, now time.Duration) {
+	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
+		if version := r.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
+			r.unservedAt[id] = now
+		}
+	}
+}
+
+// updateReplacedIDs follows sumReadRates, and returns readReplacedIDs in order.
+func (r *readRates) updateReplacedIDs() []uint64 {
+	maps.DeleteFunc(r.unservedAt, func(_ uint64, reportedAt time.Duration) bool {
+		return r.now-reportedAt > 2*r.settings.SilenceTimeout()
+	})
+	clear(r.readReplacedIDs)
+	for _, versionIDs := range []iter.Seq[uint64]{maps.Keys(r.rates), maps.Keys(r.unservedAt)} {
+		for id := range versionIDs {
+			if version := r.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
+				r.readReplacedIDs[id] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(r.readReplacedIDs))
+}
+
+// sumSiteRates returns the reads per second at the site for each of the sorted IDs.
+func (r *readRates) sumSiteRates(current *site, versionIDs []uint64) []float64 {
+	rates := make([]float64, len(versionIDs))
+	r.samples.Scan(func(_ string, sample readSample) bool {
+		if sample.site != current.name {
+			return true
+		}
+		for _, rate := range sample.rates {
+			if index, found := slices.BinarySearch(versionIDs, rate.version); found {
+				rates[index] += rate.perSecond
+			}
+		}
+		return true
+	})
+	return rates
+}
