@@ -28,8 +28,8 @@ func newBenchCommand() *cobra.Command {
 		Short: "Run a scenario on real processes and check the promises",
 		Long: `Starts a local cluster, loads generated data, and then sends the scenario's
 queries, changes and faults while it verifies every answer. It removes the
-cluster afterwards. The exit status is not zero if a promise was violated or an
-answer was wrong.
+cluster afterwards, except that SIGKILL leaves the directory chunksched-bench-*.
+The exit status is not zero if a promise was violated or an answer was wrong.
 
 With --origin-listen it uses the running cluster of --config instead, and injects
 no faults. That cluster's origin must be the one that bench serves. --config must be
