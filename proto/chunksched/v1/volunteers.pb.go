@@ -186,7 +186,7 @@ type CreateInvitationRequest struct {
 	TtlMilliseconds int64 `protobuf:"varint,3,opt,name=ttl_milliseconds,json=ttlMilliseconds,proto3" json:"ttl_milliseconds,omitempty"`
 	// The host:port addresses in the token. Empty selects those that the schedulers advertise.
 	Schedulers []string `protobuf:"bytes,4,rep,name=schedulers,proto3" json:"schedulers,omitempty"`
-	// See SchedulerService.
+	// Required; see SchedulerService.
 	CallId        string `protobuf:"bytes,5,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
