@@ -77,6 +77,46 @@ func TestQueriesRepairsAndDrainsContinueWithoutTheArchive(t *testing.T) {
 	assert.Empty(t, w.getArchiveStatus().Problem)
 }
 
+// A leader cannot tell this history from a revert of its machine; see journal/witness-committee.md.
+func TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive(t *testing.T) {
+	t.Parallel()
+	for name, endOutage := range map[string]func(w workspace, store *node){
+		"the archive returns":           func(w workspace, store *node) { w.startNode(store) },
+		"an administrator runs recover": func(w workspace, _ *node) { w.runCommand("recover") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			dev := w.startWithRows(4, 2, "heartbeat_interval=500ms,repair_delay=3s")
+			store, workers, holders := dev.getNode("origin"), dev.listNodes("worker"), w.listHolders()
+			lost, drained := holders[0], holders[1]
+			killNode(t, store)
+			for _, worker := range workers {
+				killNode(t, worker)
+			}
+			for index, worker := range workers {
+				if worker.Name != lost {
+					w.startNode(&workers[index])
+				}
+			}
+			w.waitUntilStatusNames("repairs have stopped")
+			assert.Contains(t, w.runFailingCommand("node drain %s", drained), "has taken effect")
+
+			endOutage(w, &store)
+			waitUntil(t, "the lost and the drained copy are replaced", func() bool {
+				// The listing fails until the leader has a proof.
+				if _, _, err := w.tryCommand("chunk list events"); err != nil {
+					return false
+				}
+				current := w.listHolders()
+				return len(current) == 2 && !slices.Contains(current, lost) && !slices.Contains(current, drained)
+			})
+			killNode(t, workers[slices.IndexFunc(workers, func(worker node) bool { return worker.Name == drained })])
+			waitUntilNodeIsReady(t, dev.getNode("gateway-1"))
+			requireRevision(t, dev.getNode("gateway-1"), 0)
+		})
+	}
+}
+
 func TestTruncatedArchiveIsRefusedUntilItIsReplaced(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -8,22 +9,33 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/bench/proxy"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
-func TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt(t *testing.T) {
-	w := newWorkspace(t)
+// cutOffHolder restarts the holder of the only chunk with an address at which no scheduler listens.
+func (w workspace) cutOffHolder(dev *devCluster) {
+	w.runCommand("pause downloads")
+	holder := dev.getNode(w.listChunks()[0].Replicas[0].Worker)
+	closedProxy, err := proxy.Start(getAddress(dev.getNode("scheduler-1")))
+	require.NoError(w.t, err)
+	closedProxy.Close()
+	killNode(w.t, holder)
+	holder.Command[slices.Index(holder.Command, "--schedulers")+1] = closedProxy.Address()
+	w.startProcess(holder.Command...)
+}
+
+func (w workspace) startWithOneHolder() *devCluster {
 	dev := w.startDev("--workers", "3", "--gateways", "1", "--set", "heartbeat_interval=300ms", "--set", "repair_delay=2s")
 	w.runCommand("dataset create events --replicas 1")
 	w.putRows(10, 1)
-	w.runCommand("pause downloads")
-	gateway, holder := dev.getNode("gateway-1"), dev.getNode(w.listChunks()[0].Replicas[0].Worker)
-	closedProxy, err := proxy.Start(getAddress(dev.getNode("scheduler-1")))
-	require.NoError(t, err)
-	closedProxy.Close()
-	killNode(t, holder)
-	holder.Command[slices.Index(holder.Command, "--schedulers")+1] = closedProxy.Address()
-	w.startProcess(holder.Command...)
+	return dev
+}
 
+func TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithOneHolder()
+	w.cutOffHolder(dev)
+	gateway := dev.getNode("gateway-1")
 	killNode(t, gateway)
 	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
 	w.waitForEpoch(1)
@@ -31,5 +43,23 @@ func TestGatewayThatStartsAfterARecoveryReadsFromAHolderThatMissedIt(t *testing.
 	waitUntilNodeIsReady(t, gateway)
 	rows, _, err := fetchRows(gateway, 10)
 	require.NoError(t, err)
+	require.Equal(t, buildRows(0, 10, 1), rows)
+}
+
+// See journal/bugs/released-gateway-forgets-absent-holders.md.
+func TestReleasedGatewayReadsFromAHolderThatMissedARecovery(t *testing.T) {
+	testenv.ExpectFailure(t, "no listed replica")
+	w := newWorkspace(t)
+	dev := w.startWithOneHolder()
+	gateway := dev.getNode("gateway-1")
+	killNode(t, gateway)
+	gateway.Command = append([]string{w.withRelease("43b8777").binary}, removeFlag(gateway.Command, "--relay-listen")[1:]...)
+	w.startNode(&gateway)
+	w.cutOffHolder(dev)
+	waitUntil(t, "the gateway reads from the holder", func() bool { _, _, err := fetchRows(gateway, 10); return err == nil })
+
+	w.rebootSchedulers(dev.getSchedulers(), os.RemoveAll)
+	w.waitForEpoch(1)
+	rows := requireResponse(t, "GET", fmt.Sprintf("%s/v1/datasets/events/rows?min_snapshot=%d", gateway.URL, w.getStatus().Snapshot), "", 200)
 	require.Equal(t, buildRows(0, 10, 1), rows)
 }

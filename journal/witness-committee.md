@@ -51,4 +51,20 @@ There the write to the archive hides the votes. `BenchmarkThreeSites` has an arc
 | 180 and 220 ms; nearest | 1,456, 1,378, 1,406 | 1,618, 1,480, 1,502 |
 | 180 and 220 ms; farthest | 1,711, 1,650, 1,697 | 1,798, 1,798, 1,828 |
 
+**Why repairs stop too.** The goal was that repairs and drains continue through every outage of the archive. These two histories leave the leader, and all nodes that it hears, in the same state:
+
+1. The archive fails, and most workers restart together.
+2. A correction is published. Then the archive fails, the schedulers' machines are reverted, and most workers restart together.
+
+So the leader acts alike in both, and whatever it does in the first must be safe in the second. None of these was built:
+
+| option | outcome in the second history |
+| --- | --- |
+| repair as usual, and only renew no lease | A copy serves nobody until a snapshot lists it. That snapshot has the replaced version, and its number soon passes the lost ones, which were the last evidence of the revert. A gateway that returns from a partition would go back to the old rows. |
+| finish drains | The volunteer is told to switch off a disk whose copies of the correction the leader does not know, and has not replaced. |
+| download, but list and delete nothing | Safe, and it only saves the download time after the outage. No read gains a replica, no drain ends, and the origin stays the durable copy. It needs a second kind of cycle. |
+| let workers store their position | An old disk brings back an old position, which is the second row of the first table. A mark in `/dev/shm` would cover restarts of the process within one lease, but no reboot. |
+
+A rolling restart is no such history, because each worker catches up from a leader that the others prove. Repairs and drains resume by themselves when the archive returns, or after `recover`: `TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive`.
+
 **Checks.** `archivemodel` has a counterexample for each of eight omitted parts. `committee_test.go` in `schedulercore` and `TestRevertWithoutAnyWitnessServesNoOldVersion` run the histories.
