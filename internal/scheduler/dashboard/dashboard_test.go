@@ -85,7 +85,7 @@ func TestOverviewShowsRepairsChangesPartsRelaysAndTheArchive(t *testing.T) {
 	page := fetchPage(t, startDashboard(t, generateFleet(90)), http.StatusOK)
 	for selector, expected := range map[string]string{
 		"#repairs": "omits 4,861 more chunks",
-		"#history": "90210 blocks replacement \\+1 −1 500 MB etl .* 90209 blocks deletion −40 etl .* 90208 blocks addition \\+1 500 MB etl",
+		"#history": "90210 blocks replacement \\+1 −1 500 MB [0-9:]+ etl .* 90209 blocks deletion −40 [0-9:]+ etl .* 90208 blocks addition \\+1 500 MB [0-9:]+ etl",
 		"#parts":   "Chunks in parts 3 parts take 21 GB",
 		"#relays":  "Relays 6 for 10 workers",
 		"#archive": "Archive lag 100ms 1 record behind",

@@ -159,10 +159,13 @@ func generateFleet(workerCount int) *mockSource {
 		change.SubmittedAtUnixMilliseconds = startMilliseconds + 1310_000 + 300*int64(index)
 	}
 	m.changes[0].SubmittedAtUnixMilliseconds = startMilliseconds
-	for index, counts := range [][2]uint32{{1, 1}, {0, 40}, {1, 0}} {
+	for index, counts := range [][2]uint32{{1, 1}, {0, 40}, {1, 0}, {1, 1}, {1, 1}, {1, 0}} {
+		start, submittedAt := 412_000*int64(index+1), startMilliseconds+1305_000-900*int64(index)
 		m.endedChanges = append(m.endedChanges, &pb.Change{
 			Id: uint64(90210 - index), Dataset: m.dataset, State: pb.ChangeState_CHANGE_STATE_VISIBLE, Snapshot: snapshotNumber - uint64(index), Author: "etl",
 			AddedCount: counts[0], RemovedCount: counts[1], AddedBytes: 500e6 * int64(counts[0]),
+			Ranges:                      []*pb.KeyRange{{Start: start, End: start + 1000*int64(max(counts[0], counts[1]))}},
+			SubmittedAtUnixMilliseconds: submittedAt, EndedAtUnixMilliseconds: submittedAt + 100 + 3000*int64(counts[0]),
 		})
 	}
 	for start := int64(0); start < 10_000; start += 1000 {
