@@ -7,6 +7,9 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 const (
@@ -28,8 +31,8 @@ const (
 // balancer decides whether balance moves are worth their bytes. Under churn,
 // repairs fill the joiners at no extra cost, and a move would pay twice.
 type balancer struct {
-	*cycleContext
-	fleet      *fleet
+	*planning.Context
+	fleet      *fleet.Fleet
 	tasks      *taskTable
 	changes    *changeTracker
 	selector   *selector
@@ -43,14 +46,14 @@ type balancer struct {
 	// idleUntil postpones the next search, longer after one that found no move.
 	idleUntil time.Duration
 	// deferredRelistings holds the nodes whose retired copies a review could not yet list again.
-	deferredRelistings []*node
+	deferredRelistings []*fleet.Node
 	// destinationCursor is the index in fleet.available at which moveToFurtherDestinations continues.
 	destinationCursor int
 }
 
 // inflowMeter measures the bytes that are assigned for reasons other than balance.
 type inflowMeter struct {
-	// byteCount is their exponentially decayed sum as of updatedAt.
+	// ByteCount is their exponentially decayed sum as of updatedAt.
 	byteCount            float64
 	startedAt, updatedAt time.Duration
 }
@@ -63,24 +66,24 @@ func (m *inflowMeter) measureRate(now time.Duration, windowSeconds float64) floa
 
 // canRebalance ignores the pause during a restore, which only relists: its floors need free space on enough operators.
 func (b *balancer) canRebalance() bool {
-	return (!b.settings.IsRebalancePaused() || b.state.IsRestoring()) && !b.step.MassFailure
+	return (!b.Settings.IsRebalancePaused() || b.State.IsRestoring()) && !b.Step.MassFailure
 }
 
 func (b *balancer) balanceFill() {
-	if b.now-b.evaluatedAt >= b.settings.SilenceTimeout() {
+	if b.Now-b.evaluatedAt >= b.Settings.SilenceTimeout() {
 		b.evaluateInflow()
 	}
-	if b.now < b.idleUntil {
+	if b.Now < b.idleUntil {
 		return
 	}
 	// An operator that has a copy of most chunks must not keep the others from their turn.
 	var failedOperators []string
 	moveCount := 0
 	for _, destination := range b.listMoveDestinations() {
-		operator := destination.worker.Operator()
+		operator := destination.Worker.Operator()
 		switch {
-		case b.step.IsFull() || len(failedOperators) > maxBlockedDemands:
-		case !destination.entry.isAvailable || slices.Contains(failedOperators, operator):
+		case b.Step.IsFull() || len(failedOperators) > maxBlockedDemands:
+		case !destination.Entry.IsAvailable || slices.Contains(failedOperators, operator):
 		case b.moveTo(destination):
 			moveCount++
 		default:
@@ -90,18 +93,18 @@ func (b *balancer) balanceFill() {
 	if len(failedOperators) > 0 {
 		moveCount += b.moveToFurtherDestinations(maxMovesPerStep - moveCount)
 	}
-	b.idleUntil = b.now + b.settings.Cycle/2
+	b.idleUntil = b.Now + b.Settings.Cycle/2
 	if moveCount == 0 {
-		b.idleUntil = b.now + b.settings.HeartbeatInterval
+		b.idleUntil = b.Now + b.Settings.HeartbeatInterval
 	}
 }
 
 // listMoveDestinations returns the emptiest idle workers that checkDestination accepts.
-func (b *balancer) listMoveDestinations() (destinations []*node) {
-	b.fleet.available.Scan(func(item indexItem) bool {
-		isDestination, hasMore := b.checkDestination(item.node)
+func (b *balancer) listMoveDestinations() (destinations []*fleet.Node) {
+	b.fleet.Available.Scan(func(item fleet.IndexItem) bool {
+		isDestination, hasMore := b.checkDestination(item.Node)
 		if isDestination {
-			destinations = append(destinations, item.node)
+			destinations = append(destinations, item.Node)
 		}
 		return hasMore && len(destinations) < maxMovesPerStep
 	})
@@ -110,26 +113,26 @@ func (b *balancer) listMoveDestinations() (destinations []*node) {
 
 // checkDestination reports whether the worker needs filling or the fullest could shed
 // to it, and whether that can hold for a fuller worker.
-func (b *balancer) checkDestination(current *node) (isDestination, hasMore bool) {
-	meanFill := b.fleet.getMeanFill()
-	fullest, _ := b.fleet.members.Max()
-	canShed := fullest.key > getSheddingFill(meanFill, current.entry.fill)
-	return canShed || b.needsFilling(current), canShed || current.entry.fill < meanFill*filledRatio
+func (b *balancer) checkDestination(current *fleet.Node) (isDestination, hasMore bool) {
+	meanFill := b.fleet.GetMeanFill()
+	fullest, _ := b.fleet.Members.Max()
+	canShed := fullest.Key > getSheddingFill(meanFill, current.Entry.Fill)
+	return canShed || b.needsFilling(current), canShed || current.Entry.Fill < meanFill*fleet.FilledRatio
 }
 
 // moveToFurtherDestinations starts up to maxMoveCount moves from destinationCursor on, and returns their number.
 func (b *balancer) moveToFurtherDestinations(maxMoveCount int) (moveCount int) {
-	for failureCount := 0; failureCount < maxFurtherDestinations && moveCount < maxMoveCount && !b.step.IsFull(); {
-		item, hasMore := b.fleet.available.GetAt(b.destinationCursor)
+	for failureCount := 0; failureCount < maxFurtherDestinations && moveCount < maxMoveCount && !b.Step.IsFull(); {
+		item, hasMore := b.fleet.Available.GetAt(b.destinationCursor)
 		isDestination := false
 		if hasMore {
-			isDestination, hasMore = b.checkDestination(item.node)
+			isDestination, hasMore = b.checkDestination(item.Node)
 		}
 		if !hasMore {
 			b.destinationCursor = 0
 			break
 		}
-		if isDestination && b.moveTo(item.node) {
+		if isDestination && b.moveTo(item.Node) {
 			moveCount++
 		} else {
 			failureCount++
@@ -142,92 +145,92 @@ func (b *balancer) moveToFurtherDestinations(maxMoveCount int) (moveCount int) {
 // evaluateInflow compares the recent inflow with what the underfilled workers lack.
 func (b *balancer) evaluateInflow() {
 	f := b.fleet
-	meanFill := f.getMeanFill()
-	horizon := max(fillHorizon*float64(f.activeBytes)/f.getTotalRate(), f.model.slackSeconds)
-	inflowRate, observed := b.inflow.measureRate(b.now, horizon/4), (b.now - b.inflow.startedAt).Seconds()
+	meanFill := f.GetMeanFill()
+	horizon := max(fillHorizon*float64(f.ActiveBytes)/f.GetTotalRate(), f.Model.SlackSeconds)
+	inflowRate, observed := b.inflow.measureRate(b.Now, horizon/4), (b.Now - b.inflow.startedAt).Seconds()
 
 	var missingBytes float64
-	f.members.Scan(func(item indexItem) bool {
-		if item.key >= meanFill*filledRatio {
+	f.Members.Scan(func(item fleet.IndexItem) bool {
+		if item.Key >= meanFill*fleet.FilledRatio {
 			return false
 		}
-		b.updateUnderfill(item.node, meanFill)
-		missingBytes += (meanFill - item.key) * float64(item.node.entry.capacity)
+		b.updateUnderfill(item.Node, meanFill)
+		missingBytes += (meanFill - item.Key) * float64(item.Node.Entry.Capacity)
 		return true
 	})
-	b.evaluatedAt = b.now
+	b.evaluatedAt = b.Now
 	// A new leader first has to see some departures.
-	hasObserved := observed > min(5*b.settings.RepairDelay.Seconds(), horizon/10)
+	hasObserved := observed > min(5*b.Settings.RepairDelay.Seconds(), horizon/10)
 	b.isFilling = hasObserved && missingBytes > inflowRate*horizon
 }
 
-// updateUnderfill is called at each evaluation that finds the worker below filledRatio.
-func (b *balancer) updateUnderfill(current *node, meanFill float64) {
-	if current.underfilledAt != b.evaluatedAt {
-		current.isBelowBand, current.underfilledSince = false, 0
+// updateUnderfill is called at each evaluation that finds the worker below FilledRatio.
+func (b *balancer) updateUnderfill(current *fleet.Node, meanFill float64) {
+	if current.UnderfilledAt != b.evaluatedAt {
+		current.IsBelowBand, current.UnderfilledSince = false, 0
 	}
-	current.underfilledAt = b.now
-	fill := current.entry.fill
-	if fill <= max(meanFill-minBandChunks*current.getShare(int64(b.fleet.model.meanSize)), 0) {
-		current.isBelowBand = true
+	current.UnderfilledAt = b.Now
+	fill := current.Entry.Fill
+	if fill <= max(meanFill-fleet.MinBandChunks*current.GetShare(int64(b.fleet.Model.MeanSize)), 0) {
+		current.IsBelowBand = true
 	}
-	if fill >= meanFill*underfilledRatio {
-		current.underfilledSince = 0
-	} else if current.underfilledSince == 0 {
-		current.underfilledSince = b.now
+	if fill >= meanFill*fleet.UnderfilledRatio {
+		current.UnderfilledSince = 0
+	} else if current.UnderfilledSince == 0 {
+		current.UnderfilledSince = b.Now
 	}
 }
 
-func (b *balancer) needsFilling(current *node) bool {
-	meanFill := b.fleet.getMeanFill()
-	fillTime := meanFill * float64(current.entry.capacity) / current.entry.budget
-	if current.underfilledAt != b.evaluatedAt {
+func (b *balancer) needsFilling(current *fleet.Node) bool {
+	meanFill := b.fleet.GetMeanFill()
+	fillTime := meanFill * float64(current.Entry.Capacity) / current.Entry.Budget
+	if current.UnderfilledAt != b.evaluatedAt {
 		return false
 	}
-	isOverdue := current.underfilledSince != 0 && (b.now-current.underfilledSince).Seconds() > fillHorizon*fillTime
-	return current.isBelowBand && current.entry.fill < meanFill*filledRatio && (b.isFilling || isOverdue)
+	isOverdue := current.UnderfilledSince != 0 && (b.Now-current.UnderfilledSince).Seconds() > fillHorizon*fillTime
+	return current.IsBelowBand && current.Entry.Fill < meanFill*fleet.FilledRatio && (b.isFilling || isOverdue)
 }
 
 // moveTo starts a move, preferably from one of the fullest workers, and reports whether it found one.
-func (b *balancer) moveTo(destination *node) bool {
-	minSourceFill, needsFilling := b.fleet.getMeanFill(), b.needsFilling(destination)
+func (b *balancer) moveTo(destination *fleet.Node) bool {
+	minSourceFill, needsFilling := b.fleet.GetMeanFill(), b.needsFilling(destination)
 	if !needsFilling {
-		minSourceFill = getSheddingFill(minSourceFill, destination.entry.fill)
+		minSourceFill = getSheddingFill(minSourceFill, destination.Entry.Fill)
 	}
-	isSource := func(source *node) bool {
-		return (needsFilling || b.fleet.isAboveBand(source) || source.isAboveCapacity()) && source.worker.IsEligible()
+	isSource := func(source *fleet.Node) bool {
+		return (needsFilling || b.fleet.IsAboveBand(source) || source.IsAboveCapacity()) && source.Worker.IsEligible()
 	}
-	var sources []*node
-	members := b.fleet.members
-	members.Reverse(func(item indexItem) bool {
-		if item.key > minSourceFill && isSource(item.node) {
-			sources = append(sources, item.node)
+	var sources []*fleet.Node
+	members := b.fleet.Members
+	members.Reverse(func(item fleet.IndexItem) bool {
+		if item.Key > minSourceFill && isSource(item.Node) {
+			sources = append(sources, item.Node)
 		}
-		return item.key > minSourceFill && len(sources) < maxSourcesTried
+		return item.Key > minSourceFill && len(sources) < maxSourcesTried
 	})
-	if slices.ContainsFunc(sources, func(source *node) bool { return b.moveReplica(source, destination) }) {
+	if slices.ContainsFunc(sources, func(source *fleet.Node) bool { return b.moveReplica(source, destination) }) {
 		return true
 	}
 	for range maxFurtherSources {
-		item, exists := members.GetAt(members.Len() - 1 - destination.sourceCursor)
-		if !exists || item.key <= minSourceFill {
-			destination.sourceCursor = 0
+		item, exists := members.GetAt(members.Len() - 1 - destination.SourceCursor)
+		if !exists || item.Key <= minSourceFill {
+			destination.SourceCursor = 0
 			break
 		}
 		// After a move the cursor stays, so the next search does not repeat the failures before it.
-		if isSource(item.node) && !slices.Contains(sources, item.node) && b.moveReplica(item.node, destination) {
+		if isSource(item.Node) && !slices.Contains(sources, item.Node) && b.moveReplica(item.Node, destination) {
 			return true
 		}
-		destination.sourceCursor++
+		destination.SourceCursor++
 	}
 	return false
 }
 
 // moveReplica tries the source's next maxReplicasTried replicas, and reports whether it started a move.
-func (b *balancer) moveReplica(source, destination *node) bool {
-	for range min(maxReplicasTried, source.worker.VersionCount()) {
-		source.moveCursor = (source.moveCursor + 1) % source.worker.VersionCount()
-		version := source.worker.VersionAt(source.moveCursor)
+func (b *balancer) moveReplica(source, destination *fleet.Node) bool {
+	for range min(maxReplicasTried, source.Worker.VersionCount()) {
+		source.MoveCursor = (source.MoveCursor + 1) % source.Worker.VersionCount()
+		version := source.Worker.VersionAt(source.MoveCursor)
 		if b.canMove(version, source, destination) && b.startMove(version, source, destination) {
 			return true
 		}
@@ -237,59 +240,58 @@ func (b *balancer) moveReplica(source, destination *node) bool {
 
 // getSheddingFill returns the fill above which a worker sheds to a destination.
 func getSheddingFill(meanFill, destinationFill float64) float64 {
-	return min(max(meanFill, destinationFill)*shedRatio, 1)
+	return min(max(meanFill, destinationFill)*fleet.ShedRatio, 1)
 }
 
 // startMove reports false if the copy would have to wait for a peer or for
 // origin_budget, or would take the space that a waiting demand needs.
-func (b *balancer) startMove(version placement.Version, source, destination *node) bool {
-	freeBytes, blockedSize := destination.getFreeBytes(), b.dispatcher.largestBlockedSize
-	if freeBytes >= blockedSize && freeBytes-destination.worker.GetCharge(version) < blockedSize {
+func (b *balancer) startMove(version placement.Version, source, destination *fleet.Node) bool {
+	freeBytes, blockedSize := destination.GetFreeBytes(), b.dispatcher.largestBlockedSize
+	if freeBytes >= blockedSize && freeBytes-destination.Worker.GetCharge(version) < blockedSize {
 		return false
 	}
-	quoted := b.fleet.model.quoteDownload(balance, destination, float64(version.Size()))
-	peer, isWorthWaiting := b.selector.selectSource(version, balance, &quoted)
-	if isWorthWaiting || !b.fleet.canUseSource(&quoted, peer) {
+	quoted := b.fleet.Model.QuoteDownload(priority.Balance, destination, float64(version.Size()))
+	peer, isWorthWaiting := b.selector.selectSource(version, priority.Balance, &quoted)
+	if isWorthWaiting || !b.fleet.CanUseSource(&quoted, peer) {
 		return false
 	}
 	task := b.tasks.getTask(version)
-	task.reviewedIn = b.stepCount
-	b.dispatcher.assign(task, balance, &quoted, peer)
+	task.reviewedIn = b.StepCount
+	b.dispatcher.assign(task, priority.Balance, &quoted, peer)
 	b.tasks.setMoveSource(task, source)
-	b.fleet.reindex(source)
 	return true
 }
 
 // keepsSites reports whether the move leaves the version's sites no worse.
-func (b *balancer) keepsSites(version placement.Version, source, destination *node) bool {
-	if source.entry.site == destination.entry.site {
+func (b *balancer) keepsSites(version placement.Version, source, destination *fleet.Node) bool {
+	if source.Entry.Site == destination.Entry.Site {
 		return true
 	}
 	holders := listHolders(version)
-	moved := b.fleet.getSiteSpread(version, removeWorker(holders, source.worker), []placement.Worker{destination.worker})
-	return moved.misplacedCount <= b.fleet.getSiteSpread(version, holders).misplacedCount
+	moved := b.fleet.GetSiteSpread(version, removeWorker(holders, source.Worker), []placement.Worker{destination.Worker})
+	return moved.MisplacedCount <= b.fleet.GetSiteSpread(version, holders).MisplacedCount
 }
 
 // isBetterPlacement accepts only a move that keeps the version's operators and sites, and
 // leaves the destination no fuller than the source, so moves end and never reverse. A source
 // above its capacity sheds to any destination with room.
-func (b *balancer) isBetterPlacement(version placement.Version, source, destination *node) bool {
+func (b *balancer) isBetterPlacement(version placement.Version, source, destination *fleet.Node) bool {
 	// The tolerance covers rounding. It must be far below the move's own effect on a fill.
-	tolerance := 1e-6 * min(source.getCopyShare(version), destination.getCopyShare(version))
-	destinationFill, sourceFill := destination.entry.fill+destination.getCopyShare(version), source.entry.fill-source.getCopyShare(version)
-	if version.Size() == 0 || destinationFill > sourceFill+tolerance && !source.isAboveCapacity() {
+	tolerance := 1e-6 * min(source.GetCopyShare(version), destination.GetCopyShare(version))
+	destinationFill, sourceFill := destination.Entry.Fill+destination.GetCopyShare(version), source.Entry.Fill-source.GetCopyShare(version)
+	if version.Size() == 0 || destinationFill > sourceFill+tolerance && !source.IsAboveCapacity() {
 		return false
 	}
-	otherOperators := listOperators(removeWorker(listHolders(version), source.worker))
-	return !slices.Contains(otherOperators, destination.worker.Operator()) && b.keepsSites(version, source, destination) &&
+	otherOperators := listOperators(removeWorker(listHolders(version), source.Worker))
+	return !slices.Contains(otherOperators, destination.Worker.Operator()) && b.keepsSites(version, source, destination) &&
 		keepsIndependentPath(version, source, destination)
 }
 
-func (b *balancer) canMove(version placement.Version, source, destination *node) bool {
-	isMovable := b.tasks.byVersion[version] == nil && version.Phase() == catalog.Visible && !version.IsPart() && (version.ExtraReplicas() == 0 || source.isAboveCapacity())
-	if !isMovable || version.FindReplica(source.worker).State() != placement.Listed || !b.isBetterPlacement(version, source, destination) {
+func (b *balancer) canMove(version placement.Version, source, destination *fleet.Node) bool {
+	isMovable := b.tasks.byVersion[version] == nil && version.Phase() == catalog.Visible && !version.IsPart() && (version.ExtraReplicas() == 0 || source.IsAboveCapacity())
+	if !isMovable || version.FindReplica(source.Worker).State() != placement.Listed || !b.isBetterPlacement(version, source, destination) {
 		return false
 	}
 	// The source keeps its copy for a retention, so a move takes spare capacity.
-	return b.selector.canHold(&request{version: version}, destination) && (source.isAboveCapacity() || b.changes.getSpareBytes(true) >= b.fleet.getCharge(version))
+	return b.selector.canHold(&request{version: version}, destination) && (source.IsAboveCapacity() || b.changes.getSpareBytes(true) >= b.fleet.GetCharge(version))
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -15,11 +16,11 @@ const minLargeReplicas = 32
 func (t *changeTracker) classifyChange(current *changeTask) pb.Reason {
 	switch {
 	case current.change.IsBulk():
-		return bulkChange
+		return priority.BulkChange
 	case t.isNearlyPlaced(current):
-		return smallChange
+		return priority.SmallChange
 	default:
-		return largeChange
+		return priority.LargeChange
 	}
 }
 
@@ -36,7 +37,7 @@ func (t *changeTracker) isNearlyPlaced(current *changeTask) bool {
 }
 
 func (t *changeTracker) isLarge(versionCount float64, dataset placement.Dataset) bool {
-	return versionCount*float64(dataset.Replicas()) > float64(max(len(t.fleet.nodes)/2, minLargeReplicas))
+	return versionCount*float64(dataset.Replicas()) > float64(max(len(t.fleet.Nodes)/2, minLargeReplicas))
 }
 
 func (t *changeTracker) setCorrectionCount(current *changeTask, count int) {
@@ -51,7 +52,7 @@ func (t *changeTracker) setCorrectionCount(current *changeTask, count int) {
 func (t *changeTracker) getTransferShare(change placement.Change) float64 {
 	var savedBytes int64
 	for _, version := range change.Adds() {
-		sources := t.state.FindLocalSources(version)
+		sources := t.State.FindLocalSources(version)
 		for _, source := range sources[:min(len(sources), version.Floor())] {
 			savedBytes += version.Size() - source.TransferSize
 		}
@@ -65,8 +66,8 @@ func (t *changeTracker) updatePriority(current *changeTask) {
 		return
 	}
 	t.grantSparesAfterLosses(current)
-	if current.reason == largeChange {
-		current.reason = smallChange
+	if current.reason == priority.LargeChange {
+		current.reason = priority.SmallChange
 		t.reviewUnready(current)
 	}
 }
@@ -81,5 +82,5 @@ func (t *changeTracker) reviewUnready(current *changeTask) {
 
 func (t *changeTracker) hasSmallPriority(change placement.Change) bool {
 	current := t.byChange[change]
-	return current != nil && current.reason == smallChange
+	return current != nil && current.reason == priority.SmallChange
 }

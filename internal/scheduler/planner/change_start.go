@@ -9,17 +9,19 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // getSpareBytes returns the disk space that is neither used, reserved nor headroom.
 func (t *changeTracker) getSpareBytes(isBulk bool) int64 {
-	return t.fleet.freeBytes - t.reservedBytes - t.fleet.getHeadroom(isBulk)
+	return t.fleet.FreeBytes - t.reservedBytes - t.fleet.GetHeadroom(isBulk)
 }
 
 // getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
 func (t *changeTracker) getSpaceForChanges(change placement.Change) int64 {
-	return t.fleet.capacity - t.state.Totals().Charges[placement.Listed] - t.fleet.getHeadroom(change.IsBulk())
+	return t.fleet.Capacity - t.State.Totals().Charges[placement.Listed] - t.fleet.GetHeadroom(change.IsBulk())
 }
 
 // getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.
@@ -32,7 +34,7 @@ func findLargestAddition(change placement.Change) placement.Version {
 }
 
 // changeReasons names the queue of demands for each index of changeTracker.waiting.
-var changeReasons = [...]pb.Reason{smallChange, largeChange, bulkChange}
+var changeReasons = [...]pb.Reason{priority.SmallChange, priority.LargeChange, priority.BulkChange}
 
 // startChanges starts waiting changes, oldest first, as far as their whole footprints fit.
 func (t *changeTracker) startChanges() {
@@ -49,17 +51,17 @@ const startVisits = maxVisitsPerStep / 8
 // retryPostponedChanges takes them in turn. One that is still blocked does not rejoin
 // the waiting changes, where it would precede every younger one.
 func (t *changeTracker) retryPostponedChanges() {
-	minVisitsLeft := t.visitsLeft - startVisits
-	for current := range t.timers.popDue(t.now) {
-		if !current.change.IsPending() || current.isStarted || t.now < current.retryAt {
+	minVisitsLeft := t.VisitsLeft - startVisits
+	for current := range t.timers.PopDue(t.Now) {
+		if !current.change.IsPending() || current.isStarted || t.Now < current.retryAt {
 			continue
 		}
 		if reason := t.findStartBlocker(current); reason != "" {
-			t.postponeChange(current, reason, t.settings.HeartbeatInterval)
+			t.postponeChange(current, reason, t.Settings.HeartbeatInterval)
 		} else {
 			t.getWaiting(current).addChange(current)
 		}
-		if t.visitsLeft <= minVisitsLeft {
+		if t.VisitsLeft <= minVisitsLeft {
 			return
 		}
 	}
@@ -68,10 +70,10 @@ func (t *changeTracker) retryPostponedChanges() {
 // startWaitingChanges starts no more of a stream than the fleet can soon download. Each dataset
 // has its own limit, because the demands of another may wait for one stalled worker.
 func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReason pb.Reason) {
-	minVisitsLeft, startedCounts := t.visitsLeft-startVisits, map[changeStream]int{}
+	minVisitsLeft, startedCounts := t.VisitsLeft-startVisits, map[changeStream]int{}
 	getReason := func(stream changeStream) pb.Reason {
-		if defaultReason == smallChange && t.isLarge(float64(t.correctionCounts[stream]), stream.dataset) {
-			return largeChange
+		if defaultReason == priority.SmallChange && t.isLarge(float64(t.correctionCounts[stream]), stream.dataset) {
+			return priority.LargeChange
 		}
 		return defaultReason
 	}
@@ -80,14 +82,14 @@ func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReaso
 	}
 	// The queue does not drain while downloads are paused, but adoptions and links must go on.
 	isSkipped := func(stream changeStream) bool {
-		return isQueueFull(stream) && (!t.settings.PauseDownloads || startedCounts[stream] >= maxReviewsPerStep/2)
+		return isQueueFull(stream) && (!t.Settings.PauseDownloads || startedCounts[stream] >= maxReviewsPerStep/2)
 	}
 	for current := range waiting.popOldest(isSkipped) {
 		change, stream := current.change, getChangeStream(current.change)
-		if isQueueFull(stream) && len(change.Adds()) > 0 && t.countHeldBytes(change) == 0 && !t.fleet.isContentHeld(change.Adds()[0]) {
-			t.postponeChange(current, "queued behind changes that wait for downloads", t.settings.SilenceTimeout())
+		if isQueueFull(stream) && len(change.Adds()) > 0 && t.countHeldBytes(change) == 0 && !t.fleet.IsContentHeld(change.Adds()[0]) {
+			t.postponeChange(current, "queued behind changes that wait for downloads", t.Settings.SilenceTimeout())
 		} else if blocker := t.findStartBlocker(current); blocker != "" {
-			t.postponeChange(current, blocker, t.settings.HeartbeatInterval)
+			t.postponeChange(current, blocker, t.Settings.HeartbeatInterval)
 		} else {
 			t.startChange(current)
 			startedCounts[stream]++
@@ -95,7 +97,7 @@ func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReaso
 				startedCounts[stream] += len(change.Adds())
 			}
 		}
-		if t.visitsLeft <= minVisitsLeft || t.step.IsFull() {
+		if t.VisitsLeft <= minVisitsLeft || t.Step.IsFull() {
 			return
 		}
 	}
@@ -104,12 +106,12 @@ func (t *changeTracker) startWaitingChanges(waiting waitingChanges, defaultReaso
 func (t *changeTracker) postponeChange(current *changeTask, reason string, delay time.Duration) {
 	// postponementVisits stands for the work on a change that examines no worker.
 	const postponementVisits = 8
-	t.visitsLeft -= postponementVisits
-	current.waitingReason, current.retryAt = reason, t.now+delay
+	t.VisitsLeft -= postponementVisits
+	current.waitingReason, current.retryAt = reason, t.Now+delay
 	t.updateSums(current)
 	t.extras.claimExtraSpace(current.change)
 	t.extras.claimWorkersForChange(current.change)
-	t.timers.push(current.retryAt, current)
+	t.timers.Push(current.retryAt, current)
 }
 
 func (t *changeTracker) startChange(current *changeTask) {
@@ -127,7 +129,7 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 	if len(change.Adds()) == 0 {
 		return ""
 	}
-	if t.state.IsAdoptionOnly(change) {
+	if t.State.IsAdoptionOnly(change) {
 		// It needs no disk space, so it must not keep others from it.
 		t.releaseClaim(current)
 		if hasRetiredCopy(change) {
@@ -142,7 +144,7 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 			return reason
 		}
 	}
-	if t.now < current.restartAt && t.getSpaceAfterChange(change) <= current.spaceAtSuspension && current.waitingReason != "" {
+	if t.Now < current.restartAt && t.getSpaceAfterChange(change) <= current.spaceAtSuspension && current.waitingReason != "" {
 		return current.waitingReason
 	}
 	if len(change.Adds()) > 1 && !t.canSpreadOverOperators(change, nil) {
@@ -154,35 +156,37 @@ func (t *changeTracker) findStartBlocker(current *changeTask) string {
 		return fmt.Sprintf("waiting for disk space, which change %d gets first", t.starved.change.ID())
 	}
 	largest := findLargestAddition(change)
-	hasSpace := func(candidate *node) bool { return candidate.getFreeBytes() >= candidate.worker.GetCharge(largest) }
+	hasSpace := func(candidate *fleet.Node) bool {
+		return candidate.GetFreeBytes() >= candidate.Worker.GetCharge(largest)
+	}
 	// A change whose copies are all held takes none of the headroom.
-	if t.fitsInSpace(change, max(t.getSpareBytes(change.IsBulk()), 0)) && t.countOperators(t.fleet.usable, change, hasSpace) >= change.Dataset().Replicas() {
+	if t.fitsInSpace(change, max(t.getSpareBytes(change.IsBulk()), 0)) && t.countOperators(t.fleet.Usable, change, hasSpace) >= change.Dataset().Replicas() {
 		return ""
 	}
 	if reason := t.explainNoCapacity(change); reason != "" {
 		t.releaseClaim(current)
 		return reason
 	}
-	if count := t.countOperatorsWithCapacity(t.fleet.usable, change); count < change.Dataset().Replicas() {
+	if count := t.countOperatorsWithCapacity(t.fleet.Usable, change); count < change.Dataset().Replicas() {
 		// It lacks a worker, which no disk space replaces.
 		t.releaseClaim(current)
-		return fmt.Sprintf("waiting for connected workers of %d operators with disk space; there are %d", change.Dataset().Replicas(), count) + t.fleet.describeUnusableWorkers()
+		return fmt.Sprintf("waiting for connected workers of %d operators with disk space; there are %d", change.Dataset().Replicas(), count) + t.fleet.DescribeUnusableWorkers()
 	}
 	// Younger changes overtake it for one retention, in which the copies that
 	// are now retired are dropped. It gets the space that they free from then on.
-	if waited := current.recordNoSpace(t.now); waited > 3*t.state.Retention() {
+	if waited := current.recordNoSpace(t.Now); waited > 3*t.State.Retention() {
 		t.releaseClaim(current)
-	} else if waited > t.state.Retention() {
+	} else if waited > t.State.Retention() {
 		t.updateStarved(current)
 	}
 	return fmt.Sprintf("waiting for %s of disk space on connected workers of %d operators", units.FormatSize(t.getFootprint(change)), change.Dataset().Replicas()) +
-		t.fleet.describeUnusableWorkers()
+		t.fleet.DescribeUnusableWorkers()
 }
 
 // areSpaceClaimsActive is false while a pause or a stalled watermark blocks deletions, or
 // downloads are paused. A claim would then only delay the changes that fit.
 func (t *changeTracker) areSpaceClaimsActive() bool {
-	return !t.settings.PauseDownloads && !t.settings.AreDeletionsPaused() && t.state.Watermark() >= t.step.ExpiredNumber
+	return !t.Settings.PauseDownloads && !t.Settings.AreDeletionsPaused() && t.State.Watermark() >= t.Step.ExpiredNumber
 }
 
 // updateStarved gives the change the first claim to the space that deletions free.
@@ -205,7 +209,7 @@ func (t *changeTracker) lacksCapacity(change placement.Change) bool {
 func (t *changeTracker) countHeldBytes(change placement.Change) int64 {
 	var size int64
 	for _, version := range change.Adds() {
-		size += t.fleet.getCharge(version) * int64(min(version.CountEligible(placement.Retired), version.Floor()))
+		size += t.fleet.GetCharge(version) * int64(min(version.CountEligible(placement.Retired), version.Floor()))
 	}
 	return size
 }
@@ -219,8 +223,8 @@ func (t *changeTracker) fitsInSpace(change placement.Change, spareBytes int64) b
 		return false
 	}
 	for _, version := range change.Adds() {
-		heldCount := version.CountEligible(placement.Retired) + len(listOperators(t.fleet.listUsableContentHolders(version)))
-		if spareBytes -= t.fleet.getCharge(version) * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
+		heldCount := version.CountEligible(placement.Retired) + len(listOperators(t.fleet.ListUsableContentHolders(version)))
+		if spareBytes -= t.fleet.GetCharge(version) * int64(max(version.Floor()-heldCount, 0)); spareBytes < 0 {
 			return false
 		}
 	}
@@ -229,9 +233,9 @@ func (t *changeTracker) fitsInSpace(change placement.Change, spareBytes int64) b
 
 // countOperators counts, up to the change's floor, the operators that have a
 // matching worker in the index or a copy of its largest addition.
-func (t *changeTracker) countOperators(index nodeIndex, change placement.Change, matches func(*node) bool) int {
+func (t *changeTracker) countOperators(index fleet.NodeIndex, change placement.Change, matches func(*fleet.Node) bool) int {
 	largest := findLargestAddition(change)
-	operators := listOperators(t.fleet.listUsableContentHolders(largest))
+	operators := listOperators(t.fleet.ListUsableContentHolders(largest))
 	addOperator := func(worker placement.Worker) {
 		if !slices.Contains(operators, worker.Operator()) {
 			operators = append(operators, worker.Operator())
@@ -242,10 +246,10 @@ func (t *changeTracker) countOperators(index nodeIndex, change placement.Change,
 			addOperator(replica.Worker())
 		}
 	}
-	index.Reverse(func(item indexItem) bool {
-		t.visitsLeft--
-		if matches(item.node) {
-			addOperator(item.node.worker)
+	index.Reverse(func(item fleet.IndexItem) bool {
+		t.VisitsLeft--
+		if matches(item.Node) {
+			addOperator(item.Node.Worker)
 		}
 		return len(operators) < change.Dataset().Replicas()
 	})
@@ -253,7 +257,7 @@ func (t *changeTracker) countOperators(index nodeIndex, change placement.Change,
 }
 
 // countOperatorsWithCapacity is countOperators as if only the listed replicas remained.
-func (t *changeTracker) countOperatorsWithCapacity(index nodeIndex, change placement.Change) int {
+func (t *changeTracker) countOperatorsWithCapacity(index fleet.NodeIndex, change placement.Change) int {
 	r := request{version: findLargestAddition(change)}
 	return t.countOperators(index, change, r.allowsAfterDrops)
 }
@@ -261,15 +265,15 @@ func (t *changeTracker) countOperatorsWithCapacity(index nodeIndex, change place
 // canSpreadOverOperators is false if the change would not fit even if only the listed
 // replicas remained, because an operator can take at most one copy of it.
 // releasedBytes is deducted from each worker's listed replicas.
-func (t *changeTracker) canSpreadOverOperators(change placement.Change, releasedBytes map[*node]int64) bool {
+func (t *changeTracker) canSpreadOverOperators(change placement.Change, releasedBytes map[*fleet.Node]int64) bool {
 	missingBytes, takenBytes := t.getFootprint(change), map[string]int64{}
-	t.fleet.members.Scan(func(item indexItem) bool {
-		worker := item.node.worker
-		space := max(getUnlistedSpace(worker)+releasedBytes[item.node], 0)
+	t.fleet.Members.Scan(func(item fleet.IndexItem) bool {
+		worker := item.Node.Worker
+		space := max(getUnlistedSpace(worker)+releasedBytes[item.Node], 0)
 		taken := min(space, t.getAddedCharge(change)-takenBytes[worker.Operator()])
 		takenBytes[worker.Operator()] += taken
 		missingBytes -= taken
-		t.visitsLeft--
+		t.VisitsLeft--
 		return missingBytes > 0
 	})
 	return missingBytes <= 0
@@ -278,7 +282,7 @@ func (t *changeTracker) canSpreadOverOperators(change placement.Change, released
 // explainNoCapacity returns why the change would not fit even if only the listed
 // replicas remained, or "". Such a change reserves nothing and blocks nothing.
 func (t *changeTracker) explainNoCapacity(change placement.Change) string {
-	if count := t.countOperatorsWithCapacity(t.fleet.members, change); count < change.Dataset().Replicas() {
+	if count := t.countOperatorsWithCapacity(t.fleet.Members, change); count < change.Dataset().Replicas() {
 		return fmt.Sprintf(noCapacityPrefix+"a chunk of %s does not fit on workers of %d distinct operators, only of %d",
 			units.FormatSize(findLargestAddition(change).Size()), change.Dataset().Replicas(), count)
 	}

@@ -8,6 +8,10 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/keyqueue"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -23,7 +27,7 @@ type changeTask struct {
 	change placement.Change
 	// reason is that of its downloads, and spareReason that of its spares, if it has any.
 	reason, spareReason pb.Reason
-	// replicaCount and footprint are what it adds to the sums of changeTracker, and
+	// ReplicaCount and footprint are what it adds to the sums of changeTracker, and
 	// waitingBytes is the footprint while it is unstarted and could fit.
 	replicaCount, footprint, waitingBytes int64
 	// addedCharge caches getAddedCharge for chargedSpec.
@@ -79,8 +83,8 @@ type extraReplicaOwner interface {
 
 // changeTracker starts and publishes the pending changes, and reserves their disk space.
 type changeTracker struct {
-	*cycleContext
-	fleet  *fleet
+	*planning.Context
+	fleet  *fleet.Fleet
 	tasks  *taskTable
 	queues *demandQueues
 	extras extraReplicaOwner
@@ -93,7 +97,7 @@ type changeTracker struct {
 	// waiting holds the unstarted changes to consider: corrections, appends and bulk
 	// changes apart. The others are in timers.
 	waiting [len(changeReasons)]waitingChanges
-	timers  timerQueue[*changeTask]
+	timers  keyqueue.Timers[*changeTask]
 	// publishable holds the changes that may be ready.
 	publishable changeSet
 	// proposed holds the changes on which the last step had an operation.
@@ -103,7 +107,7 @@ type changeTracker struct {
 	missing       missingReplicaTotals
 	// waitingBytes sums the footprints of the unstarted changes that could fit.
 	waitingBytes int64
-	// pendingBytes and pendingReplicaCount sum over all pending changes, and appendBytes over the appends.
+	// pendingBytes and pendingReplicaCount sum over all pending changes, and AppendBytes over the appends.
 	pendingBytes, pendingReplicaCount, appendBytes int64
 	// starved is the oldest change that has waited too long for disk space. No
 	// younger change of its priority or below starts before it has its space.
@@ -115,9 +119,9 @@ type changeTracker struct {
 	spareCredit float64
 }
 
-func newChangeTracker(context *cycleContext, workers *fleet, tasks *taskTable, queues *demandQueues) *changeTracker {
+func newChangeTracker(context *planning.Context, workers *fleet.Fleet, tasks *taskTable, queues *demandQueues) *changeTracker {
 	return &changeTracker{
-		cycleContext: context, fleet: workers, tasks: tasks, queues: queues,
+		Context: context, fleet: workers, tasks: tasks, queues: queues,
 		byChange: map[placement.Change]*changeTask{}, correctionCounts: map[changeStream]int{},
 		waiting: [...]waitingChanges{{}, {}, {}}, missing: newMissingReplicaTotals(),
 	}
@@ -130,7 +134,7 @@ func (t *changeTracker) getUnplacedBytes() int64 { return t.reservedBytes + t.wa
 func (t *changeTracker) updateSums(current *changeTask) {
 	change := current.change
 	var replicaCount, footprint, waitingBytes int64
-	if change.IsPending() && (current.isStarted || t.getFootprint(change) <= t.fleet.freeBytes) {
+	if change.IsPending() && (current.isStarted || t.getFootprint(change) <= t.fleet.FreeBytes) {
 		replicaCount, footprint = int64(len(change.Adds())*change.Dataset().Replicas()), t.getFootprint(change)
 	}
 	if !current.isStarted && current.waitingReason == "" {
@@ -180,7 +184,7 @@ func (t *changeTracker) reserveReplicas(task *task, replicaCount int) {
 	if t.isAdoptionOnly(task) {
 		replicaCount = 0
 	}
-	t.setReservation(task, t.fleet.getCharge(task.version)*int64(replicaCount))
+	t.setReservation(task, t.fleet.GetCharge(task.version)*int64(replicaCount))
 }
 
 // observeChange brings the bookkeeping in line with the committed change.
@@ -223,7 +227,7 @@ func (t *changeTracker) setStarted(current *changeTask, isStarted bool) {
 		return
 	}
 	current.isStarted, current.readySince = isStarted, 0
-	current.spareReason, current.lossCount = noReason, 0
+	current.spareReason, current.lossCount = priority.None, 0
 	t.updateSums(current)
 	if isStarted {
 		current.transferShare = t.getTransferShare(change)
@@ -241,22 +245,22 @@ func (t *changeTracker) setStarted(current *changeTask, isStarted bool) {
 		t.tasks.markDirty(task)
 		// A recovery leaves a change unstarted, with its parts.
 		for _, part := range version.Parts() {
-			t.tasks.markVersion(part)
+			t.tasks.MarkVersion(part)
 		}
 		if isStarted {
 			task.change, task.isReady = current, task.isReady && task.change == current
 			t.reserveReplicas(task, version.Floor())
-			t.missing.setReplicas(task, t.fleet.getCharge(version), version.Floor(), nil)
+			t.missing.setReplicas(task, t.fleet.GetCharge(version), version.Floor(), nil)
 		}
-		if isStarted && current.reason == smallChange {
+		if isStarted && current.reason == priority.SmallChange {
 			t.changeSizes.addSize(version.Size())
 		}
 	}
 }
 
 func (t *changeTracker) proposeOnChange(current *changeTask, kind pb.OperationKind, message string) {
-	t.step.Add(&pb.Operation{Kind: kind, Change: current.change.ID(), Message: message})
-	current.proposedIn = t.stepCount
+	t.Step.Add(&pb.Operation{Kind: kind, Change: current.change.ID(), Message: message})
+	current.proposedIn = t.StepCount
 	t.proposed = append(t.proposed, current)
 }
 
@@ -285,7 +289,7 @@ func (t *changeTracker) updateReadiness(task *task, c *replicaSummary) {
 	version := task.version
 	var confirmed []placement.Worker
 	for _, worker := range slices.Concat(c.holders, c.drainingHolders) {
-		if !t.fleet.getNode(worker).isHeard {
+		if !t.fleet.GetNode(worker).IsHeard {
 			// It may have died while there was no leader.
 			t.tasks.markDirty(task)
 		} else if worker.IsEligible() {
@@ -295,7 +299,7 @@ func (t *changeTracker) updateReadiness(task *task, c *replicaSummary) {
 	task.hasFloor = len(listOperators(confirmed)) >= version.Floor()
 	t.reserveReplicas(task, max(version.Floor()-len(c.holders)-len(c.drainingHolders)-len(c.incoming), 0))
 	operators := listOperators(c.holders, c.drainingHolders, c.incoming)
-	t.missing.setReplicas(task, t.fleet.getCharge(version), version.Floor()-len(operators), operators)
+	t.missing.setReplicas(task, t.fleet.GetCharge(version), version.Floor()-len(operators), operators)
 	if parent := t.tasks.findParentTask(version); parent != nil {
 		t.updateParentReadiness(parent)
 	} else {
@@ -311,12 +315,12 @@ func (t *changeTracker) countReadiness(task *task) {
 	}
 	hasFloor := task.hasFloor || awaitsParts(version) && t.tasks.countCompleteParts(version) == len(version.Parts())
 	task.hasUncountedLoss = !hasFloor && (task.isReady || task.hasUncountedLoss)
-	if task.hasUncountedLoss && !version.HasParts() && !t.state.CanSplit(version) {
+	if task.hasUncountedLoss && !version.HasParts() && !t.State.CanSplit(version) {
 		t.recordLoss(task)
 	}
 	// The state skips the publication if this step leaves the version unverified after all.
-	isVerified := task.verifiedIn == t.stepCount || t.state.ExplainUnverified(version) == ""
-	if task.verifiedIn == t.stepCount {
+	isVerified := task.verifiedIn == t.StepCount || t.State.ExplainUnverified(version) == ""
+	if task.verifiedIn == t.StepCount {
 		t.tasks.markDirty(task)
 	}
 	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified)
@@ -330,19 +334,19 @@ func (t *changeTracker) countReadiness(task *task) {
 // One that has lost a replica in between is published when it is ready again.
 func (t *changeTracker) publishChanges() {
 	var deferred []*changeTask
-	for t.publishable.Len() > 0 && !t.step.IsFull() && !t.step.WithholdsPublications {
+	for t.publishable.Len() > 0 && !t.Step.IsFull() && !t.Step.WithholdsPublications {
 		_, current, _ := t.publishable.PopMin()
 		change := current.change
 		if !current.isStarted || current.readyCount < int64(len(change.Adds())) {
 			continue
 		}
 		if current.readySince == 0 {
-			current.readySince = t.now
+			current.readySince = t.Now
 		}
 		switch {
-		case change.IsDecisionArchived(t.step.ArchivedSequence):
+		case change.IsDecisionArchived(t.Step.ArchivedSequence):
 			t.proposeOnChange(current, placement.OpPublishChange, "")
-		case change.IsDecided() || t.now-current.readySince < maxExtraWaitCycles*t.settings.Cycle && t.isAwaitingExtras(current):
+		case change.IsDecided() || t.Now-current.readySince < maxExtraWaitCycles*t.Settings.Cycle && t.isAwaitingExtras(current):
 			deferred = append(deferred, current)
 		default:
 			t.proposeOnChange(current, placement.OpDecideChange, "")
@@ -357,9 +361,9 @@ func (t *changeTracker) publishChanges() {
 func (t *changeTracker) isAwaitingExtras(current *changeTask) bool {
 	for version := range current.inheritedExtras {
 		for replica := range version.Replicas() {
-			entry := t.fleet.findDownload(version, replica.Worker())
+			entry := t.fleet.FindDownload(version, replica.Worker())
 			isRunning := entry != nil && t.tasks.getState(version, replica) == placement.Assigned
-			if isRunning && t.fleet.isAboutToIdle(entry.finishAt-t.now.Seconds()) {
+			if isRunning && t.fleet.IsAboutToIdle(entry.FinishAt-t.Now.Seconds()) {
 				return true
 			}
 		}
@@ -367,6 +371,6 @@ func (t *changeTracker) isAwaitingExtras(current *changeTask) bool {
 	return false
 }
 
-func (t *changeTracker) getPendingWork() pendingWork {
-	return pendingWork{replicaCount: t.pendingReplicaCount, byteCount: t.pendingBytes, appendBytes: t.appendBytes, unplacedBytes: t.getUnplacedBytes()}
+func (t *changeTracker) getPendingWork() fleet.PendingWork {
+	return fleet.PendingWork{ReplicaCount: t.pendingReplicaCount, ByteCount: t.pendingBytes, AppendBytes: t.appendBytes, UnplacedBytes: t.getUnplacedBytes()}
 }

@@ -3,6 +3,8 @@ package planner
 import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/keyqueue"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -12,10 +14,10 @@ import (
 type Collector struct {
 	state *placement.State
 	// retired and replaced are keyed by the commit from which the retention counts.
-	retired  priorityQueue[uint64, retiredCopy]
-	replaced priorityQueue[uint64, placement.Version]
+	retired  keyqueue.Queue[uint64, retiredCopy]
+	replaced keyqueue.Queue[uint64, placement.Version]
 	// retries and expiryRetries hold what was due, until it is seen to be done.
-	retries       timerQueue[retiredCopy]
+	retries       keyqueue.Timers[retiredCopy]
 	expiryRetries []placement.Version
 }
 
@@ -48,11 +50,11 @@ func (c *Collector) ObserveCommit(result *placement.Result) {
 func (c *Collector) trackVersion(version placement.Version, first uint64) {
 	for replica := range version.Replicas() {
 		if replica.State() == placement.Retired && replica.Since() >= first {
-			c.retired.push(replica.Since(), retiredCopy{version, replica.Worker(), replica.Since()})
+			c.retired.Push(replica.Since(), retiredCopy{version, replica.Worker(), replica.Since()})
 		}
 	}
 	if version.Phase() == catalog.Replaced && version.ReplacedAt() >= first {
-		c.replaced.push(version.ReplacedAt(), version)
+		c.replaced.Push(version.ReplacedAt(), version)
 	}
 }
 
@@ -68,13 +70,13 @@ func (c *Collector) Plan(step *Step) {
 	if c.state.Settings().AreDeletionsPaused() {
 		return
 	}
-	for entry := range c.retries.popDue(step.Now) {
+	for entry := range c.retries.PopDue(step.Now) {
 		c.dropCopy(step, entry)
 		if step.IsFull() {
 			return
 		}
 	}
-	for entry := range c.retired.popDue(min(step.ExpiredNumber, c.state.Watermark())) {
+	for entry := range c.retired.PopDue(min(step.ExpiredNumber, c.state.Watermark())) {
 		c.dropCopy(step, entry)
 		if step.IsFull() {
 			return
@@ -85,11 +87,11 @@ func (c *Collector) Plan(step *Step) {
 func (c *Collector) expireVersions(step *Step) {
 	for _, version := range c.expiryRetries {
 		if version.Phase() == catalog.Replaced {
-			c.replaced.push(version.ReplacedAt(), version)
+			c.replaced.Push(version.ReplacedAt(), version)
 		}
 	}
 	c.expiryRetries = nil
-	for version := range c.replaced.popDue(step.ExpiredNumber) {
+	for version := range c.replaced.PopDue(step.ExpiredNumber) {
 		step.Add(&pb.Operation{Kind: placement.OpExpireVersion, Version: version.ID()})
 		c.expiryRetries = append(c.expiryRetries, version)
 		if step.IsFull() {
@@ -104,7 +106,7 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 	if replica.IsZero() || replica.State() != placement.Retired || replica.Since() != entry.since {
 		return
 	}
-	c.retries.push(step.Now+c.state.Settings().SilenceTimeout(), entry)
+	c.retries.Push(step.Now+c.state.Settings().SilenceTimeout(), entry)
 	operation := &pb.Operation{Version: version.ID(), Worker: worker.ID(), Incarnation: worker.Incarnation()}
 	switch {
 	case worker.Liveness() == placement.Dead && isRetained(version, replica):
@@ -113,7 +115,7 @@ func (c *Collector) dropCopy(step *Step, entry retiredCopy) {
 		return
 	case c.state.CanDrop(version, replica, step.ExpiredNumber):
 		operation.Kind = placement.OpDrop
-	case version.Phase() == catalog.Visible && !isJoining(version) && worker.IsEligible() && needsRelisting(version, worker):
+	case version.Phase() == catalog.Visible && !fleet.IsJoining(version) && worker.IsEligible() && needsRelisting(version, worker):
 		operation.Kind = placement.OpList
 	default:
 		return

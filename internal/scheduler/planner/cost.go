@@ -1,6 +1,11 @@
 package planner
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
+)
 
 // A replica goes to the worker with the lowest cost, in seconds:
 //
@@ -14,62 +19,62 @@ import "slices"
 // not from that of a nearly full worker, whose remaining space corrections need.
 
 // getCost is the cost function.
-func (s *selector) getCost(r *request, quoted *offer) float64 {
+func (s *selector) getCost(r *request, quoted *fleet.Offer) float64 {
 	duration := s.getPricedDuration(r, quoted)
-	cost := quoted.wait + duration + quoted.node.getPreemptionCost(r.reason, duration)
-	if quoted.isLocal && quoted.transferSize == 0 {
+	cost := quoted.Wait + duration + quoted.Node.GetPreemptionCost(r.reason, duration)
+	if quoted.IsLocal && quoted.TransferSize == 0 {
 		// The start of its change may have counted on this link, which takes no space.
 		return cost
 	}
-	return cost + s.getPlacementPrice(r, quoted.node, quoted.isLocal)
+	return cost + s.getPlacementPrice(r, quoted.Node, quoted.IsLocal)
 }
 
 // getPricedDuration returns the part of the offer's duration that counts in its cost.
-func (s *selector) getPricedDuration(r *request, quoted *offer) float64 {
+func (s *selector) getPricedDuration(r *request, quoted *fleet.Offer) float64 {
 	freeSeconds := r.freeSeconds
-	if quoted.isLocal && isExpedited(r.version.Size(), quoted.transferSize) {
-		freeSeconds = max(freeSeconds, freeBuildCycles*s.fleet.model.cycleSeconds)
-		if isJoining(r.version) {
-			freeSeconds = max(freeSeconds, s.settings.RepairDelay.Seconds())
+	if quoted.IsLocal && fleet.IsExpedited(r.version.Size(), quoted.TransferSize) {
+		freeSeconds = max(freeSeconds, fleet.FreeBuildCycles*s.fleet.Model.CycleSeconds)
+		if fleet.IsJoining(r.version) {
+			freeSeconds = max(freeSeconds, s.Settings.RepairDelay.Seconds())
 		}
 	}
-	return max(quoted.duration-freeSeconds, 0)
+	return max(quoted.Duration-freeSeconds, 0)
 }
 
 // getPlacementPrice returns the price of the move that may follow a placement on the
 // candidate. A local build leaves the chunk at the sites at which it is.
-func (s *selector) getPlacementPrice(r *request, candidate *node, isLocal bool) float64 {
+func (s *selector) getPlacementPrice(r *request, candidate *fleet.Node, isLocal bool) float64 {
 	if r.version.IsPart() {
-		return s.fleet.model.getPartPrice(candidate) + s.getSitePrice(r, candidate)
+		return s.fleet.Model.GetPartPrice(candidate) + s.getSitePrice(r, candidate)
 	}
-	price := s.fleet.model.getFillPrice(r.reason, candidate, r.age)
+	price := s.fleet.Model.GetFillPrice(r.reason, candidate, r.age)
 	if isLocal {
 		return price
 	}
 	return price + s.getSitePrice(r, candidate) + s.getSheddingPrice(r, candidate)
 }
 
-// repeatedSiteShare is the share of policy.sitePrice for a second replica at one site.
+// repeatedSiteShare is the share of policy.SitePrice for a second replica at one site.
 const repeatedSiteShare = 0.25
 
 // getSitePrice returns the seconds that the download waits to avoid the destination's site.
-func (s *selector) getSitePrice(r *request, destination *node) float64 {
-	candidate, price := destination.entry.site, policies[r.reason].sitePrice*s.fleet.model.transferSeconds
+func (s *selector) getSitePrice(r *request, destination *fleet.Node) float64 {
+	candidate, price := destination.Entry.Site, priority.Policies[r.reason].SitePrice*s.fleet.Model.TransferSeconds
 	if r.version.IsPart() {
-		price *= min(float64(r.version.Size())/max(s.fleet.model.meanSize, 1), 1)
+		price *= min(float64(r.version.Size())/max(s.fleet.Model.MeanSize, 1), 1)
 	}
 	switch {
-	case usesAnyRelay(destination.worker, r.commonRelays):
+	case usesAnyRelay(destination.Worker, r.commonRelays):
 		return (1 + repeatedSiteShare) * price
 	case s.repeatsCohort(r, destination):
 		return repeatedSiteShare * price
-	case slices.Contains(r.spread.lacking, candidate):
+	case slices.Contains(r.spread.Lacking, candidate):
 		return 0
-	case len(r.spread.lacking) == 0 && !slices.Contains(r.spread.occupied, candidate):
+	case len(r.spread.Lacking) == 0 && !slices.Contains(r.spread.Occupied, candidate):
 		return 0
-	case len(r.spread.lacking) == 0:
+	case len(r.spread.Lacking) == 0:
 		return repeatedSiteShare * price
-	case slices.Contains(r.spread.occupied, candidate):
+	case slices.Contains(r.spread.Occupied, candidate):
 		return (1 + repeatedSiteShare) * price
 	}
 	return price

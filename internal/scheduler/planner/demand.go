@@ -10,17 +10,20 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // demandQueues holds the versions that wait for a download, by priority.
 type demandQueues struct {
-	*cycleContext
-	fleet *fleet
+	*planning.Context
+	fleet *fleet.Fleet
 	reads *readRates
 	tasks *taskTable
 
-	byReason [reasonCount]demandQueue
+	byReason [priority.Count]demandQueue
 	// blockedTask has the lowest getStallRank among the demands that stalled downloads may block. It was last blocked at blockedAt.
 	blockedTask *task
 	blockedAt   time.Duration
@@ -69,7 +72,7 @@ func (q *demandQueue) mergeInserted() {
 }
 
 func (q *demandQueues) sortDemands() {
-	for _, reason := range servingOrder {
+	for _, reason := range priority.ServingOrder {
 		q.byReason[reason].mergeInserted()
 	}
 }
@@ -89,14 +92,14 @@ func (q *demandQueue) countRemoval(removed demand) {
 }
 
 func (q *demandQueues) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
-	added := demand{task: task, dataset: task.version.Dataset(), readRate: q.reads.rates[task.version.ID()], batch: q.stepCount}
+	added := demand{task: task, dataset: task.version.Dataset(), readRate: q.reads.rates[task.version.ID()], batch: q.StepCount}
 	switch {
 	case task.version.IsPart() && task.change != nil:
 		// Whole copies that wait for a download slot do not hold it up.
 		added.batch = 0
 	case isSpare:
 		added.batch, added.rank = math.MaxUint64, 0
-	case reason == smallChange:
+	case reason == priority.SmallChange:
 		// The largest chunks of a burst get the fastest workers.
 		added.rank = uint64(math.MaxInt64 - task.version.Size())
 	case task.change != nil:
@@ -106,22 +109,22 @@ func (q *demandQueues) newDemand(task *task, reason pb.Reason, isSpare bool) dem
 		// The first of a batch gets the newest joiner. In a fixed order, that would always be the
 		// same chunk, until all its replicas were on the workers that are most likely to leave.
 		added.batch = uint64(task.firstQueuedAt)
-		added.rank = uint64(getRank(uint32(task.version.ID()) ^ getRank(uint32(task.firstQueuedAt.Milliseconds()))))
+		added.rank = uint64(fleet.GetRank(uint32(task.version.ID()) ^ fleet.GetRank(uint32(task.firstQueuedAt.Milliseconds()))))
 	}
 	return added
 }
 
 func (q *demandQueues) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
 	if task.version.Phase() != catalog.Pending {
-		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, q.now)
+		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, q.Now)
 	}
 	isSpare := q.tasks.needsOnlySpare(task, c)
 	if task.queuedAs == reason && task.isQueuedForSpare == isSpare {
 		return
 	}
-	task.queuedAs = noReason
+	task.queuedAs = priority.None
 	// A backoff does not outlast a rise in urgency.
-	if q.now >= task.retryAt || nodeprotocol.Precedes(reason, task.lastQueuedAs) {
+	if q.Now >= task.retryAt || nodeprotocol.Precedes(reason, task.lastQueuedAs) {
 		task.queuedAs, task.lastQueuedAs, task.isQueuedForSpare = reason, reason, isSpare
 		q.byReason[reason].insert(q.newDemand(task, reason, isSpare))
 	}

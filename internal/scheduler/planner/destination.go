@@ -6,13 +6,16 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // selector finds the destination and the source of one replica. It adds no operation.
 type selector struct {
-	*cycleContext
-	fleet   *fleet
+	*planning.Context
+	fleet   *fleet.Fleet
 	tasks   *taskTable
 	queues  *demandQueues
 	changes *changeTracker
@@ -50,7 +53,7 @@ type request struct {
 	// inheritsOriginShare means that it replaces a download that releases its share of origin_budget.
 	inheritsOriginShare bool
 	// spread describes the sites of the version's other replicas.
-	spread siteSpread
+	spread fleet.SiteSpread
 	// joiners holds the workers of those replicas whose cohort counts as a site.
 	joiners []placement.Worker
 	// commonRelays carry all of those replicas.
@@ -66,10 +69,10 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 	version := task.version
 	r := request{
 		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: s.tasks.isHot(task),
-		spread: s.fleet.getSiteSpread(version, c.holders, c.incoming), age: s.tasks.getAge(task),
+		spread: s.fleet.GetSiteSpread(version, c.holders, c.incoming), age: s.tasks.getAge(task),
 	}
 	operators := listOperators(c.holders, c.incoming)
-	r.isExtra = len(operators) >= version.Floor() && !isEmergency(reason)
+	r.isExtra = len(operators) >= version.Floor() && !priority.IsEmergency(reason)
 	r.joiners, r.commonRelays = s.listJoiners(&r, c), listCommonRelays(version, c.holders, c.incoming)
 	r.isSpare = s.tasks.needsOnlySpare(task, c)
 	if !r.isExtra || r.isSpare {
@@ -77,7 +80,7 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 	}
 	r.hasFloorWithDraining = len(c.drainingHolders) > 0 && len(listOperators(c.holders, c.drainingHolders, c.incoming)) >= version.Floor()
 	if r.hasFloorWithDraining {
-		r.minOperatorFreeBytes = s.getMinOperatorFreeBytes(s.fleet.getCharge(version))
+		r.minOperatorFreeBytes = s.getMinOperatorFreeBytes(s.fleet.GetCharge(version))
 	}
 	if version.Phase() == catalog.Pending && !r.isExtra {
 		r.requiredOperator = s.findRequiredOperator(&r)
@@ -86,40 +89,40 @@ func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) r
 }
 
 // allows checks the rules of placement.
-func (r *request) allows(candidate *node) bool {
-	return candidate.getFreeBytes() >= candidate.worker.GetCharge(r.version) && r.allowsWorker(candidate)
+func (r *request) allows(candidate *fleet.Node) bool {
+	return candidate.GetFreeBytes() >= candidate.Worker.GetCharge(r.version) && r.allowsWorker(candidate)
 }
 
 // allowsWorker checks all of them but the disk space.
-func (r *request) allowsWorker(candidate *node) bool {
-	worker := candidate.worker
+func (r *request) allowsWorker(candidate *fleet.Node) bool {
+	worker := candidate.Worker
 	if r.version.IsPart() && !worker.SupportsParts() {
 		return false
 	}
 	// A flapping worker's copy counts only until its change is visible.
-	if slices.Contains(r.excludedOperators, worker.Operator()) || candidate.connection.isFlapping && r.version.Phase() != catalog.Pending {
+	if slices.Contains(r.excludedOperators, worker.Operator()) || candidate.Connection.IsFlapping && r.version.Phase() != catalog.Pending {
 		return false
 	}
-	isFailing := candidate.health.penalty > 0 || candidate.connection.isFlapping || slices.Contains(r.failedOn, worker) || candidate.hasLost(r.version)
+	isFailing := candidate.Health.Penalty > 0 || candidate.Connection.IsFlapping || slices.Contains(r.failedOn, worker) || candidate.HasLost(r.version)
 	return r.version.FindReplica(worker).IsZero() && !slices.Contains(r.excludedWorkers, worker) && (r.acceptsFailing || !isFailing)
 }
 
 // canHold checks the rules and preferences that waiting for a download slot does not lift.
-func (s *selector) canHold(r *request, candidate *node) bool {
-	s.visitsLeft--
-	if r.requiredOperator != "" && r.requiredOperator != candidate.worker.Operator() {
+func (s *selector) canHold(r *request, candidate *fleet.Node) bool {
+	s.VisitsLeft--
+	if r.requiredOperator != "" && r.requiredOperator != candidate.Worker.Operator() {
 		return false
 	}
-	return r.allows(candidate) && (!r.isHot || s.fleet.hasQueryHeadroom(candidate)) && s.canOperatorSpareSpace(r, candidate.worker.Operator())
+	return r.allows(candidate) && (!r.isHot || s.fleet.HasQueryHeadroom(candidate)) && s.canOperatorSpareSpace(r, candidate.Worker.Operator())
 }
 
 // relaxUntilFeasible drops preferences until some usable worker, busy or not, can
 // hold the replica, and reports whether one can.
 func (s *selector) relaxUntilFeasible(r *request) bool {
-	if r.isExtra && (r.reason == hot || r.isSpare) && s.changes.getSpareBytes(r.isSpare) < s.fleet.getCharge(r.version) {
+	if r.isExtra && (r.reason == priority.Hot || r.isSpare) && s.changes.getSpareBytes(r.isSpare) < s.fleet.GetCharge(r.version) {
 		return false
 	}
-	if r.hasFloorWithDraining && !s.changes.fitsBesideMissingReplicas(s.fleet.getCharge(r.version)) {
+	if r.hasFloorWithDraining && !s.changes.fitsBesideMissingReplicas(s.fleet.GetCharge(r.version)) {
 		// Its change does not need this replica, but may need the reserved space.
 		return false
 	}
@@ -156,22 +159,22 @@ func (s *selector) canRepeatOperator(r *request) bool {
 		// Its publication needs distinct operators, so that copy would release no draining holder.
 		return false
 	}
-	if r.reason == drain || s.state.IsRestoring() {
+	if r.reason == priority.Drain || s.State.IsRestoring() {
 		return !s.canAwaitOperator(r)
 	}
-	return isEmergency(r.reason) || r.reason == repair
+	return priority.IsEmergency(r.reason) || r.reason == priority.Repair
 }
 
 // canAwaitOperator reports whether a drain or a restore waits for a worker of another operator that is
 // silent, lagging or starting, or has yet to drop retired copies. A lagging worker never becomes
 // lost, so it counts only for the first repair_delay.
 func (s *selector) canAwaitOperator(r *request) bool {
-	age, repairDelay := s.getDrainAge(r), s.settings.RepairDelay.Seconds()
-	return age < stalledRepairDelays*repairDelay && s.fleet.containsNode(s.fleet.members, func(candidate *node) bool {
-		if candidate.isLagging && age >= repairDelay {
+	age, repairDelay := s.getDrainAge(r), s.Settings.RepairDelay.Seconds()
+	return age < stalledRepairDelays*repairDelay && s.fleet.ContainsNode(s.fleet.Members, func(candidate *fleet.Node) bool {
+		if candidate.IsLagging && age >= repairDelay {
 			return false
 		}
-		return r.allowsAfterDrops(candidate) && !candidate.isLost() && !candidate.health.hasDiskFault() && !slices.Contains(r.failedOn, candidate.worker)
+		return r.allowsAfterDrops(candidate) && !candidate.IsLost() && !candidate.Health.HasDiskFault() && !slices.Contains(r.failedOn, candidate.Worker)
 	})
 }
 
@@ -180,15 +183,15 @@ func (s *selector) getDrainAge(r *request) float64 {
 	age := r.age
 	for replica := range r.version.Replicas() {
 		if replica.State() == placement.Listed && replica.Worker().IsDraining() {
-			age = max(age, (s.state.Elapsed() - replica.Worker().DrainStartedAt()).Seconds())
+			age = max(age, (s.State.Elapsed() - replica.Worker().DrainStartedAt()).Seconds())
 		}
 	}
 	return age
 }
 
 // allowsAfterDrops reports whether the candidate could take the replica once its retired copies are dropped.
-func (r *request) allowsAfterDrops(candidate *node) bool {
-	worker := candidate.worker
+func (r *request) allowsAfterDrops(candidate *fleet.Node) bool {
+	worker := candidate.Worker
 	return getUnlistedSpace(worker) >= worker.GetCharge(r.version) && !slices.Contains(r.excludedOperators, worker.Operator())
 }
 
@@ -197,61 +200,61 @@ func getUnlistedSpace(worker placement.Worker) int64 {
 }
 
 func (s *selector) isFeasible(r *request) (isFeasible bool) {
-	s.fleet.usable.Reverse(func(item indexItem) bool {
-		isFeasible = s.canHold(r, item.node)
-		return !isFeasible && item.key >= float64(r.version.Size())
+	s.fleet.Usable.Reverse(func(item fleet.IndexItem) bool {
+		isFeasible = s.canHold(r, item.Node)
+		return !isFeasible && item.Key >= float64(r.version.Size())
 	})
-	return isFeasible || slices.ContainsFunc(s.fleet.listUsableContentHolders(r.version), func(worker placement.Worker) bool {
+	return isFeasible || slices.ContainsFunc(s.fleet.ListUsableContentHolders(r.version), func(worker placement.Worker) bool {
 		return s.canBuildLocally(r, placement.LocalSource{Worker: worker})
 	})
 }
 
 // findCheapestOffer compares the best worker of each pool, and those that can build the
 // version locally. The offer has no node if no destination can take the replica.
-func (s *selector) findCheapestOffer(r *request) offer {
-	model := &s.fleet.model
-	cheapest := offer{cost: math.Inf(1)}
-	considerOffer := func(candidate offer) {
-		candidate.cost = s.getCost(r, &candidate)
-		if candidate.cost < cheapest.cost {
+func (s *selector) findCheapestOffer(r *request) fleet.Offer {
+	model := &s.fleet.Model
+	cheapest := fleet.Offer{Cost: math.Inf(1)}
+	considerOffer := func(candidate fleet.Offer) {
+		candidate.Cost = s.getCost(r, &candidate)
+		if candidate.Cost < cheapest.Cost {
 			cheapest = candidate
 		}
 	}
-	for _, source := range s.state.FindLocalSources(r.version) {
+	for _, source := range s.State.FindLocalSources(r.version) {
 		if s.canBuildLocally(r, source) {
-			considerOffer(model.quoteLocalBuild(r.reason, s.fleet.getNode(source.Worker), r.version.Size(), source.TransferSize))
+			considerOffer(model.QuoteLocalBuild(r.reason, s.fleet.GetNode(source.Worker), r.version.Size(), source.TransferSize))
 		}
 	}
-	if cheapest.node != nil {
+	if cheapest.Node != nil {
 		r.freeSeconds = 0
 	}
 	// An urgent download does not wait for origin_budget. It preempts one that has a share.
-	needsOriginShare := isUrgent(r.reason) && !r.inheritsOriginShare && !isJoining(r.version)
-	matches := func(candidate *node) bool {
-		if r.needsIdleWorker && candidate.loads[r.reason].ownCount > 0 {
+	needsOriginShare := priority.IsUrgent(r.reason) && !r.inheritsOriginShare && !fleet.IsJoining(r.version)
+	matches := func(candidate *fleet.Node) bool {
+		if r.needsIdleWorker && candidate.Loads[r.reason].OwnCount > 0 {
 			return false
 		}
-		return s.canHold(r, candidate) && s.fleet.canPreempt(candidate, r.reason) && (!needsOriginShare || s.fleet.isWithinOriginBudget(candidate, r.version.Size()))
+		return s.canHold(r, candidate) && s.fleet.CanPreempt(candidate, r.reason) && (!needsOriginShare || s.fleet.IsWithinOriginBudget(candidate, r.version.Size()))
 	}
-	matchesOutsideDomain := func(candidate *node) bool { return matches(candidate) && !s.repeatsDomain(r, candidate) }
-	considerDownload := func(candidate *node) {
+	matchesOutsideDomain := func(candidate *fleet.Node) bool { return matches(candidate) && !s.repeatsDomain(r, candidate) }
+	considerDownload := func(candidate *fleet.Node) {
 		if candidate != nil {
-			considerOffer(model.quoteVersion(r.reason, candidate, r.version))
+			considerOffer(model.QuoteVersion(r.reason, candidate, r.version))
 		}
 	}
 	orders := []pb.Reason{r.reason}
 	if r.version.IsPart() {
-		orders[0] = partOrder
+		orders[0] = fleet.PartOrder
 	} else if r.age > 0 {
 		// The order of large changes ignores the band, as an old request does.
-		orders = append(orders, largeChange)
+		orders = append(orders, priority.LargeChange)
 	}
-	for _, current := range s.fleet.pools {
+	for _, current := range s.fleet.Pools {
 		for _, order := range orders {
-			candidate := current.byCost[order].findFirst(matches)
+			candidate := current.ByCost[order].FindFirst(matches)
 			considerDownload(candidate)
 			if candidate != nil && s.repeatsDomain(r, candidate) {
-				considerDownload(current.byCost[order].findFirst(matchesOutsideDomain))
+				considerDownload(current.ByCost[order].FindFirst(matchesOutsideDomain))
 			}
 		}
 	}
@@ -261,32 +264,32 @@ func (s *selector) findCheapestOffer(r *request) offer {
 // canBuildLocally accepts a lagging holder, whose delay is part of its cost. Without
 // acceptsDraining it refuses a draining one, because each new copy would prolong the drain by a retention.
 func (s *selector) canBuildLocally(r *request, source placement.LocalSource) bool {
-	worker, holder := source.Worker, s.fleet.getNode(source.Worker)
+	worker, holder := source.Worker, s.fleet.GetNode(source.Worker)
 	// The worker stores the patch until it has built the copy.
-	hasSpace := holder.getFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && s.canOperatorSpareSpace(r, worker.Operator()) ||
-		slices.Contains(s.state.ListContentHolders(r.version), worker)
-	isWorking := worker.IsEligible() && holder.isHeard && !s.fleet.overdue[worker] && !holder.health.hasDiskFault()
+	hasSpace := holder.GetFreeBytes() >= worker.GetCharge(r.version)+source.TransferSize && s.canOperatorSpareSpace(r, worker.Operator()) ||
+		slices.Contains(s.State.ListContentHolders(r.version), worker)
+	isWorking := worker.IsEligible() && holder.IsHeard && !s.fleet.Overdue[worker] && !holder.Health.HasDiskFault()
 	return isWorking && (!worker.IsDraining() || r.acceptsDraining) && hasSpace && r.allowsWorker(holder)
 }
 
 // drawOffer returns the offer of a pseudorandom destination whose operator has not
 // reported a failure, if there is one.
-func (s *selector) drawOffer(r *request) (drawn offer) {
+func (s *selector) drawOffer(r *request) (drawn fleet.Offer) {
 	f := s.fleet
 	failedOperators := listOperators(r.failedOn)
-	considerNode := func(item indexItem) bool {
-		candidate := item.node
-		isWitness := candidate.health.penalty == 0 && !slices.Contains(failedOperators, candidate.worker.Operator())
-		if candidate.entry.isDestination && isWitness && s.canHold(r, candidate) {
-			drawn = f.model.quoteVersion(r.reason, candidate, r.version)
+	considerNode := func(item fleet.IndexItem) bool {
+		candidate := item.Node
+		isWitness := candidate.Health.Penalty == 0 && !slices.Contains(failedOperators, candidate.Worker.Operator())
+		if candidate.Entry.IsDestination && isWitness && s.canHold(r, candidate) {
+			drawn = f.Model.QuoteVersion(r.reason, candidate, r.version)
 		}
-		return drawn.node == nil
+		return drawn.Node == nil
 	}
 	s.drawCount++
-	first, _ := f.usable.GetAt(int(getRank(uint32(r.version.ID())^getRank(s.drawCount)) % uint32(max(f.usable.Len(), 1))))
-	f.usable.Ascend(first, considerNode)
-	if drawn.node == nil {
-		f.usable.Scan(considerNode)
+	first, _ := f.Usable.GetAt(int(fleet.GetRank(uint32(r.version.ID())^fleet.GetRank(s.drawCount)) % uint32(max(f.Usable.Len(), 1))))
+	f.Usable.Ascend(first, considerNode)
+	if drawn.Node == nil {
+		f.Usable.Scan(considerNode)
 	}
 	return drawn
 }
@@ -296,26 +299,26 @@ func (s *selector) drawOffer(r *request) (drawn offer) {
 // one copy of the unplaced bytes is of no use to them. If fast workers ran far ahead
 // of a slow operator, the last chunks would find space at too few operators.
 func (s *selector) findRequiredOperator(r *request) string {
-	t, floor := &s.fleet.operators, r.version.Floor()
+	t, floor := &s.fleet.Operators, r.version.Floor()
 	unplacedBytes := s.changes.getUnplacedBytes()
 	copyBytes := unplacedBytes / int64(floor)
 	var required string
 	var unusableBytes int64
 	count := 0
-	t.bySpace.Reverse(func(operator operatorSpace) bool {
-		if operator.freeBytes < copyBytes {
+	t.BySpace.Reverse(func(operator fleet.OperatorSpace) bool {
+		if operator.FreeBytes < copyBytes {
 			return false
 		}
-		if required == "" && !slices.Contains(r.excludedOperators, operator.name) {
-			required = operator.name
+		if required == "" && !slices.Contains(r.excludedOperators, operator.Name) {
+			required = operator.Name
 		}
-		unusableBytes += operator.freeBytes - copyBytes
+		unusableBytes += operator.FreeBytes - copyBytes
 		count++
 		return count < floor
 	})
-	finalFreeBytes := t.totalFree - unplacedBytes
+	finalFreeBytes := t.TotalFree - unplacedBytes
 	// The end of each disk may be too small for a chunk.
-	fragmentedBytes := int64(s.fleet.usable.Len()) * s.fleet.getCharge(r.version)
+	fragmentedBytes := int64(s.fleet.Usable.Len()) * s.fleet.GetCharge(r.version)
 	margin := min(copyBytes+fragmentedBytes, finalFreeBytes/2)
 	if count == floor || finalFreeBytes-unusableBytes >= margin {
 		return ""

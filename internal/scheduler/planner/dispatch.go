@@ -3,13 +3,17 @@ package planner
 import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/keyqueue"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // dispatcher serves the queued demands in order, and assigns their downloads.
 type dispatcher struct {
-	*cycleContext
-	fleet       *fleet
+	*planning.Context
+	fleet       *fleet.Fleet
 	tasks       *taskTable
 	queues      *demandQueues
 	changes     *changeTracker
@@ -19,7 +23,7 @@ type dispatcher struct {
 
 	inflow *inflowMeter
 	// awaitingSpace holds the emergencies for which no worker had space, by size.
-	awaitingSpace priorityQueue[uint64, *task]
+	awaitingSpace keyqueue.Queue[uint64, *task]
 	// largestBlockedSize is the highest among the demands that the current step left waiting.
 	largestBlockedSize int64
 }
@@ -48,7 +52,7 @@ func (d *dispatcher) serveDemands() {
 	d.largestBlockedSize = 0
 	d.splitter.updateSplitBudget()
 	d.splitter.splitLateVersions()
-	for _, reason := range servingOrder {
+	for _, reason := range priority.ServingOrder {
 		if !d.isDeferred(reason) {
 			d.serveQueue(reason)
 		}
@@ -56,7 +60,7 @@ func (d *dispatcher) serveDemands() {
 }
 
 func (d *dispatcher) isDeferred(reason pb.Reason) bool {
-	return d.step.MassFailure && (reason == repair || reason == drain || reason == hot)
+	return d.Step.MassFailure && (reason == priority.Repair || reason == priority.Drain || reason == priority.Hot)
 }
 
 func (d *dispatcher) serveQueue(reason pb.Reason) {
@@ -65,8 +69,8 @@ func (d *dispatcher) serveQueue(reason pb.Reason) {
 	byDataset := map[placement.Dataset]blockedWork{}
 	// The demands that stay are collected at the start of the queue.
 	index, keptCount, blockedDatasetCount, resumeIndex := 0, 0, 0, queue.resumeIndex
-	for index < len(queue.demands) && d.canContinue() {
-		entry, visitsBefore := queue.demands[index], d.visitsLeft
+	for index < len(queue.demands) && d.CanContinue() {
+		entry, visitsBefore := queue.demands[index], d.VisitsLeft
 		isQueueBlocked := blockedDatasetCount == len(queue.counts) || total.exceedsLimit(maxBlockedDatasets)
 		if isQueueBlocked && resumed.exceedsLimit(1) {
 			break
@@ -84,13 +88,13 @@ func (d *dispatcher) serveQueue(reason pb.Reason) {
 		}
 		switch d.serveDemand(entry.task, reason, d.getFreeSeconds(reason, len(queue.demands)-index+keptCount)) {
 		case demandEnded:
-			entry.task.queuedAs = noReason
+			entry.task.queuedAs = priority.None
 			queue.countRemoval(entry)
 		case demandBlocked:
-			d.largestBlockedSize = max(d.largestBlockedSize, d.fleet.getCharge(entry.task.version))
+			d.largestBlockedSize = max(d.largestBlockedSize, d.fleet.GetCharge(entry.task.version))
 			queue.demands[keptCount] = entry
 			keptCount++
-			visitCount := visitsBefore - d.visitsLeft
+			visitCount := visitsBefore - d.VisitsLeft
 			if isBehindBlocked {
 				resumed, queue.resumeIndex = resumed.addDemand(visitCount), keptCount
 				break
@@ -117,16 +121,16 @@ func (d *dispatcher) serveQueue(reason pb.Reason) {
 // getFreeSeconds returns request.freeSeconds: the least time that the fleet needs for
 // waitingCount demands. Each correction counts by itself.
 func (d *dispatcher) getFreeSeconds(reason pb.Reason, waitingCount int) float64 {
-	if reason == smallChange {
+	if reason == priority.SmallChange {
 		return 0
 	}
-	waitingBytes := float64(waitingCount) * d.fleet.model.meanSize
-	if reason == largeChange || reason == bulkChange {
+	waitingBytes := float64(waitingCount) * d.fleet.Model.MeanSize
+	if reason == priority.LargeChange || reason == priority.BulkChange {
 		// Each demand stands for several replicas. Repairs may take some of the time.
 		const replicasPerDemand, timeShare = 3, 2.0 / 3
 		waitingBytes = timeShare * min(replicasPerDemand*waitingBytes, float64(d.changes.reservedBytes))
 	}
-	return waitingBytes / d.fleet.getTotalRate()
+	return waitingBytes / d.fleet.GetTotalRate()
 }
 
 // demandOutcome says whether a task stays in its queue, and why.
@@ -143,12 +147,12 @@ const (
 // serveDemand assigns the missing replicas, or the next one of a large or bulk change.
 func (d *dispatcher) serveDemand(task *task, reason pb.Reason, freeSeconds float64) demandOutcome {
 	version := task.version
-	if task.reviewedIn != d.stepCount {
+	if task.reviewedIn != d.StepCount {
 		if task.isDirty {
 			// Its review is overdue, and may find that it needs nothing.
 			return demandBlocked
 		}
-		task.reviewedIn, task.planned = d.stepCount, nil
+		task.reviewedIn, task.planned = d.StepCount, nil
 	}
 	if version.Phase() != catalog.Visible && !d.tasks.isRepairable(version) && (task.change == nil || !task.change.isStarted || d.changes.awaitsAdoption(task, reason)) {
 		return demandEnded

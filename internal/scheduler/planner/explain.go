@@ -8,6 +8,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 // This file tells operators what the planner knows and waits for.
@@ -41,9 +42,9 @@ func (p *Planner) GetRemainingBytes(version placement.Version) int64 {
 	missingCount := countMissingCopies(version)
 	remainingBytes := int64(missingCount) * version.Size()
 	for replica := range version.Replicas() {
-		entry := p.fleet.findDownload(version, replica.Worker())
+		entry := p.fleet.FindDownload(version, replica.Worker())
 		if entry != nil && replica.Worker().IsEligible() && missingCount > 0 {
-			remainingBytes -= entry.written
+			remainingBytes -= entry.Written
 			missingCount--
 		}
 	}
@@ -57,13 +58,13 @@ func countMissingCopies(version placement.Version) int {
 // SumRemainingBytes sums GetRemainingBytes over the chunks that are below their floor. It examines only those with a download in progress.
 func (p *Planner) SumRemainingBytes() int64 {
 	remainingBytes, isCounted := p.tasks.missingBytes, map[*task]bool{}
-	for _, current := range p.fleet.nodes {
-		for _, entry := range current.downloads {
-			if entry.written == 0 {
+	for _, current := range p.fleet.Nodes {
+		for _, entry := range current.Downloads {
+			if entry.Written == 0 {
 				continue
 			}
-			if task := p.tasks.byVersion[entry.version]; task != nil && task.isBelowFloor && !isCounted[task] {
-				remainingBytes, isCounted[task] = remainingBytes+p.GetRemainingBytes(entry.version)-task.missingBytes, true
+			if task := p.tasks.byVersion[entry.Version]; task != nil && task.isBelowFloor && !isCounted[task] {
+				remainingBytes, isCounted[task] = remainingBytes+p.GetRemainingBytes(entry.Version)-task.missingBytes, true
 			}
 		}
 	}
@@ -72,8 +73,8 @@ func (p *Planner) SumRemainingBytes() int64 {
 
 // GetDownloadRate returns the worker's last observed bytes per second.
 func (p *Planner) GetDownloadRate(worker placement.Worker) (rate float64, isMeasured bool) {
-	if current := p.fleet.nodes[worker]; current != nil {
-		return current.throughput.rate, current.throughput.isMeasured
+	if current := p.fleet.Nodes[worker]; current != nil {
+		return current.Throughput.Rate, current.Throughput.IsMeasured
 	}
 	return 0, false
 }
@@ -83,7 +84,7 @@ func (p *Planner) GetDownloadRate(worker placement.Worker) (rate float64, isMeas
 func (p *Planner) ExplainChange(change placement.Change) (readyCount int, reason string) {
 	current := p.changes.byChange[change]
 	switch {
-	case p.state.IsRestoring():
+	case p.State.IsRestoring():
 		return 0, "waiting for the restore to finish"
 	case current == nil || (!current.isStarted && current.waitingReason == ""):
 		return 0, "queued"
@@ -116,11 +117,11 @@ func (p *Planner) ExplainVersion(version placement.Version) string {
 		return ""
 	case awaitsParts(version):
 		return p.explainParts(version)
-	case task.queuedAs != noReason && p.settings.PauseDownloads:
+	case task.queuedAs != priority.None && p.Settings.PauseDownloads:
 		return "downloads are paused"
 	case task.waitingReason != "":
 		return task.waitingReason
-	case task.queuedAs != noReason:
+	case task.queuedAs != priority.None:
 		return "queued for download"
 	}
 	downloads := p.describeDownloads(version)
@@ -129,10 +130,10 @@ func (p *Planner) ExplainVersion(version placement.Version) string {
 		return downloads + "; " + task.describeFailure()
 	case downloads != "":
 		return downloads
-	case task.failureMessage != "" && p.now < task.retryAt:
+	case task.failureMessage != "" && p.Now < task.retryAt:
 		return task.describeFailure()
 	case version.Phase() == catalog.Pending:
-		return p.state.ExplainUnverified(version)
+		return p.State.ExplainUnverified(version)
 	case task.isBelowFloor:
 		return "waiting for silent workers to return, or for repair_delay"
 	}
@@ -142,8 +143,8 @@ func (p *Planner) ExplainVersion(version placement.Version) string {
 // describeDownloads describes one of the version's downloads, preferably one with an error.
 func (p *Planner) describeDownloads(version placement.Version) (text string) {
 	for replica := range version.Replicas() {
-		entry := p.fleet.findDownload(version, replica.Worker())
-		if entry != nil && (text == "" || entry.lastError != "") {
+		entry := p.fleet.FindDownload(version, replica.Worker())
+		if entry != nil && (text == "" || entry.LastError != "") {
 			text = fmt.Sprintf("worker %s is %s", replica.Worker().Name(), p.ExplainDownload(version, replica.Worker()))
 		}
 	}
@@ -152,28 +153,28 @@ func (p *Planner) describeDownloads(version placement.Version) (text string) {
 
 // ExplainDownload describes the progress of an assigned replica.
 func (p *Planner) ExplainDownload(version placement.Version, worker placement.Worker) string {
-	entry := p.fleet.findDownload(version, worker)
+	entry := p.fleet.FindDownload(version, worker)
 	if entry == nil {
 		return "downloading"
 	}
 	activity := "downloading"
 	switch {
-	case entry.isLocal && entry.transferSize > 0:
-		activity = "applying a patch of " + units.FormatSize(entry.transferSize)
-	case entry.isLocal:
+	case entry.IsLocal && entry.TransferSize > 0:
+		activity = "applying a patch of " + units.FormatSize(entry.TransferSize)
+	case entry.IsLocal:
 		activity = "reusing a copy with the same bytes"
-	case entry.source != nil:
-		activity = "downloading from " + entry.source.worker.Name()
+	case entry.Source != nil:
+		activity = "downloading from " + entry.Source.Worker.Name()
 	}
-	text := fmt.Sprintf("%s, %s of %s", activity, units.FormatSize(entry.written), units.FormatSize(version.Size()))
-	if entry.lastError != "" {
-		text += ": " + entry.lastError
+	text := fmt.Sprintf("%s, %s of %s", activity, units.FormatSize(entry.Written), units.FormatSize(version.Size()))
+	if entry.LastError != "" {
+		text += ": " + entry.LastError
 	}
 	return text
 }
 
 // ExplainWorker returns why the worker's start or downloads keep failing, or "". It takes constant time.
-func (p *Planner) ExplainWorker(worker placement.Worker) string { return p.fleet.explainWorker(worker) }
+func (p *Planner) ExplainWorker(worker placement.Worker) string { return p.fleet.ExplainWorker(worker) }
 
 // ExplainOrigin returns why downloads from the origin keep failing, or "".
-func (p *Planner) ExplainOrigin() string { return p.fleet.explainOrigin() }
+func (p *Planner) ExplainOrigin() string { return p.fleet.ExplainOrigin() }

@@ -20,8 +20,8 @@ type spaceClaim struct {
 
 // getSpaceAboveFloors returns the capacity that neither the visible floors nor the headroom of repairs need.
 func (h *hotReplicas) getSpaceAboveFloors() int64 {
-	space := h.fleet.capacity - h.fleet.getHeadroom(false)
-	for dataset := range h.state.Datasets() {
+	space := h.fleet.Capacity - h.fleet.GetHeadroom(false)
+	for dataset := range h.State.Datasets() {
 		space -= h.estimateVisibleCharge(dataset) * int64(dataset.Replicas())
 	}
 	return space
@@ -29,14 +29,14 @@ func (h *hotReplicas) getSpaceAboveFloors() int64 {
 
 // getClaimedBytes returns the part of spaceAboveFloors that the change needs.
 func (t *changeTracker) getClaimedBytes(change placement.Change) int64 {
-	return t.getFootprint(change) + t.fleet.getHeadroom(change.IsBulk()) - t.fleet.getHeadroom(false)
+	return t.getFootprint(change) + t.fleet.GetHeadroom(change.IsBulk()) - t.fleet.GetHeadroom(false)
 }
 
 // claimExtraSpace is called at each postponement of the change.
 func (h *hotReplicas) claimExtraSpace(change placement.Change) {
 	byteCount := h.changes.getClaimedBytes(change)
-	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || h.now >= h.claim.expiresAt) {
-		h.claim = spaceClaim{byteCount, h.now + 2*h.settings.SilenceTimeout() + 2*h.settings.Cycle}
+	if byteCount <= h.spaceAboveFloors && (byteCount >= h.claim.byteCount || h.Now >= h.claim.expiresAt) {
+		h.claim = spaceClaim{byteCount, h.Now + 2*h.Settings.SilenceTimeout() + 2*h.Settings.Cycle}
 	}
 }
 
@@ -44,10 +44,10 @@ func (h *hotReplicas) claimExtraSpace(change placement.Change) {
 func (h *hotReplicas) limitExtraSpace() bool {
 	h.spaceAboveFloors = h.getSpaceAboveFloors()
 	limit := h.spaceAboveFloors / 2
-	if h.now < h.claim.expiresAt {
+	if h.Now < h.claim.expiresAt {
 		limit = min(limit, h.spaceAboveFloors-h.claim.byteCount)
 	}
-	if h.now < h.extraReduction.expiresAt {
+	if h.Now < h.extraReduction.expiresAt {
 		limit = min(limit, h.extraReduction.limitBytes)
 	}
 	limit = max(limit, 0)
@@ -55,7 +55,7 @@ func (h *hotReplicas) limitExtraSpace() bool {
 	var usedBytes int64
 	for _, tracked := range h.tracked.Values() {
 		if version := tracked.version; version.Phase() == catalog.Visible && version.ExtraReplicas() > 0 {
-			visible, usedBytes = append(visible, version), usedBytes+h.fleet.getCharge(version)*int64(version.ExtraReplicas())
+			visible, usedBytes = append(visible, version), usedBytes+h.fleet.GetCharge(version)*int64(version.ExtraReplicas())
 		}
 	}
 	h.extraReduction.usedBytes, h.extraReduction.bytesByNode = usedBytes, nil
@@ -64,7 +64,7 @@ func (h *hotReplicas) limitExtraSpace() bool {
 	}
 	for _, version := range visible {
 		extraCount := int64(float64(version.ExtraReplicas()) * float64(limit) / float64(usedBytes))
-		h.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extraCount})
+		h.Step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extraCount})
 	}
 	return true
 }
@@ -85,7 +85,7 @@ func (h *hotReplicas) inheritExtras(current *changeTask) {
 			h.trackSuccessor(added, removed)
 			count := (extraCount + len(successors) - 1) / len(successors)
 			extras[added] += count
-			extraBytes += int64(count) * h.fleet.getCharge(added)
+			extraBytes += int64(count) * h.fleet.GetCharge(added)
 		}
 	}
 	current.hadExtras = current.hadExtras || slices.ContainsFunc(change.Adds(), func(added placement.Version) bool { return added.ExtraReplicas() > 0 })
@@ -95,14 +95,14 @@ func (h *hotReplicas) inheritExtras(current *changeTask) {
 	current.inheritedExtras = extras
 	for _, added := range change.Adds() {
 		if extras[added] != int(added.ExtraReplicas()) {
-			h.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID(), Amount: int64(extras[added])})
+			h.Step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: added.ID(), Amount: int64(extras[added])})
 		}
 	}
 }
 
 // estimateVisibleCharge adds the mean overhead of the listed replicas to each visible chunk.
 func (h *hotReplicas) estimateVisibleCharge(dataset placement.Dataset) int64 {
-	totals := h.state.Totals()
+	totals := h.State.Totals()
 	overhead := (totals.Charges[placement.Listed] - totals.Bytes[placement.Listed]) / max(totals.Count[placement.Listed], 1)
 	return dataset.VisibleBytes() + overhead*dataset.VisibleChunks()
 }

@@ -1,5 +1,10 @@
 package planner
 
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
+)
+
 // A worker that holds a version's bytes needs neither a transfer nor space for it. So such a change,
 // like a revert within the retention, proceeds while downloads are paused.
 
@@ -7,15 +12,15 @@ package planner
 func (d *dispatcher) serveHeldContents() {
 	for _, reason := range changeReasons {
 		queue := &d.queues.byReason[reason]
-		for index := 0; index < len(queue.demands) && d.canContinue(); index++ {
+		for index := 0; index < len(queue.demands) && d.CanContinue(); index++ {
 			entry := &queue.demands[index]
-			if d.now < entry.holderCheckAt || entry.task.queuedAs != reason {
+			if d.Now < entry.holderCheckAt || entry.task.queuedAs != reason {
 				continue
 			}
-			if !d.fleet.isContentHeld(entry.task.version) {
-				entry.holderCheckAt = d.now + d.settings.HeartbeatInterval
+			if !d.fleet.IsContentHeld(entry.task.version) {
+				entry.holderCheckAt = d.Now + d.Settings.HeartbeatInterval
 			} else if d.serveDemand(entry.task, reason, 0) == demandEnded {
-				entry.task.queuedAs = noReason
+				entry.task.queuedAs = priority.None
 			}
 		}
 	}
@@ -25,12 +30,12 @@ func (d *dispatcher) serveHeldContents() {
 // needs it, because no other worker can get the bytes.
 func (d *dispatcher) placeOnContentHolder(task *task, c *replicaSummary, r *request) demandOutcome {
 	r.acceptsFailing = len(task.failedOn) == 0
-	sources := d.state.FindLocalSources(task.version)
+	sources := d.State.FindLocalSources(task.version)
 	for _, acceptsDraining := range []bool{false, !r.isExtra} {
 		r.acceptsDraining = acceptsDraining
 		for _, source := range sources {
-			if holder := d.fleet.getNode(source.Worker); hasSameBytes(source) && d.selector.canBuildLocally(r, source) {
-				quoted := d.fleet.model.quoteLocalBuild(r.reason, holder, task.version.Size(), 0)
+			if holder := d.fleet.GetNode(source.Worker); fleet.HasSameBytes(source) && d.selector.canBuildLocally(r, source) {
+				quoted := d.fleet.Model.QuoteLocalBuild(r.reason, holder, task.version.Size(), 0)
 				d.assign(task, r.reason, &quoted, nil)
 				c.incoming = append(c.incoming, source.Worker)
 				return demandContinues

@@ -9,14 +9,12 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
-	// replicaLoadShare is the share of a worker's query capacity that one replica
-	// should take, and hotLoadShare the share for all of its hot replicas.
-	replicaLoadShare = 0.3
-	hotLoadShare     = 0.5
 	// growthMargin places more extras than needed, so that noise does not add them one by one.
 	growthMargin = 1.15
 	// The extras shrink only after the need has stayed below shrinkShare of the
@@ -30,8 +28,8 @@ const (
 
 // hotReplicas sizes the extra replicas of the versions that are read most.
 type hotReplicas struct {
-	*cycleContext
-	fleet   *fleet
+	*planning.Context
+	fleet   *fleet.Fleet
 	reads   *readRates
 	tasks   *taskTable
 	changes *changeTracker
@@ -41,7 +39,7 @@ type hotReplicas struct {
 	// tracked holds the versions with extra replicas, by ID.
 	tracked btree.Map[uint64, *hotVersion]
 	// loaded holds the nodes that had a hot load at the last evaluation.
-	loaded      []*node
+	loaded      []*fleet.Node
 	evaluatedAt time.Duration
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
 	spaceAboveFloors, unusedBytes int64
@@ -51,11 +49,11 @@ type hotReplicas struct {
 
 type hotVersion struct {
 	version placement.Version
-	// neededAt is when the load last justified its extra replicas.
+	// NeededAt is when the load last justified its extra replicas.
 	neededAt time.Duration
 	// shrunkAt is when they were last reduced to its load.
 	shrunkAt time.Duration
-	// predecessors pass neededAt on to it while it is pending.
+	// predecessors pass NeededAt on to it while it is pending.
 	predecessors []*hotVersion
 }
 
@@ -96,16 +94,16 @@ func (h *hotReplicas) track(version placement.Version, now time.Duration) {
 
 // adjustExtraReplicas compares read rates with replica counts, twice a heartbeat.
 func (h *hotReplicas) adjustExtraReplicas() {
-	if h.now-h.evaluatedAt < h.settings.HeartbeatInterval/2 {
+	if h.Now-h.evaluatedAt < h.Settings.HeartbeatInterval/2 {
 		return
 	}
-	h.evaluatedAt = h.now
+	h.evaluatedAt = h.Now
 	h.reads.sumReadRates()
 	h.reviewReadReplacedVersions()
 	if h.limitExtraSpace() {
 		return
 	}
-	replicaLoad := h.fleet.getReplicaLoad()
+	replicaLoad := h.fleet.GetReplicaLoad()
 	var busyIDs []uint64
 	for id, rate := range h.reads.rates {
 		if rate > replicaLoad/2 {
@@ -115,11 +113,11 @@ func (h *hotReplicas) adjustExtraReplicas() {
 	slices.Sort(busyIDs)
 	h.updateHotQuotas(busyIDs)
 	for _, current := range h.loaded {
-		current.hotLoad = 0
+		current.HotLoad = 0
 	}
 	h.loaded = h.loaded[:0]
 	for _, id := range busyIDs {
-		version := h.state.Version(id)
+		version := h.State.Version(id)
 		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() {
 			continue
 		}
@@ -130,16 +128,16 @@ func (h *hotReplicas) adjustExtraReplicas() {
 	}
 	for _, tracked := range h.tracked.Values() {
 		version := tracked.version
-		tracked.inheritNeed(h.now)
+		tracked.inheritNeed(h.Now)
 		switch needed := h.reads.rates[version.ID()] / replicaLoad; {
 		case !version.IsLive() || version.ExtraReplicas() == 0:
 			h.tracked.Delete(version.ID())
 		case version.Phase() == catalog.Pending:
 			h.addHotLoad(version, replicaLoad)
 		case needed >= shrinkShare*float64(getTarget(version)):
-			tracked.neededAt = h.now
-		case h.now-max(tracked.neededAt, tracked.shrunkAt) > coolingDelays*h.settings.RepairDelay:
-			tracked.shrunkAt = h.now
+			tracked.neededAt = h.Now
+		case h.Now-max(tracked.neededAt, tracked.shrunkAt) > coolingDelays*h.Settings.RepairDelay:
+			tracked.shrunkAt = h.Now
 			h.resizeExtras(version, needed)
 		}
 	}
@@ -148,8 +146,8 @@ func (h *hotReplicas) adjustExtraReplicas() {
 func (h *hotReplicas) addHotLoad(version placement.Version, load float64) {
 	for replica := range version.Replicas() {
 		if replica.State() == placement.Assigned || replica.State() == placement.Confirmed || replica.State() == placement.Listed {
-			current := h.fleet.getNode(replica.Worker())
-			current.hotLoad += load
+			current := h.fleet.GetNode(replica.Worker())
+			current.HotLoad += load
 			h.loaded = append(h.loaded, current)
 		}
 	}
@@ -157,11 +155,11 @@ func (h *hotReplicas) addHotLoad(version placement.Version, load float64) {
 
 // resizeExtras sets the extra replicas for a load that needs this many replicas in all.
 func (h *hotReplicas) resizeExtras(version placement.Version, needed float64) {
-	target := int(min(math.Ceil(needed*growthMargin), float64(h.fleet.members.Len())))
+	target := int(min(math.Ceil(needed*growthMargin), float64(h.fleet.Members.Len())))
 	target = max(target, h.sumHotQuotas(version))
-	fittingCount := int64(version.ExtraReplicas()) + h.unusedBytes/max(h.fleet.getCharge(version), 1)
+	fittingCount := int64(version.ExtraReplicas()) + h.unusedBytes/max(h.fleet.GetCharge(version), 1)
 	if extra := min(int64(max(target-version.Floor(), 0)), maxExtraReplicas, fittingCount); extra != int64(version.ExtraReplicas()) {
-		h.unusedBytes -= (extra - int64(version.ExtraReplicas())) * h.fleet.getCharge(version)
-		h.step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extra})
+		h.unusedBytes -= (extra - int64(version.ExtraReplicas())) * h.fleet.GetCharge(version)
+		h.Step.Add(&pb.Operation{Kind: placement.OpSetExtraReplicas, Version: version.ID(), Amount: extra})
 	}
 }

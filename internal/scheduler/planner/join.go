@@ -3,48 +3,45 @@ package planner
 import (
 	"slices"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // A version that is visible through its parts is joining: it gets its whole copies from the
 // parts' holders, by the rules of a pending version.
 
-func isJoining(version placement.Version) bool {
-	return version.Phase() == catalog.Visible && version.HasParts()
-}
-
 // getJoinReason lets a join yield to corrections and repairs in a small fleet, of which its downloads and
 // uploads would occupy a large share. Elsewhere it precedes repairs, because parts multiply the risk of an outage.
 func (t *taskTable) getJoinReason(version placement.Version) pb.Reason {
 	const maxFleetShare = 1.0 / 8
-	if float64(2*version.Floor()) > maxFleetShare*float64(len(t.fleet.nodes)) {
-		return largeChange
+	if float64(2*version.Floor()) > maxFleetShare*float64(len(t.fleet.Nodes)) {
+		return priority.LargeChange
 	}
-	return smallChange
+	return priority.SmallChange
 }
 
 // shouldJoinFromOrigin applies the rule of mass repairs: while they use every budget, the uploads of the parts' holders
 // would delay them, and halve the join's speed. Any doubt about the origin, or a limit on it, selects the parts.
 func (s *selector) shouldJoinFromOrigin(task *task) bool {
-	isOriginUsable := s.settings.OriginBudget == 0 && len(task.failedOn) == 0 && !s.fleet.isOriginFailing() && !s.tasks.isObjectSuspect(task.version) && !s.fleet.isHostStalled(task.version)
-	return isOriginUsable && (s.queues.arePeersSaturated(repair) || s.queues.arePeersSaturated(lastCopy))
+	isOriginUsable := s.Settings.OriginBudget == 0 && len(task.failedOn) == 0 && !s.fleet.IsOriginFailing() && !s.tasks.isObjectSuspect(task.version) && !s.fleet.IsHostStalled(task.version)
+	return isOriginUsable && (s.queues.arePeersSaturated(priority.Repair) || s.queues.arePeersSaturated(priority.LastCopy))
 }
 
 // reserveWholeCopies continues the reservation of a published change. A join that
 // cannot fit reserves nothing, so that it blocks no change.
 func (t *changeTracker) reserveWholeCopies(task *task) {
 	missingCount := 0
-	if version := task.version; isJoining(version) && !task.lacksJoinCapacity {
+	if version := task.version; fleet.IsJoining(version) && !task.lacksJoinCapacity {
 		missingCount = max(version.Floor()-version.CountEligible(placement.Assigned)-version.CountEligible(placement.Confirmed), 0)
 	}
 	t.reserveReplicas(task, missingCount)
 }
 
 // allowsJoinAfterDrops counts confirmed copies as lasting, because those of another join that cannot fit are never dropped.
-func (r *request) allowsJoinAfterDrops(candidate *node) bool {
-	worker := candidate.worker
+func (r *request) allowsJoinAfterDrops(candidate *fleet.Node) bool {
+	worker := candidate.Worker
 	return r.allowsAfterDrops(candidate) && getUnlistedSpace(worker)-worker.Usage().Charges[placement.Confirmed] >= worker.GetCharge(r.version)
 }
 
@@ -53,7 +50,7 @@ func (r *request) allowsJoinAfterDrops(candidate *node) bool {
 func (v *reviewer) joinParts(task *task, c *replicaSummary) {
 	version := task.version
 	awaitsExtras := len(c.holders)+len(c.drainingHolders) < getTarget(version) && slices.ContainsFunc(c.incoming, func(worker placement.Worker) bool {
-		return !v.fleet.getNode(worker).isUnderperforming()
+		return !v.fleet.GetNode(worker).IsUnderperforming()
 	})
 	if len(listOperators(c.holders, c.drainingHolders)) >= version.Floor() && !awaitsExtras {
 		v.tasks.emitOnVersion(task, placement.OpJoinParts)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -14,13 +15,13 @@ const migrationReason = "waiting for workers to adopt its files; `chunksched mig
 
 // isAdoptionOnly reports whether the task's version belongs to an import that a migration holds.
 func (t *changeTracker) isAdoptionOnly(task *task) bool {
-	return task.change != nil && t.state.IsAdoptionOnly(task.change.change)
+	return task.change != nil && t.State.IsAdoptionOnly(task.change.change)
 }
 
 // awaitsAdoption reports whether a migration withholds the downloads for deficit. A version
 // with the deficit drain has its floor, so its draining holder is replaced as a visible version's is.
 func (t *changeTracker) awaitsAdoption(task *task, deficit pb.Reason) bool {
-	return deficit != drain && t.isAdoptionOnly(task)
+	return deficit != priority.Drain && t.isAdoptionOnly(task)
 }
 
 // hasRetiredCopy reports whether a connected worker has a copy that the change can adopt.

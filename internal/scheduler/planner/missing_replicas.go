@@ -1,6 +1,10 @@
 package planner
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+)
 
 // An operator takes one copy of a chunk, so a change can lack space in a fleet that has plenty.
 // The replacement of a draining holder, which no change needs, leaves that space at each operator.
@@ -63,20 +67,20 @@ func (t *missingReplicaTotals) recordAssignment(task *task, operator string) {
 // fitsBesideMissingReplicas reports whether the fleet has size bytes beyond the missing replicas and the headroom.
 func (t *changeTracker) fitsBesideMissingReplicas(size int64) bool {
 	missingBytes := t.missing.bytesOutside[0]
-	return missingBytes == 0 || t.fleet.freeBytes-missingBytes-t.fleet.getHeadroom(false) >= size
+	return missingBytes == 0 || t.fleet.FreeBytes-missingBytes-t.fleet.GetHeadroom(false) >= size
 }
 
 // getMinOperatorFreeBytes returns request.minOperatorFreeBytes. If the missing replicas may need all space
 // outside the k operators with the most, only an operator that stays among those k can spare size bytes.
 func (s *selector) getMinOperatorFreeBytes(size int64) (minFreeBytes int64) {
 	bytesOutside := s.changes.missing.bytesOutside
-	operatorCount, freeOutside := 0, s.fleet.operators.totalFree
-	s.fleet.operators.bySpace.Reverse(func(operator operatorSpace) bool {
-		if needed := bytesOutside[operatorCount]; needed > 0 && freeOutside-needed < s.fleet.getSizeWithFragmentation(size) {
-			minFreeBytes = operator.freeBytes + size
+	operatorCount, freeOutside := 0, s.fleet.Operators.TotalFree
+	s.fleet.Operators.BySpace.Reverse(func(operator fleet.OperatorSpace) bool {
+		if needed := bytesOutside[operatorCount]; needed > 0 && freeOutside-needed < s.fleet.GetSizeWithFragmentation(size) {
+			minFreeBytes = operator.FreeBytes + size
 			return false
 		}
-		operatorCount, freeOutside = operatorCount+1, freeOutside-operator.freeBytes
+		operatorCount, freeOutside = operatorCount+1, freeOutside-operator.FreeBytes
 		return operatorCount < len(bytesOutside)
 	})
 	return minFreeBytes
@@ -87,7 +91,7 @@ func (s *selector) canOperatorSpareSpace(r *request, operator string) bool {
 	if r.minOperatorFreeBytes == 0 {
 		return true
 	}
-	missing, freeBytes := &s.changes.missing, s.fleet.operators.freeBytes[operator]
+	missing, freeBytes := &s.changes.missing, s.fleet.Operators.FreeBytes[operator]
 	maxNeededBytes := missing.versionBytes - missing.heldBytes[operator]
-	return freeBytes >= r.minOperatorFreeBytes || maxNeededBytes == 0 || freeBytes-maxNeededBytes >= s.fleet.getSizeWithFragmentation(s.fleet.getCharge(r.version))
+	return freeBytes >= r.minOperatorFreeBytes || maxNeededBytes == 0 || freeBytes-maxNeededBytes >= s.fleet.GetSizeWithFragmentation(s.fleet.GetCharge(r.version))
 }

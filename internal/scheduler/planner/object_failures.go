@@ -7,6 +7,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 )
 
 // The planner fails a change only if workers of several operators find its object's bytes
@@ -43,9 +44,9 @@ func (t *taskTable) resetObjectFailures(task *task) {
 // at least three if there are three.
 func (v *reviewer) getFailureQuorum(task *task) int {
 	operators := listOperators(task.objectFailures)
-	v.fleet.members.Scan(func(item indexItem) bool {
-		worker := item.node.worker
-		hasSpace := item.node.getFreeBytes() >= worker.GetCharge(task.version) || !task.version.FindReplica(worker).IsZero()
+	v.fleet.Members.Scan(func(item fleet.IndexItem) bool {
+		worker := item.Node.Worker
+		hasSpace := item.Node.GetFreeBytes() >= worker.GetCharge(task.version) || !task.version.FindReplica(worker).IsZero()
 		if hasSpace && !slices.Contains(operators, worker.Operator()) {
 			operators = append(operators, worker.Operator())
 		}
@@ -58,7 +59,7 @@ func (t *taskTable) hasCompleteCopy(version placement.Version) bool {
 	for replica := range version.Replicas() {
 		replicaState := t.getState(version, replica)
 		isComplete := replicaState == placement.Confirmed || replicaState == placement.Listed
-		if isComplete && !isLost(replica.Worker()) {
+		if isComplete && !fleet.IsLost(replica.Worker()) {
 			return true
 		}
 	}
@@ -74,8 +75,8 @@ func (v *reviewer) handleObjectFailures(task *task, c *replicaSummary) (isSuspen
 	if task.change != nil && v.tasks.hasCompleteCopy(version) {
 		// The object is right, so the fault is those workers'.
 		for _, worker := range task.objectFailures {
-			if current := v.fleet.nodes[worker]; current != nil && !task.wasWidelyRefused {
-				v.fleet.recordFailure(current, task.failureMessage+", although another worker got the object", true)
+			if current := v.fleet.Nodes[worker]; current != nil && !task.wasWidelyRefused {
+				v.fleet.RecordFailure(current, task.failureMessage+", although another worker got the object", true)
 			}
 		}
 		task.objectFailures = nil
@@ -97,7 +98,7 @@ func (v *reviewer) handleObjectFailures(task *task, c *replicaSummary) (isSuspen
 		v.changes.failChange(task, message)
 	default:
 		task.objectFailures, task.failedOn = nil, nil
-		v.tasks.postponeTask(task, message, v.settings.RepairDelay)
+		v.tasks.postponeTask(task, message, v.Settings.RepairDelay)
 	}
 	return true
 }

@@ -2,6 +2,8 @@ package planner
 
 import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 // maxShareReleases limits the slow downloads of one version that are cancelled for their
@@ -10,27 +12,27 @@ const maxShareReleases = 3
 
 // canReleaseOriginShare reports whether the download, as a straggler, would be cancelled
 // before it has a replacement.
-func (t *taskTable) canReleaseOriginShare(task *task, entry *download) bool {
-	if t.settings.OriginBudget == 0 || !entry.isFromOrigin() || entry.readsPeer && entry.written > 0 && entry.lastError == "" {
+func (t *taskTable) canReleaseOriginShare(task *task, entry *fleet.Download) bool {
+	if t.Settings.OriginBudget == 0 || !entry.IsFromOrigin() || entry.ReadsPeer && entry.Written > 0 && entry.LastError == "" {
 		return false
 	}
-	current := entry.destination
-	hasNoProgress := entry.written == 0 || current.health.penalty > 0
-	return hasNoProgress || (current.isUnderperforming() && task.shareReleaseCount < maxShareReleases)
+	current := entry.Destination
+	hasNoProgress := entry.Written == 0 || current.Health.Penalty > 0
+	return hasNoProgress || (current.IsUnderperforming() && task.shareReleaseCount < maxShareReleases)
 }
 
 // releaseOriginShares cancels the stragglers that could otherwise keep the very share of
 // origin_budget for which their replacements wait.
 func (v *reviewer) releaseOriginShares(task *task, c *replicaSummary) {
 	for _, worker := range c.stragglers {
-		entry := v.fleet.findDownload(task.version, worker)
+		entry := v.fleet.FindDownload(task.version, worker)
 		if !v.tasks.canReleaseOriginShare(task, entry) {
 			continue
 		}
-		if entry.written > 0 {
+		if entry.Written > 0 {
 			task.shareReleaseCount++
 		}
-		v.tasks.emit(task, placement.OpCancel, worker, noReason)
+		v.tasks.emit(task, placement.OpCancel, worker, priority.None)
 		c.stragglers = removeWorker(c.stragglers, worker)
 	}
 }

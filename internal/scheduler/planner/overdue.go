@@ -14,7 +14,7 @@ const maxOverdueChecksPerStep = 4 * maxReviewsPerStep
 // markOverdueVersions marks the versions whose review can depend on overdueChanges.
 // The sweep would take several steps to find them.
 func (t *taskTable) markOverdueVersions() {
-	isReporting := func(replica placement.Replica) bool { return t.fleet.isReporting(replica.Worker()) }
+	isReporting := func(replica placement.Replica) bool { return t.fleet.IsReporting(replica.Worker()) }
 	for checkCount := 0; checkCount < maxOverdueChecksPerStep && len(t.overdueChanges) > 0; t.overdueChanges = t.overdueChanges[1:] {
 		worker := t.overdueChanges[0]
 		if worker.Liveness() != placement.Alive {
@@ -24,7 +24,7 @@ func (t *taskTable) markOverdueVersions() {
 		checkCount += worker.VersionCount()
 		for version := range worker.Versions() {
 			if t.byVersion[version] != nil || version.IsLive() && (!isSettled(version) || !version.HasReplica(isReporting)) {
-				t.markVersion(version)
+				t.MarkVersion(version)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 )
 
 // A part is placed and repaired like any version. This file has the differences: it counts
@@ -15,7 +16,7 @@ import (
 
 // splitProgress belongs to the task of a pending version that has parts.
 type splitProgress struct {
-	// startedAt is the split, or this leader's first review of a part.
+	// StartedAt is the split, or this leader's first review of a part.
 	startedAt time.Duration
 	// medianDuration is the time until half of the parts had their floor, or zero.
 	medianDuration time.Duration
@@ -55,12 +56,12 @@ func (t *taskTable) countCompleteParts(version placement.Version) (count int) {
 func (t *changeTracker) updateParentReadiness(parent *task) {
 	split, parts := &parent.split, parent.version.Parts()
 	if split.startedAt == 0 {
-		split.startedAt = t.now
+		split.startedAt = t.Now
 	}
 	if split.medianDuration == 0 && 2*t.tasks.countCompleteParts(parent.version) >= len(parts) {
-		split.medianDuration = max(t.now-split.startedAt, 1)
+		split.medianDuration = max(t.Now-split.startedAt, 1)
 		for _, part := range parts {
-			t.tasks.markVersion(part)
+			t.tasks.MarkVersion(part)
 		}
 	}
 	t.countReadiness(parent)
@@ -79,15 +80,15 @@ func (v *reviewer) markLateParts(task *task, c *replicaSummary) {
 	}
 	hasMarked := false
 	for _, worker := range c.incoming {
-		entry := v.fleet.findDownload(task.version, worker)
+		entry := v.fleet.FindDownload(task.version, worker)
 		if entry == nil {
 			continue
 		}
-		timeout := (max(entry.expectedDuration, median) + v.settings.Cycle) << min(task.replacementCount, maxSlowDoublings)
-		if deadline := entry.assignedAt + timeout; v.now < deadline {
-			v.tasks.timers.push(deadline, task)
+		timeout := (max(entry.ExpectedDuration, median) + v.Settings.Cycle) << min(task.replacementCount, fleet.MaxSlowDoublings)
+		if deadline := entry.AssignedAt + timeout; v.Now < deadline {
+			v.tasks.timers.Push(deadline, task)
 		} else {
-			entry.isStraggler, hasMarked = true, true
+			entry.IsStraggler, hasMarked = true, true
 		}
 	}
 	if hasMarked {
@@ -109,7 +110,7 @@ func (p *Planner) explainParts(version placement.Version) string {
 		return p.tasks.byVersion[part] == nil || !p.tasks.byVersion[part].hasFloor
 	})
 	if index < 0 {
-		return p.state.ExplainUnverified(version)
+		return p.State.ExplainUnverified(version)
 	}
 	return fmt.Sprintf("%d of %d parts are complete; part %d: %s", p.tasks.countCompleteParts(version), len(parts), index+1, cmp.Or(p.ExplainVersion(parts[index]), "queued"))
 }

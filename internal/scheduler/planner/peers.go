@@ -5,11 +5,13 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // A copy of a version that some worker has comes from a holder, unless that would delay it by more
-// than its policy's peerTimeout. An upload charges the holder's budget, so the planner
+// than its policy's PeerTimeout. An upload charges the holder's budget, so the planner
 // reserves the interval in which the download is expected to run.
 
 // maxPeerSlowdown is the factor by which a peer may be slower than its destination. A worker
@@ -18,35 +20,35 @@ const maxPeerSlowdown = 3.2
 
 // selectSource returns the nearest holder that is free when the offer starts. Without
 // one, isWorthWaiting means that a holder is only busy; otherwise the source is the origin.
-func (s *selector) selectSource(version placement.Version, reason pb.Reason, accepted *offer) (source *node, isWorthWaiting bool) {
-	destination, model := accepted.node, &s.fleet.model
+func (s *selector) selectSource(version placement.Version, reason pb.Reason, accepted *fleet.Offer) (source *fleet.Node, isWorthWaiting bool) {
+	destination, model := accepted.Node, &s.fleet.Model
 	needsPeer := s.tasks.isObjectSuspect(version)
 	// The holders of a pending part have just spent their budget on it.
-	prefersOrigin := s.settings.PreferOrigin || version.IsPart() && version.Phase() == catalog.Pending
-	if prefersOrigin && !needsPeer && !s.fleet.isHostStalled(version) || accepted.isLocal {
+	prefersOrigin := s.Settings.PreferOrigin || version.IsPart() && version.Phase() == catalog.Pending
+	if prefersOrigin && !needsPeer && !s.fleet.IsHostStalled(version) || accepted.IsLocal {
 		return nil, false
 	}
-	tolerance, timeout := s.fleet.getTolerance(), policies[reason].peerTimeout
-	maxSlowdown := tolerance + timeout*model.transferSeconds
-	startAt, lowestCost := s.now.Seconds()+accepted.wait, math.Inf(1)
+	tolerance, timeout := s.fleet.GetTolerance(), priority.Policies[reason].PeerTimeout
+	maxSlowdown := tolerance + timeout*model.TransferSeconds
+	startAt, lowestCost := s.Now.Seconds()+accepted.Wait, math.Inf(1)
 	for replica := range version.Replicas() {
-		if !s.fleet.canUpload(replica) {
+		if !s.fleet.CanUpload(replica) {
 			continue
 		}
-		holder := s.fleet.getNode(replica.Worker())
-		uploadSeconds := model.getDuration(float64(version.Size()), holder.getUploadRate())
-		isTooSlow := uploadSeconds-accepted.duration > maxSlowdown || uploadSeconds > max(maxPeerSlowdown*accepted.duration, model.slackSeconds)
-		if isTooSlow && !needsPeer || holder.health.diskError != "" {
+		holder := s.fleet.GetNode(replica.Worker())
+		uploadSeconds := model.GetDuration(float64(version.Size()), holder.GetUploadRate())
+		isTooSlow := uploadSeconds-accepted.Duration > maxSlowdown || uploadSeconds > max(maxPeerSlowdown*accepted.Duration, model.SlackSeconds)
+		if isTooSlow && !needsPeer || holder.Health.DiskError != "" {
 			continue
 		}
-		duration := max(uploadSeconds, accepted.duration)
-		excessSeconds := s.fleet.getBusySeconds(holder, startAt, startAt+duration) + uploadSeconds - duration
+		duration := max(uploadSeconds, accepted.Duration)
+		excessSeconds := s.fleet.GetBusySeconds(holder, startAt, startAt+duration) + uploadSeconds - duration
 		if excessSeconds > tolerance {
 			isWorthWaiting = true
 			continue
 		}
 		cost := duration + max(excessSeconds, 0)
-		if holder.entry.site != destination.entry.site {
+		if holder.Entry.Site != destination.Entry.Site {
 			cost += tolerance
 		}
 		if cost < lowestCost {
@@ -57,28 +59,28 @@ func (s *selector) selectSource(version placement.Version, reason pb.Reason, acc
 }
 
 // findSource returns the peer for a demand, or nil for the origin, unless the demand must wait.
-func (s *selector) findSource(task *task, reason pb.Reason, accepted *offer) (source *node, mustWait bool) {
-	if s.queues.arePeersSaturated(reason) && !s.tasks.isObjectSuspect(task.version) && s.fleet.canUseSource(accepted, nil) {
+func (s *selector) findSource(task *task, reason pb.Reason, accepted *fleet.Offer) (source *fleet.Node, mustWait bool) {
+	if s.queues.arePeersSaturated(reason) && !s.tasks.isObjectSuspect(task.version) && s.fleet.CanUseSource(accepted, nil) {
 		return nil, false
 	}
 	source, isWorthWaiting := s.selectSource(task.version, reason, accepted)
-	return source, isWorthWaiting && s.tasks.getAge(task) < policies[reason].peerTimeout*s.fleet.model.transferSeconds
+	return source, isWorthWaiting && s.tasks.getAge(task) < priority.Policies[reason].PeerTimeout*s.fleet.Model.TransferSeconds
 }
 
 // arePeersSaturated reports whether uploading everything that waits for this reason
-// would delay it by more than peerTimeout, as in a mass repair.
+// would delay it by more than PeerTimeout, as in a mass repair.
 func (q *demandQueues) arePeersSaturated(reason pb.Reason) bool {
 	f := q.fleet
 	uploadBytes := q.getBacklogBytes(reason) + q.tasks.getUnreviewedBytes()
-	return uploadBytes/f.getTotalRate() > f.getTolerance()+policies[reason].peerTimeout*f.model.transferSeconds
+	return uploadBytes/f.GetTotalRate() > f.GetTolerance()+priority.Policies[reason].PeerTimeout*f.Model.TransferSeconds
 }
 
 // getBacklogBytes estimates the size of the queued and assigned copies of one reason.
 func (q *demandQueues) getBacklogBytes(reason pb.Reason) float64 {
-	return float64(len(q.byReason[reason].demands))*q.fleet.model.meanSize + float64(q.fleet.copyBytes[reason])
+	return float64(len(q.byReason[reason].demands))*q.fleet.Model.MeanSize + float64(q.fleet.CopyBytes[reason])
 }
 
 // getUnreviewedBytes estimates the size of the lost copies that are not yet queued.
 func (t *taskTable) getUnreviewedBytes() float64 {
-	return float64(len(t.sweep.lost)) * t.fleet.model.meanSize
+	return float64(len(t.sweep.lost)) * t.fleet.Model.MeanSize
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -16,15 +18,15 @@ const stalledRepairDelays = 30
 
 // placeReplica returns demandContinues if it has assigned the replica.
 func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) demandOutcome {
-	if d.settings.PauseDownloads {
+	if d.Settings.PauseDownloads {
 		return d.placeOnContentHolder(task, c, r)
 	}
 	isFeasible := d.selector.relaxUntilFeasible(r)
-	var selected offer
+	var selected fleet.Offer
 	if isFeasible && task.drawsAtRandom {
 		selected = d.selector.drawOffer(r)
 	}
-	if isFeasible && selected.node == nil {
+	if isFeasible && selected.Node == nil {
 		selected = d.selector.findCheapestOffer(r)
 	}
 	if isFeasible && d.selector.isStalledRepair(r, &selected) {
@@ -38,7 +40,7 @@ func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) dem
 		d.hotReplicas.claimWorkerForReplica(r)
 		d.handleNoSpace(task, c, r)
 		return demandEnded
-	case r.acceptsFailing && selected.node != nil && slices.Contains(task.failedOn, selected.node.worker):
+	case r.acceptsFailing && selected.Node != nil && slices.Contains(task.failedOn, selected.Node.Worker):
 		task.failedOn, task.retryCount = nil, task.failedRoundCount
 		task.failedRoundCount++
 		d.tasks.backOff(task, task.describeFailure())
@@ -46,57 +48,57 @@ func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) dem
 	case d.splitter.splitIfFaster(task, r, &selected):
 		return demandEnded
 	case d.selector.isBlocked(r, &selected):
-		isBehindStalls := selected.node != nil && selected.node.loads[r.reason].stalledCount > 0
-		if d.fleet.hasHostStalls() && (isBehindStalls || d.selector.hasSlotWithoutOriginBudget(*r)) {
+		isBehindStalls := selected.Node != nil && selected.Node.Loads[r.reason].StalledCount > 0
+		if d.fleet.HasHostStalls() && (isBehindStalls || d.selector.hasSlotWithoutOriginBudget(*r)) {
 			return d.blockDemand(task)
 		}
 		task.waitingReason = d.describeBusyWorkers()
 		return demandBlocked
-	case selected.node.exceedsStallLimit(r.version, r.reason):
+	case selected.Node.ExceedsStallLimit(r.version, r.reason):
 		return d.blockDemand(task)
 	}
-	if isJoining(task.version) {
-		task.lacksJoinCapacity, selected.prefersOrigin = false, !selected.isLocal && d.selector.shouldJoinFromOrigin(task)
+	if fleet.IsJoining(task.version) {
+		task.lacksJoinCapacity, selected.PrefersOrigin = false, !selected.IsLocal && d.selector.shouldJoinFromOrigin(task)
 		d.assign(task, r.reason, &selected, nil)
-		c.incoming = append(c.incoming, selected.node.worker)
+		c.incoming = append(c.incoming, selected.Node.Worker)
 		return demandContinues
 	}
 	source, mustWait := d.selector.findSource(task, r.reason, &selected)
 	if mustWait {
-		d.tasks.postponeTask(task, "waiting for the budget of a worker that holds it", convertSeconds(d.fleet.getTolerance()/2))
+		d.tasks.postponeTask(task, "waiting for the budget of a worker that holds it", fleet.ConvertSeconds(d.fleet.GetTolerance()/2))
 		return demandEnded
 	}
-	if task.change != nil && source == nil && selected.transferSize > 0 && d.queues.hasPreferredDemand(task) {
-		d.tasks.postponeTask(task, "waiting for other downloads, after stalled ones from its origin: "+cmp.Or(task.failureMessage, "no bytes arrived"), d.settings.SilenceTimeout())
+	if task.change != nil && source == nil && selected.TransferSize > 0 && d.queues.hasPreferredDemand(task) {
+		d.tasks.postponeTask(task, "waiting for other downloads, after stalled ones from its origin: "+cmp.Or(task.failureMessage, "no bytes arrived"), d.Settings.SilenceTimeout())
 		return demandEnded
 	}
-	if !d.fleet.canUseSource(&selected, source) {
+	if !d.fleet.CanUseSource(&selected, source) {
 		return d.blockDemand(task)
 	}
 	d.assign(task, r.reason, &selected, source)
-	c.incoming = append(c.incoming, selected.node.worker)
+	c.incoming = append(c.incoming, selected.Node.Worker)
 	return demandContinues
 }
 
 // isBlocked reports whether the request has to wait for a download slot.
-func (s *selector) isBlocked(r *request, cheapest *offer) bool {
-	return cheapest.node == nil || s.fleet.isQueueFullFor(cheapest.node, r.version, r.reason)
+func (s *selector) isBlocked(r *request, cheapest *fleet.Offer) bool {
+	return cheapest.Node == nil || s.fleet.IsQueueFullFor(cheapest.Node, r.version, r.reason)
 }
 
 // isStalledRepair reports whether a repair has waited so long for the cheapest workers
 // that it takes any idle one.
-func (s *selector) isStalledRepair(r *request, cheapest *offer) bool {
-	return r.reason == repair && r.age > stalledRepairDelays*s.settings.RepairDelay.Seconds() && s.isBlocked(r, cheapest)
+func (s *selector) isStalledRepair(r *request, cheapest *fleet.Offer) bool {
+	return r.reason == priority.Repair && r.age > stalledRepairDelays*s.Settings.RepairDelay.Seconds() && s.isBlocked(r, cheapest)
 }
 
 // findIdleOffer repeats an operator if it must, which a later repair corrects. It
 // returns fallback if no idle worker can take the replica.
-func (s *selector) findIdleOffer(r request, fallback offer) offer {
+func (s *selector) findIdleOffer(r request, fallback fleet.Offer) fleet.Offer {
 	r.needsIdleWorker = true
 	for _, operators := range [][]string{r.excludedOperators, nil} {
 		r.excludedOperators = operators
 		cheapest := s.findCheapestOffer(&r)
-		if cheapest.node != nil {
+		if cheapest.Node != nil {
 			return cheapest
 		}
 		if r.needsOtherOperator {
@@ -106,42 +108,35 @@ func (s *selector) findIdleOffer(r request, fallback offer) offer {
 	return fallback
 }
 
-func (d *dispatcher) assign(task *task, reason pb.Reason, accepted *offer, source *node) {
-	version, destination := task.version, accepted.node
-	if destination.worker == task.unreliableHolder {
+func (d *dispatcher) assign(task *task, reason pb.Reason, accepted *fleet.Offer, source *fleet.Node) {
+	version, destination := task.version, accepted.Node
+	if destination.Worker == task.unreliableHolder {
 		// Otherwise the new copy would be retired at once, and assigned again.
 		task.unreliableHolder = placement.Worker{}
 	}
-	d.fleet.addDownload(version, reason, accepted, source)
-	operation := d.tasks.emit(task, placement.OpAssign, destination.worker, reason)
+	d.fleet.AssignDownload(version, reason, accepted, source)
+	operation := d.tasks.emit(task, placement.OpAssign, destination.Worker, reason)
 	if source != nil {
-		operation.SourceWorker = source.worker.ID()
-		d.fleet.reindex(source)
-	} else if accepted.prefersOrigin {
+		operation.SourceWorker = source.Worker.ID()
+	} else if accepted.PrefersOrigin {
 		operation.SourceWorker = placement.OriginSource
 	}
-	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.worker), "", 0
-	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+destination.worker.GetCharge(version), true
-	if d.tasks.isHot(task) && !accepted.isLocal {
-		destination.hotLoad += d.fleet.getReplicaLoad()
+	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.Worker), "", 0
+	if d.tasks.isHot(task) && !accepted.IsLocal {
+		destination.HotLoad += d.fleet.GetReplicaLoad()
 	}
-	if version.IsPart() {
-		destination.partAssignedAt = d.now
+	if reason != priority.Balance && !accepted.IsLocal && !version.IsPart() {
+		d.inflow.byteCount += float64(d.fleet.GetCharge(version))
 	}
-	d.fleet.reindex(destination)
-	d.fleet.markStale(destination)
-	if reason != balance && !accepted.isLocal && !version.IsPart() {
-		d.inflow.byteCount += float64(d.fleet.getCharge(version))
-	}
-	if reason == repair || reason == drain {
+	if reason == priority.Repair || reason == priority.Drain {
 		d.changes.earnSpareCredit(version.Size())
 	}
-	if task.change != nil && task.hasUncountedLoss && reason == smallChange {
+	if task.change != nil && task.hasUncountedLoss && reason == priority.SmallChange {
 		d.changes.recordLoss(task)
 	}
 	if task.change != nil {
-		d.changes.setReservation(task, max(task.reservedBytes-d.fleet.getCharge(version), 0))
-		d.changes.missing.recordAssignment(task, destination.worker.Operator())
+		d.changes.setReservation(task, max(task.reservedBytes-d.fleet.GetCharge(version), 0))
+		d.changes.missing.recordAssignment(task, destination.Worker.Operator())
 		task.change.noSpaceSince = 0
 		d.changes.clearStarved(task.change)
 	}
@@ -161,12 +156,12 @@ func (d *dispatcher) handleNoSpace(task *task, c *replicaSummary, r *request) {
 		d.tasks.backOff(task, task.describeFailure())
 		return
 	}
-	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(d.fleet.getCharge(task.version)))
+	reason := fmt.Sprintf("no connected worker without a copy has %s free", units.FormatSize(d.fleet.GetCharge(task.version)))
 	if len(r.excludedOperators) > 0 {
 		reason += fmt.Sprintf(", outside the operators %v", slices.Sorted(slices.Values(r.excludedOperators)))
 	}
-	d.tasks.backOff(task, reason+d.fleet.describeUnusableWorkers())
-	task.lacksJoinCapacity = isJoining(task.version) && !d.fleet.containsNode(d.fleet.usable, r.allowsJoinAfterDrops)
+	d.tasks.backOff(task, reason+d.fleet.DescribeUnusableWorkers())
+	task.lacksJoinCapacity = fleet.IsJoining(task.version) && !d.fleet.ContainsNode(d.fleet.Usable, r.allowsJoinAfterDrops)
 	// A change does not wait for the replacement of a draining holder.
 	if task.change != nil && !r.isExtra && !r.hasFloorWithDraining {
 		if parent := d.tasks.findParentTask(task.version); parent != nil {
@@ -175,19 +170,19 @@ func (d *dispatcher) handleNoSpace(task *task, c *replicaSummary, r *request) {
 			d.changes.resolveStarvation(task.change, r)
 		}
 	}
-	if isEmergency(r.reason) && !task.isAwaitingSpace {
+	if priority.IsEmergency(r.reason) && !task.isAwaitingSpace {
 		task.isAwaitingSpace = true
-		d.awaitingSpace.push(uint64(d.fleet.getCharge(task.version)), task)
+		d.awaitingSpace.Push(uint64(d.fleet.GetCharge(task.version)), task)
 	}
 }
 
 // retryEmergencies ends the backoff of those that may fit in space that was just freed, which a change would otherwise take.
 func (d *dispatcher) retryEmergencies() {
-	emptiest, found := d.fleet.usable.Max()
+	emptiest, found := d.fleet.Usable.Max()
 	if !found {
 		return
 	}
-	for task := range d.awaitingSpace.popDue(uint64(emptiest.key)) {
+	for task := range d.awaitingSpace.PopDue(uint64(emptiest.Key)) {
 		task.isAwaitingSpace, task.retryAt = false, 0
 		d.tasks.markDirty(task)
 	}
@@ -195,7 +190,7 @@ func (d *dispatcher) retryEmergencies() {
 
 func (d *dispatcher) describeBusyWorkers() string {
 	const reason = "waiting for download budget: the suitable workers are busy"
-	if d.settings.OriginBudget > 0 {
+	if d.Settings.OriginBudget > 0 {
 		return reason + "; or origin_budget is in use"
 	}
 	return reason

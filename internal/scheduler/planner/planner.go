@@ -7,6 +7,21 @@
 // review, and a review derives its operations from the state. So the work of a
 // step is proportional to what changed, a rejected step needs no undo, and a new
 // leader starts from the state alone. It has no I/O and no clock.
+//
+// Planner only passes events to its components. Each has its own state, and calls those above it:
+//
+//	fleet.Fleet    each worker's space, downloads and health
+//	readRates      the reads that gateways report
+//	taskTable      the unsettled versions, and which need a review
+//	demandQueues   the versions that wait for a download
+//	changeTracker  the start, disk space and publication of changes
+//	hotReplicas    the number of extra replicas
+//	selector       the destination and the source of one replica
+//	splitter       which versions are placed in parts
+//	dispatcher     assigns the downloads of the queues
+//	balancer       moves that even out the fill
+//	siteMover      moves to the right sites
+//	reviewer       the operations on a version that need no download
 package planner
 
 import (
@@ -16,6 +31,8 @@ import (
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -31,8 +48,8 @@ const (
 // Planner plans for one term of one leader. The caller passes every commit to
 // ObserveCommit, and calls Plan only once the previous step is applied or rejected.
 type Planner struct {
-	*cycleContext
-	fleet       *fleet
+	*planning.Context
+	fleet       *fleet.Fleet
 	reads       *readRates
 	tasks       *taskTable
 	changes     *changeTracker
@@ -46,7 +63,7 @@ type Planner struct {
 
 // New scans the unsettled versions, for work that an earlier leader left.
 func New(current *placement.State, now time.Duration) *Planner {
-	p := newComponents(&cycleContext{state: current, settings: current.Settings(), now: now})
+	p := newComponents(&planning.Context{State: current, Settings: current.Settings(), Now: now})
 	for change := range current.PendingChanges() {
 		p.changes.observeChange(change)
 	}
@@ -58,47 +75,47 @@ func New(current *placement.State, now time.Duration) *Planner {
 
 // newComponents creates each component after those that it calls. The few calls in the
 // other direction go through interfaces and functions.
-func newComponents(context *cycleContext) *Planner {
+func newComponents(context *planning.Context) *Planner {
 	reads := newReadRates(context)
 	tasks := newTaskTable(context, reads)
-	workers := newFleet(context, tasks)
-	queues := &demandQueues{cycleContext: context, fleet: workers, reads: reads, tasks: tasks}
+	workers := fleet.New(context, tasks)
+	queues := &demandQueues{Context: context, fleet: workers, reads: reads, tasks: tasks}
 	changes := newChangeTracker(context, workers, tasks, queues)
-	extras := &hotReplicas{cycleContext: context, fleet: workers, reads: reads, tasks: tasks, changes: changes}
-	destinations := &selector{cycleContext: context, fleet: workers, tasks: tasks, queues: queues, changes: changes}
-	parts := &splitter{cycleContext: context, fleet: workers, tasks: tasks, queues: queues, changes: changes, selector: destinations}
-	inflow := &inflowMeter{startedAt: context.now, updatedAt: context.now}
+	extras := &hotReplicas{Context: context, fleet: workers, reads: reads, tasks: tasks, changes: changes}
+	destinations := &selector{Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes}
+	parts := &splitter{Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes, selector: destinations}
+	inflow := &inflowMeter{startedAt: context.Now, updatedAt: context.Now}
 	downloads := &dispatcher{
-		cycleContext: context, fleet: workers, tasks: tasks, queues: queues, changes: changes,
+		Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes,
 		hotReplicas: extras, selector: destinations, splitter: parts, inflow: inflow,
 	}
 	moves := &balancer{
-		cycleContext: context, fleet: workers, tasks: tasks, changes: changes,
-		selector: destinations, dispatcher: downloads, inflow: inflow, evaluatedAt: context.now,
+		Context: context, fleet: workers, tasks: tasks, changes: changes,
+		selector: destinations, dispatcher: downloads, inflow: inflow, evaluatedAt: context.Now,
 	}
-	siteMoves := &siteMover{cycleContext: context, fleet: workers, tasks: tasks, changes: changes, selector: destinations, balancer: moves}
+	siteMoves := &siteMover{Context: context, fleet: workers, tasks: tasks, changes: changes, selector: destinations, balancer: moves}
 	reviews := &reviewer{
-		cycleContext: context, fleet: workers, tasks: tasks, queues: queues, changes: changes,
+		Context: context, fleet: workers, tasks: tasks, queues: queues, changes: changes,
 		selector: destinations, splitter: parts, balancer: moves, siteMover: siteMoves,
 	}
 	tasks.fleet, tasks.isSmallChange, changes.extras, extras.reviewSites = workers, changes.hasSmallPriority, extras, siteMoves.addCandidate
 	return &Planner{
-		cycleContext: context, fleet: workers, reads: reads, tasks: tasks, changes: changes, hotReplicas: extras,
+		Context: context, fleet: workers, reads: reads, tasks: tasks, changes: changes, hotReplicas: extras,
 		splitter: parts, dispatcher: downloads, balancer: moves, siteMover: siteMoves, reviewer: reviews,
 	}
 }
 
 // scanUnsettledVersions waits for the end of a recovery, until which nearly all are unsettled.
 func (p *Planner) scanUnsettledVersions() {
-	for version := range p.state.UnsettledVersions() {
+	for version := range p.State.UnsettledVersions() {
 		if isSettled(version) {
 			continue
 		}
 		p.tasks.sweep.addVersions(version)
-		p.hotReplicas.track(version, p.now)
+		p.hotReplicas.track(version, p.Now)
 		for replica := range version.Replicas() {
 			if replica.State() == placement.Assigned {
-				p.fleet.observeDownload(version, replica)
+				p.fleet.ObserveDownload(version, replica)
 			}
 		}
 	}
@@ -106,15 +123,15 @@ func (p *Planner) scanUnsettledVersions() {
 
 // ObserveCommit marks what a command changed for review.
 func (p *Planner) ObserveCommit(result *placement.Result, now time.Duration) {
-	if p.settings.Migrating != p.state.Settings().Migrating {
+	if p.Settings.Migrating != p.State.Settings().Migrating {
 		p.changes.reviewStartedChanges()
 	}
-	if p.settings.AreDeletionsPaused() && !p.state.Settings().AreDeletionsPaused() {
+	if p.Settings.AreDeletionsPaused() && !p.State.Settings().AreDeletionsPaused() {
 		p.changes.endBackoffs()
 	}
-	p.now, p.settings = now, p.state.Settings()
+	p.Now, p.Settings = now, p.State.Settings()
 	for _, delta := range result.Assignments {
-		p.fleet.observeAssignment(delta)
+		p.fleet.ObserveAssignment(delta)
 	}
 	for _, change := range result.Changes {
 		p.changes.observeChange(change)
@@ -131,10 +148,10 @@ func (p *Planner) ObserveCommit(result *placement.Result, now time.Duration) {
 		p.scanUnsettledVersions()
 	}
 	for _, dataset := range result.Datasets {
-		if dataset.VisibleChunks() == 0 && p.state.PendingChangeCount() == 0 {
+		if dataset.VisibleChunks() == 0 && p.State.PendingChangeCount() == 0 {
 			continue
 		}
-		for version := range p.state.Versions() {
+		for version := range p.State.Versions() {
 			if version.Dataset() == dataset {
 				p.tasks.sweep.addVersions(version)
 			}
@@ -144,52 +161,52 @@ func (p *Planner) ObserveCommit(result *placement.Result, now time.Duration) {
 
 // ObserveReport takes an accepted report of the worker's current incarnation.
 func (p *Planner) ObserveReport(worker placement.Worker, report *pb.WorkerReport, lag Lag, now time.Duration) {
-	p.now = now
-	p.fleet.observeReport(worker, report, lag)
+	p.Now = now
+	p.fleet.ObserveReport(worker, report, lag)
 }
 
 // ObserveOverdue takes each change of whether the worker's report is overdue.
 func (p *Planner) ObserveOverdue(worker placement.Worker, isOverdue bool) {
-	p.fleet.setOverdue(worker, isOverdue)
+	p.fleet.SetOverdue(worker, isOverdue)
 	p.tasks.overdueChanges = append(p.tasks.overdueChanges, worker)
 }
 
 // ObserveReads takes a gateway's report of its most read and its unserved versions.
 func (p *Planner) ObserveReads(report *pb.GatewayReport, now time.Duration) {
 	if reads, hasWindow := p.reads.addSample(report, now); hasWindow {
-		p.now = now
+		p.Now = now
 		p.hotReplicas.countSiteReads(report.GetSite(), reads)
 	}
 }
 
 // SaveTimers adds the running penalties of workers to timers.
 func (p *Planner) SaveTimers(timers *pb.LeaderTimers, now time.Duration) {
-	p.fleet.savePenalties(timers, now)
+	p.fleet.SavePenalties(timers, now)
 }
 
 // ResumeTimers takes what the previous leader's SaveTimers committed. It precedes the first Plan.
 func (p *Planner) ResumeTimers(timers *pb.LeaderTimers) {
 	if len(timers.GetPenalties()) > 0 {
 		// A penalty depends on the cost model, and SaveTimers on the index of members.
-		p.fleet.refreshFleet(p.changes.getPendingWork())
-		p.fleet.resumePenalties(timers)
+		p.fleet.Refresh(p.changes.getPendingWork())
+		p.fleet.ResumePenalties(timers)
 	}
 }
 
 // Plan adds the operations of one cycle to step, after those that record reports.
 func (p *Planner) Plan(step *Step) {
-	p.step, p.now, p.settings = step, step.Now, p.state.Settings()
-	p.stepCount++
-	p.visitsLeft, p.splitter.lateTasks = maxVisitsPerStep, nil
-	freeBytes := p.fleet.operators.totalFree
-	p.fleet.refreshFleet(p.changes.getPendingWork())
-	if p.fleet.operators.totalFree > freeBytes {
+	p.Step, p.Now, p.Settings = step, step.Now, p.State.Settings()
+	p.StepCount++
+	p.VisitsLeft, p.splitter.lateTasks = maxVisitsPerStep, nil
+	freeBytes := p.fleet.Operators.TotalFree
+	p.fleet.Refresh(p.changes.getPendingWork())
+	if p.fleet.Operators.TotalFree > freeBytes {
 		p.dispatcher.retryEmergencies()
 	}
 	p.tasks.collectConfirmations()
-	p.fleet.startStep()
+	p.fleet.StartStep()
 	p.balancer.resumeRelistings()
-	if p.state.IsRestoring() {
+	if p.State.IsRestoring() {
 		// Further inventories would mark the reviewed versions again, and scanUnsettledVersions follows the last.
 		p.tasks.sweep = sweepQueue{}
 		if !step.IsHalfFull() {
@@ -201,7 +218,7 @@ func (p *Planner) Plan(step *Step) {
 	p.changes.startChanges()
 	p.reviewer.reviewVersions()
 	p.changes.publishChanges()
-	if p.settings.PauseDownloads {
+	if p.Settings.PauseDownloads {
 		p.dispatcher.serveHeldContents()
 		return
 	}
@@ -216,3 +233,9 @@ func (p *Planner) Plan(step *Step) {
 func (p *Planner) IsIdle() bool {
 	return p.tasks.dirty.getLength() == 0 && p.tasks.sweep.getLength() == 0
 }
+
+// Step is the input and the output of one cycle.
+type Step = planning.Step
+
+// Lag is how far a worker is behind the commits, at one report.
+type Lag = fleet.Lag

@@ -10,12 +10,14 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // readRates sums the reads that gateways report.
 type readRates struct {
-	*cycleContext
+	*planning.Context
 	// samples holds each gateway's latest report, by name.
 	samples btree.Map[string, readSample]
 	// rates holds the reads per second by version ID, as of the last sumReadRates.
@@ -37,8 +39,8 @@ type readRate struct {
 	perSecond float64
 }
 
-func newReadRates(context *cycleContext) *readRates {
-	return &readRates{cycleContext: context, rates: map[uint64]float64{}, unservedAt: map[uint64]time.Duration{}, readReplacedIDs: map[uint64]bool{}}
+func newReadRates(context *planning.Context) *readRates {
+	return &readRates{Context: context, rates: map[uint64]float64{}, unservedAt: map[uint64]time.Duration{}, readReplacedIDs: map[uint64]bool{}}
 }
 
 // addSample keeps a gateway's report, and returns the reads of it that count.
@@ -62,7 +64,7 @@ func (r *readRates) sumReadRates() {
 	clear(r.rates)
 	var silent []string
 	r.samples.Scan(func(name string, sample readSample) bool {
-		if r.now-sample.receivedAt > 2*r.settings.SilenceTimeout() {
+		if r.Now-sample.receivedAt > 2*r.Settings.SilenceTimeout() {
 			silent = append(silent, name)
 			return true
 		}
@@ -79,7 +81,7 @@ func (r *readRates) sumReadRates() {
 // observeUnservedVersions takes the replaced versions whose reads have tried every replica.
 func (r *readRates) observeUnservedVersions(versionIDs []uint64, now time.Duration) {
 	for _, id := range versionIDs[:min(len(versionIDs), nodeprotocol.MaxReportEntries)] {
-		if version := r.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
+		if version := r.State.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
 			r.unservedAt[id] = now
 		}
 	}
@@ -88,12 +90,12 @@ func (r *readRates) observeUnservedVersions(versionIDs []uint64, now time.Durati
 // updateReplacedIDs follows sumReadRates, and returns readReplacedIDs in order.
 func (r *readRates) updateReplacedIDs() []uint64 {
 	maps.DeleteFunc(r.unservedAt, func(_ uint64, reportedAt time.Duration) bool {
-		return r.now-reportedAt > 2*r.settings.SilenceTimeout()
+		return r.Now-reportedAt > 2*r.Settings.SilenceTimeout()
 	})
 	clear(r.readReplacedIDs)
 	for _, versionIDs := range []iter.Seq[uint64]{maps.Keys(r.rates), maps.Keys(r.unservedAt)} {
 		for id := range versionIDs {
-			if version := r.state.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
+			if version := r.State.Version(id); !version.IsZero() && version.Phase() == catalog.Replaced {
 				r.readReplacedIDs[id] = true
 			}
 		}
@@ -102,10 +104,10 @@ func (r *readRates) updateReplacedIDs() []uint64 {
 }
 
 // sumSiteRates returns the reads per second at the site for each of the sorted IDs.
-func (r *readRates) sumSiteRates(current *site, versionIDs []uint64) []float64 {
+func (r *readRates) sumSiteRates(current *fleet.Site, versionIDs []uint64) []float64 {
 	rates := make([]float64, len(versionIDs))
 	r.samples.Scan(func(_ string, sample readSample) bool {
-		if sample.site != current.name {
+		if sample.site != current.Name {
 			return true
 		}
 		for _, rate := range sample.rates {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -41,15 +42,15 @@ func usesAnyRelay(worker placement.Worker, relays []*pb.Relay) bool {
 }
 
 // repeatsDomain reports whether the candidate shares a failure domain other than a site with the request's other replicas.
-func (s *selector) repeatsDomain(r *request, candidate *node) bool {
-	return usesAnyRelay(candidate.worker, r.commonRelays) || s.repeatsCohort(r, candidate)
+func (s *selector) repeatsDomain(r *request, candidate *fleet.Node) bool {
+	return usesAnyRelay(candidate.Worker, r.commonRelays) || s.repeatsCohort(r, candidate)
 }
 
 // keepsIndependentPath is false for a move that would put the last replica behind the relay of all others.
-func keepsIndependentPath(version placement.Version, source, destination *node) bool {
-	if !destination.worker.IsRelayed() {
+func keepsIndependentPath(version placement.Version, source, destination *fleet.Node) bool {
+	if !destination.Worker.IsRelayed() {
 		return true
 	}
-	common := listCommonRelays(version, removeWorker(listHolders(version), source.worker))
-	return !usesAnyRelay(destination.worker, common) || usesAnyRelay(source.worker, common)
+	common := listCommonRelays(version, removeWorker(listHolders(version), source.Worker))
+	return !usesAnyRelay(destination.Worker, common) || usesAnyRelay(source.Worker, common)
 }

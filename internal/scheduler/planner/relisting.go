@@ -5,6 +5,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 // A worker that returns after its replicas were replaced holds only retired copies. Dropping
@@ -24,7 +26,7 @@ func (b *balancer) relistForBalance(task *task, c *replicaSummary) {
 		if replica.State() != placement.Retired {
 			continue
 		}
-		destination := b.fleet.getNode(replica.Worker())
+		destination := b.fleet.GetNode(replica.Worker())
 		if !b.canRelistOn(destination) {
 			b.deferRelisting(destination)
 			continue
@@ -33,24 +35,21 @@ func (b *balancer) relistForBalance(task *task, c *replicaSummary) {
 		if source == nil {
 			continue
 		}
-		b.tasks.emit(task, placement.OpList, replica.Worker(), noReason)
-		destination.relistedBytes += replica.Worker().GetCharge(version)
-		b.fleet.reindex(destination)
-		b.fleet.markStale(destination)
+		b.tasks.emit(task, placement.OpList, replica.Worker(), priority.None)
+		b.fleet.RelistCopy(version, destination)
 		b.tasks.setMoveSource(task, source)
-		b.fleet.reindex(source)
 		return
 	}
 }
 
 // canRelistOn is false for temporary reasons. A worker that has just woken is lagging, for example.
-func (b *balancer) canRelistOn(destination *node) bool {
-	return b.canRebalance() && destination.entry.isDestination && !destination.connection.isFlapping
+func (b *balancer) canRelistOn(destination *fleet.Node) bool {
+	return b.canRebalance() && destination.Entry.IsDestination && !destination.Connection.IsFlapping
 }
 
-func (b *balancer) deferRelisting(destination *node) {
-	if !destination.hasDeferredRelisting && destination.worker.IsMember() {
-		destination.hasDeferredRelisting = true
+func (b *balancer) deferRelisting(destination *fleet.Node) {
+	if !destination.HasDeferredRelisting && destination.Worker.IsMember() {
+		destination.HasDeferredRelisting = true
 		b.deferredRelistings = append(b.deferredRelistings, destination)
 	}
 }
@@ -60,26 +59,26 @@ func (b *balancer) resumeRelistings() {
 	if !b.canRebalance() {
 		return
 	}
-	b.deferredRelistings = slices.DeleteFunc(b.deferredRelistings, func(destination *node) bool {
-		canRelist, worker := b.canRelistOn(destination), destination.worker
+	b.deferredRelistings = slices.DeleteFunc(b.deferredRelistings, func(destination *fleet.Node) bool {
+		canRelist, worker := b.canRelistOn(destination), destination.Worker
 		if canRelist {
 			b.tasks.sweep.addWorker(worker)
 		}
-		destination.hasDeferredRelisting = !canRelist && worker.IsMember() && worker.Usage().Count[placement.Retired] > 0
-		return !destination.hasDeferredRelisting
+		destination.HasDeferredRelisting = !canRelist && worker.IsMember() && worker.Usage().Count[placement.Retired] > 0
+		return !destination.HasDeferredRelisting
 	})
 }
 
 // findRelistingSource returns the fullest holder that the destination's copy can replace, or nil.
-func (b *balancer) findRelistingSource(version placement.Version, holders []placement.Worker, destination *node) (source *node) {
+func (b *balancer) findRelistingSource(version placement.Version, holders []placement.Worker, destination *fleet.Node) (source *fleet.Node) {
 	// The copies of a worker that was quarantined for wrong answers may be damaged.
-	isTrusted := destination.worker.QuarantineCount() == 0 && !destination.hasLost(version)
-	if !isTrusted || destination.entry.fill >= b.fleet.getMeanFill()*filledRatio {
+	isTrusted := destination.Worker.QuarantineCount() == 0 && !destination.HasLost(version)
+	if !isTrusted || destination.Entry.Fill >= b.fleet.GetMeanFill()*fleet.FilledRatio {
 		return nil
 	}
 	for _, worker := range holders {
-		holder := b.fleet.getNode(worker)
-		isFullest := source == nil || holder.entry.fill > source.entry.fill
+		holder := b.fleet.GetNode(worker)
+		isFullest := source == nil || holder.Entry.Fill > source.Entry.Fill
 		if isFullest && b.isBetterPlacement(version, holder, destination) {
 			source = holder
 		}

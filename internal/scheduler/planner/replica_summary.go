@@ -5,6 +5,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -34,7 +36,7 @@ func (t *taskTable) getState(version placement.Version, replica placement.Replic
 func (t *taskTable) classifyReplicas(task *task) replicaSummary {
 	version := task.version
 	var c replicaSummary
-	if task.reviewedIn == t.stepCount {
+	if task.reviewedIn == t.StepCount {
 		c.incoming = append(c.incoming, task.planned...)
 	}
 	for replica := range version.Replicas() {
@@ -47,10 +49,10 @@ func (t *taskTable) classifyReplicas(task *task) replicaSummary {
 				t.addCopy(&c, task, worker)
 			}
 		case placement.Assigned:
-			entry := t.fleet.findDownload(version, worker)
+			entry := t.fleet.FindDownload(version, worker)
 			switch {
-			case entry == nil || t.fleet.isAbandoned(entry):
-			case t.fleet.isStraggling(entry):
+			case entry == nil || t.fleet.IsAbandoned(entry):
+			case t.fleet.IsStraggling(entry):
 				c.stragglers = append(c.stragglers, worker)
 			default:
 				c.incoming = append(c.incoming, worker)
@@ -61,14 +63,14 @@ func (t *taskTable) classifyReplicas(task *task) replicaSummary {
 }
 
 func (t *taskTable) addCopy(c *replicaSummary, task *task, worker placement.Worker) {
-	if !worker.IsEligible() && t.fleet.getNode(worker).isLost() {
-		mayResume := t.now < t.fleet.getNode(worker).hangDeadline && !worker.IsDraining() && !t.isUnreliable(task, worker)
-		if mayResume && task.version.Phase() == catalog.Visible && !isJoining(task.version) {
+	if !worker.IsEligible() && t.fleet.GetNode(worker).IsLost() {
+		mayResume := t.Now < t.fleet.GetNode(worker).HangDeadline && !worker.IsDraining() && !t.isUnreliable(task, worker)
+		if mayResume && task.version.Phase() == catalog.Visible && !fleet.IsJoining(task.version) {
 			c.holders = append(c.holders, worker)
 		}
 		return
 	}
-	isReporting := t.fleet.isReporting(worker)
+	isReporting := t.fleet.IsReporting(worker)
 	if worker.Liveness() == placement.Alive {
 		c.aliveCount++
 	}
@@ -76,7 +78,7 @@ func (t *taskTable) addCopy(c *replicaSummary, task *task, worker placement.Work
 		c.reportingCount++
 	}
 	switch {
-	case task.version.Phase() == catalog.Pending || isJoining(task.version):
+	case task.version.Phase() == catalog.Pending || fleet.IsJoining(task.version):
 		switch {
 		case !isReporting || !worker.IsEligible():
 			// Nothing waits for repair_delay before the change is visible.
@@ -85,7 +87,7 @@ func (t *taskTable) addCopy(c *replicaSummary, task *task, worker placement.Work
 		default:
 			c.holders = append(c.holders, worker)
 		}
-	case t.fleet.getNode(worker).connection.isFlapping:
+	case t.fleet.GetNode(worker).Connection.IsFlapping:
 	case worker.IsMember() && !t.isUnreliable(task, worker):
 		c.holders = append(c.holders, worker)
 	default:
@@ -123,42 +125,42 @@ func (t *taskTable) getDeficit(task *task, c *replicaSummary, incoming []placeme
 	floor, count := version.Floor(), len(c.holders)+len(incoming)
 	lacksOperators := len(listOperators(c.holders, incoming)) < floor
 	if version.HasParts() {
-		if isJoining(version) && (count < getTarget(version) || lacksOperators) {
+		if fleet.IsJoining(version) && (count < getTarget(version) || lacksOperators) {
 			return t.getJoinReason(version)
 		}
-		return noReason
+		return priority.None
 	}
 	if version.Phase() == catalog.Pending {
 		switch target := t.getPendingTarget(task); {
 		case count+len(c.drainingHolders) < target || len(listOperators(c.holders, c.drainingHolders, incoming)) < floor:
 			return task.change.reason
 		case count < target || lacksOperators:
-			return drain
+			return priority.Drain
 		case count == floor:
 			return t.getSpareReason(task)
 		}
-		return noReason
+		return priority.None
 	}
 	switch {
 	case c.reportingCount+len(incoming) == 0:
-		return unavailable
+		return priority.Unavailable
 	case c.aliveCount+len(incoming) < min(2, floor):
-		return lastCopy
+		return priority.LastCopy
 	case count+c.drainingCount < floor:
-		return repair
+		return priority.Repair
 	case count < floor:
-		return drain
+		return priority.Drain
 	case count < getTarget(version):
-		return hot
+		return priority.Hot
 	case lacksOperators:
 		return operatorDeficit
 	}
-	return noReason
+	return priority.None
 }
 
 // operatorDeficit means that a version has its target, but repeats an operator. Its queue is served
 // last, because it can hold every chunk, without a destination, for as long as an operator is missing.
-const operatorDeficit = balance
+const operatorDeficit = priority.Balance
 
 // getDownloadReason returns the priority of the download that meets a deficit. For
 // operatorDeficit, that is the priority which the version would have without its repeated copies.
@@ -168,9 +170,9 @@ func getDownloadReason(deficit pb.Reason, c *replicaSummary, incoming []placemen
 	}
 	alive := slices.DeleteFunc(slices.Clone(c.holders), func(worker placement.Worker) bool { return worker.Liveness() != placement.Alive })
 	if len(listOperators(alive, incoming)) < 2 {
-		return lastCopy
+		return priority.LastCopy
 	}
-	return repair
+	return priority.Repair
 }
 
 // needsOnlySpare reports whether a pending version has all other replicas placed.
@@ -193,7 +195,7 @@ func (t *taskTable) getPendingTarget(task *task) int {
 
 // isUnreliable reports whether the worker's copy of the task's version is to be replaced, although it serves.
 func (t *taskTable) isUnreliable(task *task, worker placement.Worker) bool {
-	return t.fleet.getNode(worker).connection.isFlapping || worker == task.unreliableHolder && hasDrainingCopy(task.version)
+	return t.fleet.GetNode(worker).Connection.IsFlapping || worker == task.unreliableHolder && hasDrainingCopy(task.version)
 }
 
 func hasDrainingCopy(version placement.Version) bool {

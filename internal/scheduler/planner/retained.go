@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -28,18 +29,18 @@ func (t *taskTable) getReplacedDeficit(version placement.Version, copyCount int)
 	isAssigned := version.HasReplica(func(replica placement.Replica) bool { return replica.State() == placement.Assigned })
 	switch {
 	case copyCount > 0 || !isAssigned && !t.reads.readReplacedIDs[version.ID()]:
-		return noReason
-	case t.state.IsRestoring():
+		return priority.None
+	case t.State.IsRestoring():
 		// No step of a restore serves this queue: the visible versions need the disk space first.
-		return bulkChange
+		return priority.BulkChange
 	}
-	return unavailable
+	return priority.Unavailable
 }
 
 func (h *hotReplicas) reviewReadReplacedVersions() {
 	for _, id := range h.reads.updateReplacedIDs() {
-		if version := h.state.Version(id); version.CountEligible(placement.Retired) == 0 {
-			h.tasks.markVersion(version)
+		if version := h.State.Version(id); version.CountEligible(placement.Retired) == 0 {
+			h.tasks.MarkVersion(version)
 		}
 	}
 }

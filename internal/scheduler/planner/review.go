@@ -7,13 +7,16 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // reviewer compares the replicas of each marked version with its target.
 type reviewer struct {
-	*cycleContext
-	fleet     *fleet
+	*planning.Context
+	fleet     *fleet.Fleet
 	tasks     *taskTable
 	queues    *demandQueues
 	changes   *changeTracker
@@ -29,12 +32,12 @@ func (v *reviewer) review(task *task) {
 	if v.tasks.byVersion[task.version] != task {
 		return
 	}
-	if task.reviewedIn == v.stepCount {
+	if task.reviewedIn == v.StepCount {
 		// The state does not yet show what this step has planned.
 		v.tasks.markDirty(task)
 		return
 	}
-	task.reviewedIn, task.planned = v.stepCount, nil
+	task.reviewedIn, task.planned = v.StepCount, nil
 	version := task.version
 	v.releaseUselessRecords(task)
 	v.tasks.updateAvailability(task)
@@ -47,7 +50,7 @@ func (v *reviewer) review(task *task) {
 		return
 	}
 	if v.splitter.splitIfHeld(task) {
-		task.queuedAs = noReason
+		task.queuedAs = priority.None
 		return
 	}
 	if task.abandonsParts && awaitsParts(version) && !version.Change().IsDecided() {
@@ -56,7 +59,7 @@ func (v *reviewer) review(task *task) {
 
 	c := v.tasks.classifyReplicas(task)
 	switch {
-	case isJoining(version):
+	case fleet.IsJoining(version):
 		v.joinParts(task, &c)
 	case version.Phase() == catalog.Visible:
 		v.updateListing(task, &c)
@@ -82,30 +85,30 @@ func (v *reviewer) review(task *task) {
 	reason := v.tasks.getDeficit(task, &c, c.incoming)
 	switch {
 	case isSuspended:
-		task.queuedAs = noReason
-	case reason != noReason && v.changes.awaitsAdoption(task, reason):
-		task.queuedAs, task.waitingReason = noReason, migrationReason
-	case reason != noReason:
+		task.queuedAs = priority.None
+	case reason != priority.None && v.changes.awaitsAdoption(task, reason):
+		task.queuedAs, task.waitingReason = priority.None, migrationReason
+	case reason != priority.None:
 		if task.waitingReason == migrationReason {
 			task.waitingReason = ""
 		}
 		v.queues.enqueue(task, &c, reason)
-	case task.change == nil && !isJoining(version) && len(c.incoming)+len(c.stragglers) == 0:
+	case task.change == nil && !fleet.IsJoining(version) && len(c.incoming)+len(c.stragglers) == 0:
 		v.balancer.relistForBalance(task, &c)
 		v.finishTask(task)
 	default:
-		task.queuedAs, task.waitingReason = noReason, ""
+		task.queuedAs, task.waitingReason = priority.None, ""
 	}
 }
 
 // finishTask forgets a version that needs nothing, unless a step or a count still refers to it.
 func (v *reviewer) finishTask(task *task) {
-	task.queuedAs, task.waitingReason = noReason, ""
+	task.queuedAs, task.waitingReason = priority.None, ""
 	if task.isDirty {
 		return
 	}
 	v.tasks.setMoveSource(task, nil)
-	if v.fleet.hasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor && !task.version.IsPart() {
+	if v.fleet.HasSites() && task.version.Phase() == catalog.Visible && !task.isBelowFloor && !task.version.IsPart() {
 		v.siteMover.addCandidate(task.version)
 	}
 	if !task.isBelowFloor {
@@ -118,12 +121,12 @@ func (v *reviewer) releaseUselessRecords(task *task) {
 	for replica := range version.Replicas() {
 		worker, replicaState := replica.Worker(), v.tasks.getState(version, replica)
 		if worker.Liveness() == placement.Dead && replicaState != placement.Listed {
-			if !isRetained(version, replica) || v.state.IsRevoked(worker.Name()) {
-				v.tasks.emit(task, placement.OpForget, worker, noReason)
+			if !isRetained(version, replica) || v.State.IsRevoked(worker.Name()) {
+				v.tasks.emit(task, placement.OpForget, worker, priority.None)
 			}
 		} else if replicaState == placement.Assigned {
-			if entry := v.fleet.findDownload(version, worker); entry != nil && v.fleet.isAbandoned(entry) {
-				v.tasks.emit(task, placement.OpCancel, worker, noReason)
+			if entry := v.fleet.FindDownload(version, worker); entry != nil && v.fleet.IsAbandoned(entry) {
+				v.tasks.emit(task, placement.OpCancel, worker, priority.None)
 			}
 		}
 	}
@@ -136,7 +139,7 @@ func (v *reviewer) updateListing(task *task, c *replicaSummary) {
 	isListing := false
 	for replica := range version.Replicas() {
 		if v.tasks.getState(version, replica) == placement.Confirmed && replica.Worker().IsEligible() {
-			v.tasks.emit(task, placement.OpList, replica.Worker(), noReason)
+			v.tasks.emit(task, placement.OpList, replica.Worker(), priority.None)
 			isListing = true
 		}
 	}
@@ -148,11 +151,11 @@ func (v *reviewer) updateListing(task *task, c *replicaSummary) {
 		// Its worker was not eligible at the publication. A retired copy can still be listed.
 		isUnlistable := replica.State() == placement.Confirmed && replica.Worker().IsQuarantined() && replica.Worker().Liveness() != placement.Dead
 		if isUnlistable && version.CountEligible(placement.Listed) >= version.Floor() {
-			v.tasks.emit(task, placement.OpRetire, replica.Worker(), noReason)
+			v.tasks.emit(task, placement.OpRetire, replica.Worker(), priority.None)
 		}
 	}
 	if surplus := v.selectSurplusReplica(task, c); !surplus.IsZero() {
-		v.tasks.emit(task, placement.OpRetire, surplus, noReason)
+		v.tasks.emit(task, placement.OpRetire, surplus, priority.None)
 	}
 }
 
@@ -173,7 +176,7 @@ func (v *reviewer) retireDrainingCopies(task *task, c *replicaSummary) {
 		}
 		operatorCount := version.CountOperators(func(other placement.Replica) bool { return other.Worker() == worker || isHolder(other) })
 		if version.CountOperators(isHolder) >= min(version.Floor(), operatorCount) {
-			v.tasks.emit(task, placement.OpRetire, worker, noReason)
+			v.tasks.emit(task, placement.OpRetire, worker, priority.None)
 			c.drainingHolders = removeWorker(c.drainingHolders, worker)
 		}
 	}
@@ -198,8 +201,8 @@ func (v *reviewer) selectSurplusReplica(task *task, c *replicaSummary) placement
 
 // getSurplusScore orders replicas lexicographically. The highest is retired first.
 func (v *reviewer) getSurplusScore(task *task, c *replicaSummary, worker placement.Worker) []float64 {
-	current := v.fleet.getNode(worker)
-	spread := v.fleet.getSiteSpread(task.version, removeWorker(c.holders, worker))
+	current := v.fleet.GetNode(worker)
+	spread := v.fleet.GetSiteSpread(task.version, removeWorker(c.holders, worker))
 	toScore := func(applies bool) float64 {
 		if applies {
 			return 1
@@ -207,8 +210,8 @@ func (v *reviewer) getSurplusScore(task *task, c *replicaSummary, worker placeme
 		return 0
 	}
 	return []float64{
-		toScore(current.isLost()), toScore(worker.IsDraining()), toScore(!worker.IsEligible()),
-		-float64(spread.misplacedCount), toScore(current == task.moveSource), float64(len(spread.occupied)), current.entry.fill,
+		toScore(current.IsLost()), toScore(worker.IsDraining()), toScore(!worker.IsEligible()),
+		-float64(spread.MisplacedCount), toScore(current == task.moveSource), float64(len(spread.Occupied)), current.Entry.Fill,
 	}
 }
 
@@ -227,11 +230,11 @@ func (v *reviewer) reuseRetiredCopies(task *task, c *replicaSummary, isDraining 
 	version := task.version
 	for replica := range version.Replicas() {
 		worker := replica.Worker()
-		if replica.State() != placement.Retired || worker.IsDraining() != isDraining || !worker.IsEligible() || v.fleet.overdue[worker] {
+		if replica.State() != placement.Retired || worker.IsDraining() != isDraining || !worker.IsEligible() || v.fleet.Overdue[worker] {
 			continue
 		}
 		counted := task.planned
-		if version.Phase() == catalog.Pending || isJoining(version) {
+		if version.Phase() == catalog.Pending || fleet.IsJoining(version) {
 			// An adoption looks like a download until it is confirmed.
 			counted = c.incoming
 		}
@@ -239,35 +242,35 @@ func (v *reviewer) reuseRetiredCopies(task *task, c *replicaSummary, isDraining 
 		operators := listOperators(c.holders, counted)
 		addsOperator := len(operators) >= version.Floor() || !slices.Contains(operators, worker.Operator())
 		switch {
-		case reason == noReason:
+		case reason == priority.None:
 			return
-		case worker.IsDraining() && reason != unavailable && !v.changes.awaitsAdoption(task, reason):
+		case worker.IsDraining() && reason != priority.Unavailable && !v.changes.awaitsAdoption(task, reason):
 			// A listing would restart its retention. It is not dropped while the version is below its floor.
 			continue
-		case !isEmergency(reason) && (!addsOperator || version.Phase() == catalog.Visible && v.tasks.isUnreliable(task, worker)):
+		case !priority.IsEmergency(reason) && (!addsOperator || version.Phase() == catalog.Visible && v.tasks.isUnreliable(task, worker)):
 			continue
-		case reason != unavailable && v.prefersDownload(version, c, worker):
+		case reason != priority.Unavailable && v.prefersDownload(version, c, worker):
 			continue
-		case version.Phase() == catalog.Visible && !isJoining(version):
-			v.tasks.emit(task, placement.OpList, worker, noReason)
+		case version.Phase() == catalog.Visible && !fleet.IsJoining(version):
+			v.tasks.emit(task, placement.OpList, worker, priority.None)
 			if isDraining && task.unreliableHolder.IsZero() && len(c.holders) > 0 {
 				// The same holders could otherwise restart the drain's retention forever.
 				task.unreliableHolder = c.holders[0]
 			}
-		case v.fleet.getNode(worker).isLagging:
-			v.fleet.getNode(worker).hasDeferredAdoption = true
+		case v.fleet.GetNode(worker).IsLagging:
+			v.fleet.GetNode(worker).HasDeferredAdoption = true
 			continue
 		default:
-			v.adoptCopy(task, v.fleet.getNode(worker), reason)
+			v.adoptCopy(task, v.fleet.GetNode(worker), reason)
 		}
 		task.planned, c.incoming = append(task.planned, worker), append(c.incoming, worker)
 	}
 }
 
 // adoptCopy assigns a retired copy, which its worker only has to confirm.
-func (v *reviewer) adoptCopy(task *task, holder *node, reason pb.Reason) {
-	v.tasks.emit(task, placement.OpAssign, holder.worker, reason)
-	v.fleet.expectAdoption(task.version, holder.worker)
+func (v *reviewer) adoptCopy(task *task, holder *fleet.Node, reason pb.Reason) {
+	v.tasks.emit(task, placement.OpAssign, holder.Worker, reason)
+	v.fleet.ExpectAdoption(task.version, holder.Worker)
 }
 
 // promoteDownloads raises the priority of downloads that have become more urgent.
@@ -288,7 +291,7 @@ func (v *reviewer) promoteDownloads(task *task, c *replicaSummary) {
 	// Each download meets the most urgent need that those before it leave.
 	counted := slices.Clone(task.planned)
 	for _, replica := range downloads {
-		if urgency := getDownloadReason(v.tasks.getDeficit(task, c, counted), c, counted); urgency != noReason && nodeprotocol.Precedes(urgency, replica.Reason()) {
+		if urgency := getDownloadReason(v.tasks.getDeficit(task, c, counted), c, counted); urgency != priority.None && nodeprotocol.Precedes(urgency, replica.Reason()) {
 			v.tasks.emit(task, placement.OpAssign, replica.Worker(), urgency).SourceWorker = replica.Source()
 		}
 		counted = append(counted, replica.Worker())
@@ -302,37 +305,37 @@ func (v *reviewer) cancelSurplusDownloads(task *task, c *replicaSummary) {
 		return
 	}
 	deficit := v.tasks.getDeficit(task, c, c.incoming)
-	if deficit != noReason && deficit != balance && !v.tasks.needsOnlySpare(task, c) {
+	if deficit != priority.None && deficit != priority.Balance && !v.tasks.needsOnlySpare(task, c) {
 		return
 	}
 	v.cancelStragglers(task, c)
 	getWritten := func(worker placement.Worker) int64 {
-		if entry := v.fleet.getNode(worker).findDownload(version); entry != nil {
-			return entry.written
+		if entry := v.fleet.GetNode(worker).FindDownload(version); entry != nil {
+			return entry.Written
 		}
 		return version.Size()
 	}
 	isInherited := func(worker placement.Worker) bool {
-		entry := v.fleet.findDownload(version, worker)
-		return entry != nil && entry.isInherited
+		entry := v.fleet.FindDownload(version, worker)
+		return entry != nil && entry.IsInherited
 	}
 	leastAdvancedFirst := slices.SortedStableFunc(slices.Values(c.incoming), func(a, b placement.Worker) int {
 		return cmp.Compare(getWritten(a), getWritten(b))
 	})
 	for _, worker := range leastAdvancedFirst {
 		replica := version.FindReplica(worker)
-		if replica.State() != placement.Assigned || (replica.Reason() == balance && !v.settings.IsRebalancePaused()) {
+		if replica.State() != placement.Assigned || (replica.Reason() == priority.Balance && !v.Settings.IsRebalancePaused()) {
 			continue
 		}
 		others := removeWorker(c.incoming, worker)
-		if slices.ContainsFunc(others, isInherited) && isInherited(worker) && v.tasks.getDeficit(task, c, nil) != noReason {
+		if slices.ContainsFunc(others, isInherited) && isInherited(worker) && v.tasks.getDeficit(task, c, nil) != priority.None {
 			// An earlier leader may have started one as the replacement of the other.
 			continue
 		}
 		// A site that lacks the chunk would need the same download again.
-		isNeededAtSite := version.IsLive() && slices.Contains(v.fleet.getSiteSpread(version, c.holders, others).lacking, v.fleet.getNode(worker).entry.site)
-		if v.tasks.getDeficit(task, c, others) == noReason && (!isNeededAtSite || replica.Reason() == balance) {
-			v.tasks.emit(task, placement.OpCancel, worker, noReason)
+		isNeededAtSite := version.IsLive() && slices.Contains(v.fleet.GetSiteSpread(version, c.holders, others).Lacking, v.fleet.GetNode(worker).Entry.Site)
+		if v.tasks.getDeficit(task, c, others) == priority.None && (!isNeededAtSite || replica.Reason() == priority.Balance) {
+			v.tasks.emit(task, placement.OpCancel, worker, priority.None)
 			c.incoming = others
 		}
 	}
@@ -342,15 +345,15 @@ func (v *reviewer) cancelSurplusDownloads(task *task, c *replicaSummary) {
 // reuse would cancel a working download, and the holder may lose it again at once.
 func (v *reviewer) prefersDownload(version placement.Version, c *replicaSummary, holder placement.Worker) bool {
 	isWorking := func(worker placement.Worker) bool {
-		entry := v.fleet.findDownload(version, worker)
-		return entry != nil && entry.lastError == "" && entry.destination.health.penalty == 0
+		entry := v.fleet.FindDownload(version, worker)
+		return entry != nil && entry.LastError == "" && entry.Destination.Health.Penalty == 0
 	}
-	return v.fleet.getNode(holder).hasLost(version) && slices.ContainsFunc(c.incoming, isWorking)
+	return v.fleet.GetNode(holder).HasLost(version) && slices.ContainsFunc(c.incoming, isWorking)
 }
 
 func (v *reviewer) reviewVersions() {
 	defer v.queues.sortDemands()
-	for task := range v.tasks.timers.popDue(v.now) {
+	for task := range v.tasks.timers.PopDue(v.Now) {
 		if v.tasks.byVersion[task.version] == task {
 			v.tasks.markDirty(task)
 		}
@@ -358,11 +361,11 @@ func (v *reviewer) reviewVersions() {
 	v.tasks.markOverdueVersions()
 	v.reviewDirtyTasks()
 	sweepCount := min(max(v.tasks.sweep.getLength()/2, minSweepPerStep), maxReviewsPerStep)
-	if v.step.MassFailure {
+	if v.Step.MassFailure {
 		// Chunks without a reachable copy are likely among them.
 		sweepCount = maxReviewsPerStep
 	}
-	for checksLeft := sweepCount * settledChecksPerReview; checksLeft > 0 && !v.step.IsFull(); {
+	for checksLeft := sweepCount * settledChecksPerReview; checksLeft > 0 && !v.Step.IsFull(); {
 		switch version := v.tasks.sweep.popVersion(); {
 		case version.IsZero():
 			return
@@ -386,7 +389,7 @@ func (v *reviewer) reviewDirtyTasks() {
 }
 
 func (v *reviewer) reviewFirstTasks(queue *[]*task, count int) {
-	for ; count > 0 && !v.step.IsFull(); count-- {
+	for ; count > 0 && !v.Step.IsFull(); count-- {
 		task := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
 		if task.isDirty {

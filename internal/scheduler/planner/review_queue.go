@@ -23,6 +23,6 @@ func (t *taskTable) markDirty(task *task) {
 	task.isDirty = true
 }
 
-func (t *taskTable) markVersion(version placement.Version) { t.markDirty(t.getTask(version)) }
+func (t *taskTable) MarkVersion(version placement.Version) { t.markDirty(t.getTask(version)) }
 
-func (t *taskTable) sweepWorker(worker placement.Worker) { t.sweep.addWorker(worker) }
+func (t *taskTable) SweepWorker(worker placement.Worker) { t.sweep.addWorker(worker) }

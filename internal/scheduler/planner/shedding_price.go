@@ -1,6 +1,11 @@
 package planner
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
+)
 
 // A worker at the top of the band sheds as many bytes as a correction gives it, so its
 // transfer counts twice. The price ends at the transfer time of a large chunk, because large
@@ -34,12 +39,12 @@ func (w *sizeWindow) getLargeSize() int64 {
 }
 
 // getSheddingPrice returns the seconds that a small change waits to avoid a move off the candidate.
-func (s *selector) getSheddingPrice(r *request, candidate *node) float64 {
-	size, largeSize, model := r.version.Size(), s.changes.changeSizes.getLargeSize(), &s.fleet.model
-	if r.reason != smallChange || candidate.entry.fill+candidate.getShare(largeSize) <= s.fleet.getBandLimit(candidate) {
+func (s *selector) getSheddingPrice(r *request, candidate *fleet.Node) float64 {
+	size, largeSize, model := r.version.Size(), s.changes.changeSizes.getLargeSize(), &s.fleet.Model
+	if r.reason != priority.SmallChange || candidate.Entry.Fill+candidate.GetShare(largeSize) <= s.fleet.GetBandLimit(candidate) {
 		return 0
 	}
 	pricedBytes := min(size, max(largeSize-size, 0))
 	// A replica at the wrong site would cause a move as well.
-	return min(float64(pricedBytes)/candidate.getRate(), policies[smallChange].sitePrice*model.transferSeconds)
+	return min(float64(pricedBytes)/candidate.GetRate(), priority.Policies[priority.SmallChange].SitePrice*model.TransferSeconds)
 }

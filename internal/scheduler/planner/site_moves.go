@@ -8,6 +8,9 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 const (
@@ -22,8 +25,8 @@ const (
 // gets labels or a lost site returns, and moves them at the lowest priority. It scans
 // the replicas until one whole scan finds none.
 type siteMover struct {
-	*cycleContext
-	fleet    *fleet
+	*planning.Context
+	fleet    *fleet.Fleet
 	tasks    *taskTable
 	changes  *changeTracker
 	selector *selector
@@ -33,11 +36,11 @@ type siteMover struct {
 	candidates btree.Map[uint64, placement.Version]
 	// unscanned holds the rest of the current scan, which has reached the replica
 	// nextIndex of its first worker.
-	unscanned []indexItem
+	unscanned []fleet.IndexItem
 	nextIndex int
 	// hasMisplaced means that another scan must follow.
 	hasMisplaced bool
-	// changeCount is that of the site table at the start of the scan.
+	// ChangeCount is that of the site table at the start of the scan.
 	changeCount uint64
 	nextRunAt   time.Duration
 }
@@ -54,16 +57,16 @@ func (m *siteMover) addCandidate(version placement.Version) {
 
 func (m *siteMover) moveBetweenSites() {
 	f := m.fleet
-	if !f.hasSites() || m.now < m.nextRunAt {
+	if !f.HasSites() || m.Now < m.nextRunAt {
 		return
 	}
-	m.nextRunAt = m.now + m.settings.Cycle/2
-	if len(m.unscanned) == 0 && (m.hasMisplaced || m.changeCount != f.sites.changeCount) {
-		m.unscanned, m.hasMisplaced, m.changeCount = f.members.Items(), false, f.sites.changeCount
+	m.nextRunAt = m.Now + m.Settings.Cycle/2
+	if len(m.unscanned) == 0 && (m.hasMisplaced || m.changeCount != f.Sites.ChangeCount) {
+		m.unscanned, m.hasMisplaced, m.changeCount = f.Members.Items(), false, f.Sites.ChangeCount
 	}
-	m.visitsLeft = min(m.visitsLeft, maxSiteVisitsPerStep)
-	for range max(minSiteChecksPerStep, f.members.Len()/4) {
-		if !m.canContinue() {
+	m.VisitsLeft = min(m.VisitsLeft, maxSiteVisitsPerStep)
+	for range max(minSiteChecksPerStep, f.Members.Len()/4) {
+		if !m.CanContinue() {
 			return
 		}
 		version := m.popVersion()
@@ -80,7 +83,7 @@ func (m *siteMover) popVersion() placement.Version {
 		return version
 	}
 	for len(m.unscanned) > 0 {
-		worker := m.unscanned[0].node.worker
+		worker := m.unscanned[0].Node.Worker
 		if m.nextIndex < worker.VersionCount() {
 			m.nextIndex++
 			return worker.VersionAt(m.nextIndex - 1)
@@ -96,8 +99,8 @@ func (m *siteMover) improveSites(version placement.Version) {
 		return
 	}
 	holders := listHolders(version)
-	spread := m.fleet.getSiteSpread(version, holders)
-	if spread.misplacedCount == 0 {
+	spread := m.fleet.GetSiteSpread(version, holders)
+	if spread.MisplacedCount == 0 {
 		return
 	}
 	m.hasMisplaced = true
@@ -105,23 +108,25 @@ func (m *siteMover) improveSites(version placement.Version) {
 		return
 	}
 	source := m.selectMisplacedHolder(version, holders)
-	others := removeWorker(holders, source.worker)
-	r := request{version: version, reason: balance, isHot: version.ExtraReplicas() > 0}
+	others := removeWorker(holders, source.Worker)
+	r := request{version: version, reason: priority.Balance, isHot: version.ExtraReplicas() > 0}
 	if operators := listOperators(others); len(operators) < version.Floor() {
 		r.excludedOperators = operators
 	}
-	var destination *node
-	for _, current := range m.fleet.pools {
-		if !slices.Contains(spread.lacking, current.site) && slices.Contains(spread.occupied, current.site) {
+	var destination *fleet.Node
+	for _, current := range m.fleet.Pools {
+		if !slices.Contains(spread.Lacking, current.Site) && slices.Contains(spread.Occupied, current.Site) {
 			continue
 		}
-		candidate := current.byCost[balance].findFirst(func(candidate *node) bool { return m.selector.canHold(&r, candidate) && candidate.entry.isAvailable })
+		candidate := current.ByCost[priority.Balance].FindFirst(func(candidate *fleet.Node) bool {
+			return m.selector.canHold(&r, candidate) && candidate.Entry.IsAvailable
+		})
 		// A worker that this takes beyond the band sheds a chunk that its site does not need.
-		if candidate == nil || m.fleet.isAboveBand(candidate) {
+		if candidate == nil || m.fleet.IsAboveBand(candidate) {
 			continue
 		}
-		isImprovement := m.fleet.getSiteSpread(version, others, []placement.Worker{candidate.worker}).misplacedCount < spread.misplacedCount
-		if isImprovement && (destination == nil || candidate.entry.fill < destination.entry.fill) {
+		isImprovement := m.fleet.GetSiteSpread(version, others, []placement.Worker{candidate.Worker}).MisplacedCount < spread.MisplacedCount
+		if isImprovement && (destination == nil || candidate.Entry.Fill < destination.Entry.Fill) {
 			destination = candidate
 		}
 	}
@@ -131,12 +136,12 @@ func (m *siteMover) improveSites(version placement.Version) {
 }
 
 // selectMisplacedHolder returns the holder without which the others are best placed, and the fullest of those.
-func (m *siteMover) selectMisplacedHolder(version placement.Version, holders []placement.Worker) (selected *node) {
+func (m *siteMover) selectMisplacedHolder(version placement.Version, holders []placement.Worker) (selected *fleet.Node) {
 	lowestCount := 0
 	for _, worker := range holders {
-		current := m.fleet.getNode(worker)
-		count := m.fleet.getSiteSpread(version, removeWorker(holders, worker)).misplacedCount
-		if selected == nil || count < lowestCount || (count == lowestCount && current.entry.fill > selected.entry.fill) {
+		current := m.fleet.GetNode(worker)
+		count := m.fleet.GetSiteSpread(version, removeWorker(holders, worker)).MisplacedCount
+		if selected == nil || count < lowestCount || (count == lowestCount && current.Entry.Fill > selected.Entry.Fill) {
 			selected, lowestCount = current, count
 		}
 	}

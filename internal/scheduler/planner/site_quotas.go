@@ -6,32 +6,33 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // countSiteReads adds a gateway's report to its site's counts.
 func (h *hotReplicas) countSiteReads(name string, reads []*pb.VersionReads) {
 	f := h.fleet
-	current := f.sites.byName[name]
-	if !f.hasSites() || name == "" || current == nil || current.memberCount == 0 {
+	current := f.Sites.ByName[name]
+	if !f.HasSites() || name == "" || current == nil || current.MemberCount == 0 {
 		return
 	}
-	s := &current.reads
-	if s.counts == nil || h.now-s.startedAt > coolingDelays*h.settings.RepairDelay {
-		s.previousCounts, s.previousThreshold = s.counts, s.threshold
-		s.counts, s.histogram, s.startedAt = map[chunkKey]uint32{}, [33]int{}, h.now
+	s := &current.Reads
+	if s.Counts == nil || h.Now-s.StartedAt > coolingDelays*h.Settings.RepairDelay {
+		s.PreviousCounts, s.PreviousThreshold = s.Counts, s.Threshold
+		s.Counts, s.Histogram, s.StartedAt = map[fleet.ChunkKey]uint32{}, [33]int{}, h.Now
 	}
 	for _, entry := range reads {
-		version := h.state.Version(entry.GetVersion())
+		version := h.State.Version(entry.GetVersion())
 		if version.IsZero() || version.Phase() != catalog.Visible {
 			continue
 		}
-		coverage := f.getCoverage(current, version.Floor())
+		coverage := f.GetCoverage(current, version.Floor())
 		if coverage == 1 {
 			continue
 		}
-		s.updateThreshold(float64(h.state.Totals().Count[placement.Listed])/float64(version.Floor()), coverage)
-		if s.addReads(getChunkKey(version), entry.GetReadCount()) {
+		s.UpdateThreshold(float64(h.State.Totals().Count[placement.Listed])/float64(version.Floor()), coverage)
+		if s.AddReads(fleet.GetChunkKey(version), entry.GetReadCount()) {
 			h.reviewSites(version)
 		}
 	}
@@ -40,16 +41,16 @@ func (h *hotReplicas) countSiteReads(name string, reads []*pb.VersionReads) {
 // updateHotQuotas sizes each site's replicas of the busy versions, whose IDs are sorted,
 // for the reads of its own gateways.
 func (h *hotReplicas) updateHotQuotas(busyIDs []uint64) {
-	if !h.fleet.hasSites() {
+	if !h.fleet.HasSites() {
 		return
 	}
-	replicaLoad := h.fleet.getReplicaLoad()
-	for _, current := range h.fleet.sites.labelled {
-		maps.DeleteFunc(current.reads.hotQuotas, func(_ chunkKey, quota hotQuota) bool {
-			return h.now-quota.neededAt > coolingDelays*h.settings.RepairDelay
+	replicaLoad := h.fleet.GetReplicaLoad()
+	for _, current := range h.fleet.Sites.Labelled {
+		maps.DeleteFunc(current.Reads.HotQuotas, func(_ fleet.ChunkKey, quota fleet.HotQuota) bool {
+			return h.Now-quota.NeededAt > coolingDelays*h.Settings.RepairDelay
 		})
 		for index, rate := range h.reads.sumSiteRates(current, busyIDs) {
-			if version := h.state.Version(busyIDs[index]); !version.IsZero() && version.Phase() == catalog.Visible {
+			if version := h.State.Version(busyIDs[index]); !version.IsZero() && version.Phase() == catalog.Visible {
 				h.updateHotQuota(current, version, rate/replicaLoad)
 			}
 		}
@@ -57,30 +58,30 @@ func (h *hotReplicas) updateHotQuotas(busyIDs []uint64) {
 }
 
 // updateHotQuota takes a load at the site that needs this many replicas.
-func (h *hotReplicas) updateHotQuota(current *site, version placement.Version, needed float64) {
-	s, key := &current.reads, getChunkKey(version)
-	count := s.hotQuotas[key].count
+func (h *hotReplicas) updateHotQuota(current *fleet.Site, version placement.Version, needed float64) {
+	s, key := &current.Reads, fleet.GetChunkKey(version)
+	count := s.HotQuotas[key].Count
 	if needed < shrinkShare*float64(max(count-1, 1)) {
 		return
 	}
-	if needed > float64(count) && count < current.memberCount {
-		count = min(int(math.Ceil(needed*growthMargin)), current.memberCount)
+	if needed > float64(count) && count < current.MemberCount {
+		count = min(int(math.Ceil(needed*growthMargin)), current.MemberCount)
 		h.reviewSites(version)
 	}
-	if s.hotQuotas == nil {
-		s.hotQuotas = map[chunkKey]hotQuota{}
+	if s.HotQuotas == nil {
+		s.HotQuotas = map[fleet.ChunkKey]fleet.HotQuota{}
 	}
-	s.hotQuotas[key] = hotQuota{count, h.now}
+	s.HotQuotas[key] = fleet.HotQuota{Count: count, NeededAt: h.Now}
 }
 
 // sumHotQuotas returns the replicas that the sites' reads of the version need together.
 func (h *hotReplicas) sumHotQuotas(version placement.Version) int {
 	f, sum, isHot := h.fleet, 0, false
-	for _, current := range f.sites.labelled {
-		sum += f.getQuota(current, version)
-		isHot = isHot || current.reads.hotQuotas[getChunkKey(version)].count > 0
+	for _, current := range f.Sites.Labelled {
+		sum += f.GetQuota(current, version)
+		isHot = isHot || current.Reads.HotQuotas[fleet.GetChunkKey(version)].Count > 0
 	}
-	if !isHot || !f.hasSites() {
+	if !isHot || !f.HasSites() {
 		sum = 0
 	}
 	return max(sum, version.Floor())

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -30,7 +32,7 @@ const (
 )
 
 func (t *changeTracker) earnSpareCredit(size int64) {
-	meanWorkerBytes := float64(t.fleet.activeBytes) / float64(max(t.fleet.members.Len(), 1))
+	meanWorkerBytes := float64(t.fleet.ActiveBytes) / float64(max(t.fleet.Members.Len(), 1))
 	t.spareCredit = min(t.spareCredit+spareCreditShare*float64(size), spareCreditShare*maxCreditDepartures*meanWorkerBytes)
 }
 
@@ -38,12 +40,12 @@ func (t *changeTracker) earnSpareCredit(size int64) {
 // because it ends long before a spare could.
 func (t *changeTracker) grantSpares(current *changeTask) {
 	change := current.change
-	isCorrection := current.reason == smallChange && len(change.Removes()) > 0 && len(change.Adds()) > 0
-	if !isCorrection || float64(change.AddedBytes()) > t.spareCredit || len(t.state.FindLocalSources(change.Adds()[0])) > 0 {
+	isCorrection := current.reason == priority.SmallChange && len(change.Removes()) > 0 && len(change.Adds()) > 0
+	if !isCorrection || float64(change.AddedBytes()) > t.spareCredit || len(t.State.FindLocalSources(change.Adds()[0])) > 0 {
 		return
 	}
 	t.spareCredit -= float64(change.AddedBytes())
-	current.spareReason = smallChange
+	current.spareReason = priority.SmallChange
 }
 
 // recordLoss notes that a pending version had its floor, and needs a whole transfer to regain it.
@@ -51,50 +53,50 @@ func (t *changeTracker) recordLoss(task *task) {
 	current := task.change
 	task.hasUncountedLoss = false
 	// The reviews after one departure take several steps.
-	if current.lossCount == 0 || t.now-current.lostAt > t.settings.SilenceTimeout() {
+	if current.lossCount == 0 || t.Now-current.lostAt > t.Settings.SilenceTimeout() {
 		current.lossCount++
-		current.lostAt = t.now
+		current.lostAt = t.Now
 	}
 }
 
 // grantSparesAfterLosses is called for a change that is nearly placed.
 func (t *changeTracker) grantSparesAfterLosses(current *changeTask) {
-	if float64(current.lossCount) < minLossCount-math.Round(math.Log2(max(current.transferShare, minTransferShare))) || current.spareReason != noReason {
+	if float64(current.lossCount) < minLossCount-math.Round(math.Log2(max(current.transferShare, minTransferShare))) || current.spareReason != priority.None {
 		return
 	}
-	current.spareReason = largeChange
+	current.spareReason = priority.LargeChange
 	if current.change.IsBulk() {
-		current.spareReason = bulkChange
+		current.spareReason = priority.BulkChange
 	}
 	for _, version := range current.change.Adds() {
-		t.tasks.markVersion(version)
+		t.tasks.MarkVersion(version)
 	}
 }
 
 // getSpareReason returns the reason of a pending version's spare, if it should have one.
 func (t *taskTable) getSpareReason(task *task) pb.Reason {
 	if task.isSpareRefused {
-		return noReason
+		return priority.None
 	}
 	if parent := t.findParentTask(task.version); parent != nil {
 		if parent.split.hasSpares {
-			return smallChange
+			return priority.SmallChange
 		}
-		return noReason
+		return priority.None
 	}
 	return task.change.spareReason
 }
 
 // isSpareUseful refuses a correction's spare that would queue, or finish long after the floor.
-func (s *selector) isSpareUseful(r *request, incoming []placement.Worker, cheapest *offer) bool {
-	if r.reason != smallChange {
+func (s *selector) isSpareUseful(r *request, incoming []placement.Worker, cheapest *fleet.Offer) bool {
+	if r.reason != priority.SmallChange {
 		return true
 	}
 	var floorSeconds float64
 	for _, worker := range incoming {
-		if entry := s.fleet.findDownload(r.version, worker); entry != nil {
-			floorSeconds = max(floorSeconds, entry.finishAt-s.now.Seconds())
+		if entry := s.fleet.FindDownload(r.version, worker); entry != nil {
+			floorSeconds = max(floorSeconds, entry.FinishAt-s.Now.Seconds())
 		}
 	}
-	return cheapest.node != nil && s.fleet.isAboutToIdle(cheapest.wait) && cheapest.getFinishTime() <= maxSpareLateness*floorSeconds
+	return cheapest.Node != nil && s.fleet.IsAboutToIdle(cheapest.Wait) && cheapest.GetFinishTime() <= maxSpareLateness*floorSeconds
 }

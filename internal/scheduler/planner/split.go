@@ -6,6 +6,9 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 // This file decides which versions are split. That is asked for each replica of a small change's
@@ -22,8 +25,8 @@ const (
 
 // splitter decides which versions are placed in parts.
 type splitter struct {
-	*cycleContext
-	fleet    *fleet
+	*planning.Context
+	fleet    *fleet.Fleet
 	tasks    *taskTable
 	queues   *demandQueues
 	changes  *changeTracker
@@ -37,7 +40,7 @@ type splitter struct {
 
 // splitBudget is what the current step can still give to parts.
 type splitBudget struct {
-	// rate and freeBytes sum over the workerCount workers that can take a part now.
+	// rate and FreeBytes sum over the workerCount workers that can take a part now.
 	rate        float64
 	freeBytes   int64
 	workerCount int
@@ -53,27 +56,27 @@ type splitBudget struct {
 }
 
 func (t *taskTable) isSplittable(task *task) bool {
-	return task.change != nil && !task.change.change.IsDecided() && t.state.CanSplit(task.version)
+	return task.change != nil && !task.change.change.IsDecided() && t.State.CanSplit(task.version)
 }
 
 // updateSplitBudget scans the fleet only if a version could be split.
 func (s *splitter) updateSplitBudget() {
-	b, demands := &s.splitBudget, s.queues.byReason[smallChange].demands
+	b, demands := &s.splitBudget, s.queues.byReason[priority.SmallChange].demands
 	*b = splitBudget{previousCharge: b.plannedCharge}
 	hasCandidate := len(s.lateTasks) > 0 || slices.ContainsFunc(demands, func(entry demand) bool { return s.tasks.isSplittable(entry.task) })
-	if !hasCandidate || s.fleet.isOriginFailing() {
+	if !hasCandidate || s.fleet.IsOriginFailing() {
 		return
 	}
-	s.fleet.usable.Scan(func(item indexItem) bool {
-		if current := item.node; current.entry.isDestination && current.health.penalty == 0 && current.worker.SupportsParts() {
-			b.rate, b.freeBytes, b.workerCount = b.rate+current.getRate(), b.freeBytes+current.entry.freeBytes, b.workerCount+1
-			b.backlogBytes += current.loads[smallChange].ownBytes
-			b.partBytes += current.partSeconds * current.getRate()
-			if current.loads[repair].ownCount+current.loads[lastCopy].ownCount > 0 {
-				b.repairRate += current.getRate()
+	s.fleet.Usable.Scan(func(item fleet.IndexItem) bool {
+		if current := item.Node; current.Entry.IsDestination && current.Health.Penalty == 0 && current.Worker.SupportsParts() {
+			b.rate, b.freeBytes, b.workerCount = b.rate+current.GetRate(), b.freeBytes+current.Entry.FreeBytes, b.workerCount+1
+			b.backlogBytes += current.Loads[priority.SmallChange].OwnBytes
+			b.partBytes += current.PartSeconds * current.GetRate()
+			if current.Loads[priority.Repair].OwnCount+current.Loads[priority.LastCopy].OwnCount > 0 {
+				b.repairRate += current.GetRate()
 			}
 		}
-		b.isIncomplete = b.isIncomplete || !item.node.isHeard
+		b.isIncomplete = b.isIncomplete || !item.Node.IsHeard
 		return true
 	})
 	for _, entry := range demands {
@@ -83,16 +86,16 @@ func (s *splitter) updateSplitBudget() {
 		}
 		b.backlogBytes += share * float64(entry.task.reservedBytes)
 	}
-	if s.settings.OriginBudget > 0 {
-		b.rate = min(b.rate, s.settings.OriginBudget)
+	if s.Settings.OriginBudget > 0 {
+		b.rate = min(b.rate, s.Settings.OriginBudget)
 	}
 }
 
 // splitIfFaster reports whether it has split the version instead of accepting the offer for a whole copy.
-func (s *splitter) splitIfFaster(task *task, r *request, whole *offer) bool {
-	b, version, cycle := &s.splitBudget, task.version, s.fleet.model.cycleSeconds
-	delaysChange := r.reason == smallChange && !r.isExtra && !r.hasFloorWithDraining
-	if !delaysChange || whole.node == nil || !s.tasks.isSplittable(task) || task.change.startedUnderLoad || s.fleet.isHostStalled(version) {
+func (s *splitter) splitIfFaster(task *task, r *request, whole *fleet.Offer) bool {
+	b, version, cycle := &s.splitBudget, task.version, s.fleet.Model.CycleSeconds
+	delaysChange := r.reason == priority.SmallChange && !r.isExtra && !r.hasFloorWithDraining
+	if !delaysChange || whole.Node == nil || !s.tasks.isSplittable(task) || task.change.startedUnderLoad || s.fleet.IsHostStalled(version) {
 		return false
 	}
 	if task.retriesSplit = b.isIncomplete; task.retriesSplit {
@@ -103,16 +106,16 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *offer) bool {
 	}
 	var largestSize, charge int64
 	for _, part := range version.PartSpecs() {
-		largestSize, charge = max(largestSize, part.GetSize()), charge+nodeprotocol.GetCopyCharge(s.fleet.blockSizes.typical, part.GetSize())
+		largestSize, charge = max(largestSize, part.GetSize()), charge+nodeprotocol.GetCopyCharge(s.fleet.BlockSizes.Typical, part.GetSize())
 	}
 	size, copyCount := float64(version.Size()), int64(s.tasks.getPendingTarget(task))
 	backlogBytes := b.backlogBytes + float64(copyCount)*size - task.change.transferShare*float64(task.reservedBytes)
-	onePartSeconds := float64(largestSize) / max(whole.node.getRate(), b.rate/float64(b.workerCount))
+	onePartSeconds := float64(largestSize) / max(whole.Node.GetRate(), b.rate/float64(b.workerCount))
 	partsSeconds := max(onePartSeconds, backlogBytes/b.rate)
-	wholeSeconds := whole.wait + s.selector.getPricedDuration(r, whole)
-	if whole.isLocal {
+	wholeSeconds := whole.Wait + s.selector.getPricedDuration(r, whole)
+	if whole.IsLocal {
 		// To finish a change sooner than its queues of builds, the end of every queue would have to be split.
-		wholeSeconds -= whole.node.sumOtherBuildSeconds(version, &s.fleet.model)
+		wholeSeconds -= sumOtherBuildSeconds(whole.Node, version, &s.fleet.Model)
 	}
 	if wholeSeconds < max(minSplitSpeedup*partsSeconds, partsSeconds+minSplitCycles*cycle) || !s.hasSpaceForParts(copyCount*charge) || !s.canDelayRepairs(float64(copyCount)*size) {
 		return false
@@ -125,17 +128,17 @@ func (s *splitter) splitIfFaster(task *task, r *request, whole *offer) bool {
 	}
 	b.backlogBytes, b.plannedCharge = backlogBytes, b.plannedCharge+copyCount*charge
 	b.partBytes += float64(copyCount) * size
-	s.repairDebt.addSeconds(s.estimateRepairDelay(float64(copyCount)*size), s.now)
-	task.split = splitProgress{startedAt: s.now, hasSpares: hasSpares}
+	s.repairDebt.addSeconds(s.estimateRepairDelay(float64(copyCount)*size), s.Now)
+	task.split = splitProgress{startedAt: s.Now, hasSpares: hasSpares}
 	s.tasks.emitOnVersion(task, placement.OpSplitVersion)
 	return true
 }
 
-// sumOtherBuildSeconds returns the remaining time of the local builds for the other versions of the same change.
-func (n *node) sumOtherBuildSeconds(version placement.Version, model *costModel) (seconds float64) {
-	for _, entry := range n.downloads {
-		if entry.isLocal && entry.version != version && entry.version.Change() == version.Change() {
-			seconds += entry.getRemainingSeconds(model)
+// sumOtherBuildSeconds returns the remaining time of the builder's local builds for the other versions of the same change.
+func sumOtherBuildSeconds(builder *fleet.Node, version placement.Version, model *fleet.CostModel) (seconds float64) {
+	for _, entry := range builder.Downloads {
+		if entry.IsLocal && entry.Version != version && entry.Version.Change() == version.Change() {
+			seconds += entry.GetRemainingSeconds(model)
 		}
 	}
 	return seconds
@@ -144,23 +147,23 @@ func (n *node) sumOtherBuildSeconds(version placement.Version, model *costModel)
 // splitLateVersions compares parts with the running download that completes each floor.
 func (s *splitter) splitLateVersions() {
 	for _, task := range s.lateTasks {
-		if s.step.IsFull() || !s.tasks.isSplittable(task) || task.queuedAs == smallChange {
+		if s.Step.IsFull() || !s.tasks.isSplittable(task) || task.queuedAs == priority.SmallChange {
 			continue
 		}
 		c := s.tasks.classifyReplicas(task)
-		var entries []*download
+		var entries []*fleet.Download
 		for _, worker := range slices.Concat(c.incoming, c.stragglers) {
-			if entry := s.fleet.findDownload(task.version, worker); entry != nil {
+			if entry := s.fleet.FindDownload(task.version, worker); entry != nil {
 				entries = append(entries, entry)
 			}
 		}
-		slices.SortStableFunc(entries, func(a, b *download) int { return cmp.Compare(a.finishAt, b.finishAt) })
+		slices.SortStableFunc(entries, func(a, b *fleet.Download) int { return cmp.Compare(a.FinishAt, b.FinishAt) })
 		if missingCount := task.version.Floor() - len(c.holders) - len(c.drainingHolders); missingCount > 0 && missingCount <= len(entries) {
 			last := entries[missingCount-1]
-			running := offer{node: last.destination, duration: last.finishAt - s.now.Seconds(), isLocal: last.isLocal, transferSize: last.transferSize}
-			if last.isLocal && last.isExpedited() {
+			running := fleet.Offer{Node: last.Destination, Duration: last.FinishAt - s.Now.Seconds(), IsLocal: last.IsLocal, TransferSize: last.TransferSize}
+			if last.IsLocal && last.IsExpedited() {
 				// The free cycles of a build count from its assignment.
-				running.duration += min(s.now-last.assignedAt, freeBuildCycles*s.settings.Cycle).Seconds()
+				running.Duration += min(s.Now-last.AssignedAt, fleet.FreeBuildCycles*s.Settings.Cycle).Seconds()
 			}
 			s.splitIfFaster(task, &request{version: task.version, reason: task.change.reason}, &running)
 		}
@@ -170,7 +173,7 @@ func (s *splitter) splitLateVersions() {
 // splitIfHeld lets a revert use the retained parts of a version that never had its whole copies.
 func (s *splitter) splitIfHeld(task *task) bool {
 	version := task.version
-	if !s.tasks.isSplittable(task) || !s.state.ArePartsHeld(version) || len(listOperators(s.fleet.listUsableContentHolders(version))) >= version.Floor() {
+	if !s.tasks.isSplittable(task) || !s.State.ArePartsHeld(version) || len(listOperators(s.fleet.ListUsableContentHolders(version))) >= version.Floor() {
 		return false
 	}
 	s.tasks.emitOnVersion(task, placement.OpSplitVersion)
@@ -180,6 +183,6 @@ func (s *splitter) splitIfHeld(task *task) bool {
 // hasSpaceForParts leaves the reservations, which include the whole copies, and the headroom of bulk changes.
 func (s *splitter) hasSpaceForParts(charge int64) bool {
 	charge += s.splitBudget.plannedCharge
-	freeBytes := min(s.splitBudget.freeBytes, s.fleet.freeBytes) - s.changes.reservedBytes - charge
-	return charge <= s.changes.getSpareBytes(true) && float64(s.state.PartCharges()+s.splitBudget.previousCharge+charge) <= maxPartSpaceShare*float64(freeBytes)
+	freeBytes := min(s.splitBudget.freeBytes, s.fleet.FreeBytes) - s.changes.reservedBytes - charge
+	return charge <= s.changes.getSpareBytes(true) && float64(s.State.PartCharges()+s.splitBudget.previousCharge+charge) <= maxPartSpaceShare*float64(freeBytes)
 }

@@ -3,6 +3,8 @@ package planner
 import (
 	"math"
 	"time"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 // This file limits what parts cost the fleet's other work. They use budget in addition
@@ -25,10 +27,10 @@ type correctionLoad struct {
 
 // recordCorrectionLoad adds a change that starts, and reports whether those before it exceed maxCorrectionLoad.
 func (t *changeTracker) recordCorrectionLoad(current *changeTask) (isHigh bool) {
-	load, window := &t.correctionLoad, loadWindowTransfers*t.fleet.model.transferSeconds
-	load.byteCount, load.updatedAt = load.byteCount*math.Exp((load.updatedAt-t.now).Seconds()/window), t.now
-	isHigh = load.byteCount > maxCorrectionLoad*window*t.fleet.getTotalRate()
-	if current.reason == smallChange && !current.isAppend {
+	load, window := &t.correctionLoad, loadWindowTransfers*t.fleet.Model.TransferSeconds
+	load.byteCount, load.updatedAt = load.byteCount*math.Exp((load.updatedAt-t.Now).Seconds()/window), t.Now
+	isHigh = load.byteCount > maxCorrectionLoad*window*t.fleet.GetTotalRate()
+	if current.reason == priority.SmallChange && !current.isAppend {
 		load.byteCount += current.transferShare * float64(current.footprint)
 	}
 	return isHigh
@@ -50,18 +52,18 @@ func (d *repairDebt) addSeconds(seconds float64, now time.Duration) {
 
 // getRepairSeconds returns the time that the whole fleet needs for all known repairs.
 func (s *splitter) getRepairSeconds() float64 {
-	return (s.queues.getBacklogBytes(repair) + s.queues.getBacklogBytes(lastCopy) + s.tasks.getUnreviewedBytes()) / s.fleet.getTotalRate()
+	return (s.queues.getBacklogBytes(priority.Repair) + s.queues.getBacklogBytes(priority.LastCopy) + s.tasks.getUnreviewedBytes()) / s.fleet.GetTotalRate()
 }
 
-// estimateRepairDelay returns the seconds by which parts of byteCount bytes delay the known repairs.
+// estimateRepairDelay returns the seconds by which parts of ByteCount bytes delay the known repairs.
 // Those that wait for joiners leave the other workers' budget idle.
 func (s *splitter) estimateRepairDelay(byteCount float64) float64 {
-	totalRate := s.fleet.getTotalRate()
+	totalRate := s.fleet.GetTotalRate()
 	return s.splitBudget.repairRate / totalRate * byteCount / totalRate
 }
 
-// canDelayRepairs reports whether parts of byteCount bytes keep the repairs within maxRepairSlowdown.
+// canDelayRepairs reports whether parts of ByteCount bytes keep the repairs within maxRepairSlowdown.
 func (s *splitter) canDelayRepairs(byteCount float64) bool {
 	delay := s.estimateRepairDelay(byteCount)
-	return delay == 0 || s.repairDebt.getSeconds(s.now)+delay <= maxRepairSlowdown*(s.settings.RepairDelay.Seconds()+s.getRepairSeconds())
+	return delay == 0 || s.repairDebt.getSeconds(s.Now)+delay <= maxRepairSlowdown*(s.Settings.RepairDelay.Seconds()+s.getRepairSeconds())
 }

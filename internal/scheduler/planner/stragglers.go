@@ -7,6 +7,8 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 )
 
 // Each download has a due time. Once it is expected to miss that, because its worker is
@@ -17,9 +19,6 @@ import (
 const (
 	// minReplacementGain is the factor by which a replacement must finish sooner.
 	minReplacementGain = 1.25
-	// comparisonTransfers is the interval, in mean transfers, at which a download that is on
-	// time is compared too, because other workers join or become idle.
-	comparisonTransfers = 2
 	// overrunSpread is the factor by which overruns of one cause may exceed their median.
 	overrunSpread = 2
 )
@@ -28,18 +27,18 @@ const (
 func (v *reviewer) markStragglers(task *task, c *replicaSummary) {
 	var isLate, hasMarked, hasSlowTransfer bool
 	for _, worker := range c.incoming {
-		entry := v.fleet.findDownload(task.version, worker)
-		if entry == nil || !v.fleet.needsComparison(entry) || v.now < task.replaceAfter {
+		entry := v.fleet.FindDownload(task.version, worker)
+		if entry == nil || !v.fleet.NeedsComparison(entry) || v.Now < task.replaceAfter {
 			continue
 		}
-		entry.dueAt, entry.comparedAt, isLate = entry.finishAt, v.now, true
-		entry.isStraggler = v.hasCheaperReplacement(task, *c, entry)
-		if entry.isStraggler && entry.destination.isUnderperforming() {
+		entry.DueAt, entry.ComparedAt, isLate = entry.FinishAt, v.Now, true
+		entry.IsStraggler = v.hasCheaperReplacement(task, *c, entry)
+		if entry.IsStraggler && entry.Destination.IsUnderperforming() {
 			task.failedOn = append(task.failedOn, worker)
-			task.drawsAtRandom = task.drawsAtRandom || entry.isInherited
+			task.drawsAtRandom = task.drawsAtRandom || entry.IsInherited
 		}
-		hasMarked = hasMarked || entry.isStraggler
-		hasSlowTransfer = hasSlowTransfer || entry.isStraggler && !entry.isLocal
+		hasMarked = hasMarked || entry.IsStraggler
+		hasSlowTransfer = hasSlowTransfer || entry.IsStraggler && !entry.IsLocal
 	}
 	if (isLate || task.retriesSplit) && v.tasks.isSplittable(task) {
 		task.retriesSplit = false
@@ -50,72 +49,72 @@ func (v *reviewer) markStragglers(task *task, c *replicaSummary) {
 	}
 	if hasSlowTransfer && (task.version.Phase() == catalog.Visible || len(c.holders)+len(c.drainingHolders) == 0) {
 		// When the origin is slow for everyone, a replacement gains nothing.
-		task.replaceAfter = v.now + v.settings.SilenceTimeout()<<min(task.replacementCount, maxSlowDoublings)
+		task.replaceAfter = v.Now + v.Settings.SilenceTimeout()<<min(task.replacementCount, fleet.MaxSlowDoublings)
 		task.replacementCount++
 	}
 	*c = v.tasks.classifyReplicas(task)
 }
 
-func (v *reviewer) hasCheaperReplacement(task *task, c replicaSummary, entry *download) bool {
-	current, model := entry.destination, &v.fleet.model
-	if entry.reason == balance {
+func (v *reviewer) hasCheaperReplacement(task *task, c replicaSummary, entry *fleet.Download) bool {
+	current, model := entry.Destination, &v.fleet.Model
+	if entry.Reason == priority.Balance {
 		// A move is for this destination. It ends only if the worker fails.
-		return current.health.penalty > 0
+		return current.Health.Penalty > 0
 	}
-	c.incoming = removeWorker(c.incoming, current.worker)
-	r := v.selector.newRequest(task, &c, entry.reason)
+	c.incoming = removeWorker(c.incoming, current.Worker)
+	r := v.selector.newRequest(task, &c, entry.Reason)
 	r.needsOtherOperator = v.tasks.getDeficit(task, &c, c.incoming) == operatorDeficit
-	r.inheritsOriginShare = current.isUnderperforming() && v.tasks.canReleaseOriginShare(task, entry)
-	if current.health.penalty > 0 {
+	r.inheritsOriginShare = current.IsUnderperforming() && v.tasks.canReleaseOriginShare(task, entry)
+	if current.Health.Penalty > 0 {
 		v.selector.relaxPlacement(&r)
 	}
 	replacement := v.selector.findCheapestOffer(&r)
-	if replacement.node == nil {
+	if replacement.Node == nil {
 		return false
 	}
-	remainingSeconds := entry.finishAt - v.now.Seconds()
+	remainingSeconds := entry.FinishAt - v.Now.Seconds()
 	var wastePrice float64
-	if entry.written > 0 {
+	if entry.Written > 0 {
 		// Both would run, so the bytes would be moved twice, as by a later move.
-		wastePrice = policies[entry.reason].fillWeight * typicalFillPrice * model.transferSeconds
+		wastePrice = priority.Policies[entry.Reason].FillWeight * fleet.TypicalFillPrice * model.TransferSeconds
 	}
-	if current.health.overrunSeconds > 0 {
+	if current.Health.OverrunSeconds > 0 {
 		// An idle worker has shown no overrun only because it has had no download.
-		replacement.wait += overrunSpread * v.fleet.getCommonOverrun(v.getStallLimit(task, entry))
+		replacement.Wait += overrunSpread * v.fleet.GetCommonOverrun(v.getStallLimit(task, entry))
 	}
-	isSooner := minReplacementGain*replacement.getFinishTime()+model.slackSeconds < remainingSeconds
-	if entry.buildSeconds > 0 && current.health.overrunSeconds == 0 {
-		remainingSeconds = v.selector.getPricedDuration(&r, &offer{duration: remainingSeconds, isLocal: true, transferSize: entry.transferSize})
+	isSooner := minReplacementGain*replacement.GetFinishTime()+model.SlackSeconds < remainingSeconds
+	if entry.BuildSeconds > 0 && current.Health.OverrunSeconds == 0 {
+		remainingSeconds = v.selector.getPricedDuration(&r, &fleet.Offer{Duration: remainingSeconds, IsLocal: true, TransferSize: entry.TransferSize})
 	}
-	return isSooner && replacement.cost+wastePrice < remainingSeconds+v.selector.getPlacementPrice(&r, current, entry.isLocal)
+	return isSooner && replacement.Cost+wastePrice < remainingSeconds+v.selector.getPlacementPrice(&r, current, entry.IsLocal)
 }
 
 // getStallLimit returns how long a stall of the late download may be one of all workers. That is
 // repair_delay, unless a download without overrun has shown otherwise. A disk that hangs reports an error sooner.
-func (v *reviewer) getStallLimit(task *task, entry *download) time.Duration {
-	lateAt := v.now - convertSeconds(entry.destination.health.overrunSeconds)
+func (v *reviewer) getStallLimit(task *task, entry *fleet.Download) time.Duration {
+	lateAt := v.Now - fleet.ConvertSeconds(entry.Destination.Health.OverrunSeconds)
 	// Under origin_budget, it would keep its share from other downloads.
-	canWait := !isEmergency(entry.reason) && v.settings.OriginBudget == 0
-	if !canWait || entry.lastError != "" || task.hasOnTimeCopy || v.fleet.onTimeSuccessAt > lateAt {
-		return v.settings.SilenceTimeout()
+	canWait := !priority.IsEmergency(entry.Reason) && v.Settings.OriginBudget == 0
+	if !canWait || entry.LastError != "" || task.hasOnTimeCopy || v.fleet.OnTimeSuccessAt > lateAt {
+		return v.Settings.SilenceTimeout()
 	}
-	return max(v.settings.SilenceTimeout(), v.settings.RepairDelay)
+	return max(v.Settings.SilenceTimeout(), v.Settings.RepairDelay)
 }
 
 // cancelStragglers is called once their replacements are assigned. It keeps those that
 // may still finish first, up to the floor, until the replacements are complete.
 func (v *reviewer) cancelStragglers(task *task, c *replicaSummary) {
-	var entries []*download
+	var entries []*fleet.Download
 	for _, worker := range c.stragglers {
-		entries = append(entries, v.fleet.findDownload(task.version, worker))
+		entries = append(entries, v.fleet.FindDownload(task.version, worker))
 	}
-	slices.SortStableFunc(entries, func(a, b *download) int { return cmp.Compare(a.finishAt, b.finishAt) })
+	slices.SortStableFunc(entries, func(a, b *fleet.Download) int { return cmp.Compare(a.FinishAt, b.FinishAt) })
 	keptCount := 0
 	for _, entry := range entries {
-		if len(c.incoming) > 0 && keptCount < task.version.Floor() && v.fleet.canFinishFirst(entry) {
+		if len(c.incoming) > 0 && keptCount < task.version.Floor() && v.fleet.CanFinishFirst(entry) {
 			keptCount++
 			continue
 		}
-		v.tasks.emit(task, placement.OpCancel, entry.destination.worker, noReason)
+		v.tasks.emit(task, placement.OpCancel, entry.Destination.Worker, priority.None)
 	}
 }

@@ -45,8 +45,8 @@ func (t *changeTracker) releaseClaim(current *changeTask) {
 // resolveStarvation handles a started change for which no worker has space,
 // because the reserved space is fragmented or has left the fleet.
 func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
-	waited := current.recordNoSpace(t.now)
-	if waited < t.settings.RepairDelay || current.proposedIn == t.stepCount {
+	waited := current.recordNoSpace(t.Now)
+	if waited < t.Settings.RepairDelay || current.proposedIn == t.StepCount {
 		return
 	}
 	if reason := t.explainNoCapacity(current.change); reason != "" {
@@ -55,15 +55,15 @@ func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
 		t.suspendChange(current, reason)
 		return
 	}
-	if !t.fleet.containsNode(t.fleet.usable, r.allowsAfterDrops) && t.fleet.containsNode(t.fleet.members, r.allowsAfterDrops) {
+	if !t.fleet.ContainsNode(t.fleet.Usable, r.allowsAfterDrops) && t.fleet.ContainsNode(t.fleet.Members, r.allowsAfterDrops) {
 		// It lacks a worker, which no disk space replaces.
 		t.clearStarved(current)
-		if waited > t.settings.RepairDelay+3*t.state.Retention() {
-			t.suspendChange(current, "waiting for a worker with disk space"+t.fleet.describeUnusableWorkers())
+		if waited > t.Settings.RepairDelay+3*t.State.Retention() {
+			t.suspendChange(current, "waiting for a worker with disk space"+t.fleet.DescribeUnusableWorkers())
 		}
 		return
 	}
-	if waited > t.settings.RepairDelay+3*t.state.Retention() {
+	if waited > t.Settings.RepairDelay+3*t.State.Retention() {
 		t.suspendWithBackoff(current, "no capacity: the free disk space is too fragmented for its chunks")
 		return
 	}
@@ -73,7 +73,7 @@ func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
 	}
 	// Younger changes that cannot finish by themselves give up what they hold.
 	for _, other := range t.started.Values() {
-		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && other.proposedIn != t.stepCount {
+		if other.noSpaceSince != 0 && other.isStarted && current.outranks(other) && other.proposedIn != t.StepCount {
 			t.suspendChange(other, fmt.Sprintf("waiting for disk space, which change %d gets first", current.change.ID()))
 		}
 	}
@@ -83,7 +83,7 @@ func (t *changeTracker) resolveStarvation(current *changeTask, r *request) {
 // repairs have had their turn. An earlier start would adopt the copies again.
 func (t *changeTracker) suspendWithBackoff(current *changeTask, reason string) {
 	const maxDoublings = 3
-	current.restartAt = t.now + 3*t.state.Retention()<<min(current.backoffCount, maxDoublings)
+	current.restartAt = t.Now + 3*t.State.Retention()<<min(current.backoffCount, maxDoublings)
 	current.spaceAtSuspension = t.getSpaceAfterChange(current.change)
 	current.backoffCount++
 	t.suspendChange(current, reason)
@@ -103,5 +103,5 @@ func (t *changeTracker) suspendChange(current *changeTask, reason string) {
 	t.proposeOnChange(current, placement.OpSuspendChange, "")
 	t.setStarted(current, false)
 	t.releaseClaim(current)
-	t.postponeChange(current, reason, max(t.settings.HeartbeatInterval, 2*t.settings.Cycle))
+	t.postponeChange(current, reason, max(t.Settings.HeartbeatInterval, 2*t.Settings.Cycle))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 )
 
 // Above longSweepLength, workers are queued instead of their versions, and settledChecksPerReview
@@ -29,7 +30,7 @@ func (q *sweepQueue) addVersions(versions ...placement.Version) {
 
 func (q *sweepQueue) addWorker(worker placement.Worker) {
 	switch {
-	case isLost(worker):
+	case fleet.IsLost(worker):
 		q.lost = slices.AppendSeq(q.lost, worker.Versions())
 	case worker.Liveness() == placement.Suspect:
 		q.suspect = slices.AppendSeq(q.suspect, worker.Versions())

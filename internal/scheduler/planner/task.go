@@ -6,25 +6,26 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/keyqueue"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/planning"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // finishMove stops counting the version as outgoing once its source no longer lists it.
 func (t *taskTable) finishMove(task *task) {
-	if task.moveSource != nil && !slices.Contains(listHolders(task.version), task.moveSource.worker) {
+	if task.moveSource != nil && !slices.Contains(listHolders(task.version), task.moveSource.Worker) {
 		t.setMoveSource(task, nil)
 	}
 }
 
-func (t *taskTable) setMoveSource(task *task, source *node) {
+func (t *taskTable) setMoveSource(task *task, source *fleet.Node) {
 	if previous := task.moveSource; previous != nil {
-		previous.outgoingBytes -= task.moveCharge
-		// The balancer runs later in this step, and must not see the chunk subtracted twice.
-		t.fleet.reindex(previous)
+		t.fleet.AddOutgoingBytes(previous, -task.moveCharge)
 	}
 	if task.moveSource = source; source != nil {
-		task.moveCharge = source.worker.GetCharge(task.version)
-		source.outgoingBytes += task.moveCharge
+		task.moveCharge = source.Worker.GetCharge(task.version)
+		t.fleet.AddOutgoingBytes(source, task.moveCharge)
 	}
 }
 
@@ -34,7 +35,7 @@ func (t *taskTable) getAge(task *task) float64 {
 	if task.firstQueuedAt == 0 {
 		return 0
 	}
-	return (t.now - task.firstQueuedAt).Seconds()
+	return (t.Now - task.firstQueuedAt).Seconds()
 }
 
 func (t *taskTable) isHot(task *task) bool {
@@ -43,8 +44,8 @@ func (t *taskTable) isHot(task *task) bool {
 
 // taskTable holds the unsettled versions, and which of them need a review.
 type taskTable struct {
-	*cycleContext
-	fleet *fleet
+	*planning.Context
+	fleet *fleet.Fleet
 	reads *readRates
 	// isSmallChange reports whether a pending change has the priority of a correction.
 	isSmallChange func(placement.Change) bool
@@ -54,7 +55,7 @@ type taskTable struct {
 	// all versions of a worker or dataset whose condition changed.
 	dirty  reviewQueue
 	sweep  sweepQueue
-	timers timerQueue[*task]
+	timers keyqueue.Timers[*task]
 	// overdueChanges holds the workers that have become overdue, or have ceased to be.
 	overdueChanges []placement.Worker
 	// confirming holds the replicas that the current step confirms.
@@ -65,8 +66,8 @@ type taskTable struct {
 	missingBytes int64
 }
 
-func newTaskTable(context *cycleContext, reads *readRates) *taskTable {
-	return &taskTable{cycleContext: context, reads: reads, byVersion: map[placement.Version]*task{}, confirming: map[replicaKey]bool{}}
+func newTaskTable(context *planning.Context, reads *readRates) *taskTable {
+	return &taskTable{Context: context, reads: reads, byVersion: map[placement.Version]*task{}, confirming: map[replicaKey]bool{}}
 }
 
 type replicaKey struct {
@@ -128,7 +129,7 @@ type task struct {
 	objectStallCount int
 	yieldsUntil      time.Duration
 	// moveSource is the worker that a balance move relieves of moveCharge.
-	moveSource *node
+	moveSource *fleet.Node
 	moveCharge int64
 
 	// These belong to a version of a started change.
@@ -165,22 +166,22 @@ func (t *taskTable) collectConfirmations() {
 	if len(t.confirming) > 0 {
 		t.confirming = map[replicaKey]bool{}
 	}
-	for _, operation := range t.step.Operations {
+	for _, operation := range t.Step.Operations {
 		kind := operation.GetKind()
 		if kind != placement.OpRecordComplete && kind != placement.OpSetRoot && kind != placement.OpSetObjectState {
 			continue
 		}
-		version := t.state.Version(operation.GetVersion())
+		version := t.State.Version(operation.GetVersion())
 		switch {
 		case version.IsZero():
 		case kind == placement.OpSetRoot && version.HasOtherRoot(operation.GetRoot()):
 			t.resetObjectFailures(t.getTask(version))
 		case kind == placement.OpRecordComplete:
 			t.confirming[replicaKey{version.ID(), operation.GetWorker()}] = true
-			t.markVersion(version)
+			t.MarkVersion(version)
 		case version.Phase() == catalog.Pending:
-			t.getTask(version).verifiedIn = t.stepCount
-			t.markVersion(version)
+			t.getTask(version).verifiedIn = t.StepCount
+			t.MarkVersion(version)
 		}
 	}
 }
@@ -198,7 +199,7 @@ func (t *taskTable) getTask(version placement.Version) *task {
 // again in the next step, whether or not the operation took effect.
 func (t *taskTable) emit(task *task, kind pb.OperationKind, worker placement.Worker, reason pb.Reason) *pb.Operation {
 	operation := &pb.Operation{Kind: kind, Version: task.version.ID(), Worker: worker.ID(), Reason: reason}
-	t.step.Add(operation)
+	t.Step.Add(operation)
 	t.markDirty(task)
 	return operation
 }
@@ -206,17 +207,17 @@ func (t *taskTable) emit(task *task, kind pb.OperationKind, worker placement.Wor
 // backOff keeps the task out of the queues for a time that doubles with each call.
 func (t *taskTable) backOff(task *task, reason string) {
 	const maxDoublings = 3
-	t.postponeTask(task, reason, t.settings.HeartbeatInterval<<min(task.retryCount, maxDoublings))
+	t.postponeTask(task, reason, t.Settings.HeartbeatInterval<<min(task.retryCount, maxDoublings))
 	task.retryCount++
 }
 
 // postponeTask keeps the task out of the queues for delay.
 func (t *taskTable) postponeTask(task *task, reason string, delay time.Duration) {
-	task.waitingReason, task.retryAt = reason, t.now+delay
-	t.timers.push(task.retryAt, task)
+	task.waitingReason, task.retryAt = reason, t.Now+delay
+	t.timers.Push(task.retryAt, task)
 }
 
-func (t *taskTable) observeCompletion(version placement.Version, isOnTime bool) (hasTask bool) {
+func (t *taskTable) ObserveCompletion(version placement.Version, isOnTime bool) (hasTask bool) {
 	task := t.byVersion[version]
 	if task == nil {
 		return false
@@ -258,6 +259,6 @@ func setCountedFlag(flag *bool, count *int64, value bool) {
 }
 
 func (t *taskTable) emitOnVersion(task *task, kind pb.OperationKind) {
-	t.step.Add(&pb.Operation{Kind: kind, Version: task.version.ID()})
+	t.Step.Add(&pb.Operation{Kind: kind, Version: task.version.ID()})
 	t.markDirty(task)
 }

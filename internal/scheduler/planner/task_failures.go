@@ -5,6 +5,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -12,7 +13,7 @@ import (
 // decide on the change, because the description of the parts may be at fault.
 func (t *taskTable) recordPartFailure(parent *task) int {
 	parent.split.failureCount++
-	if parent.split.failureCount > max(maxBlamedWorkers, len(parent.version.Parts())*parent.version.Floor()/2) {
+	if parent.split.failureCount > max(fleet.MaxBlamedWorkers, len(parent.version.Parts())*parent.version.Floor()/2) {
 		t.abandonParts(parent)
 	}
 	return parent.split.failureCount
@@ -28,25 +29,25 @@ func (t *task) describeFailure() string {
 	return "the last download failed: " + cmp.Or(t.failureMessage, "it was too slow")
 }
 
-func (t *taskTable) observeFailure(entry *download, kind pb.FailureKind) {
-	current, task := entry.destination, t.getTask(entry.version)
-	task.failedOn = append(task.failedOn, current.worker)
+func (t *taskTable) ObserveFailure(entry *fleet.Download, kind pb.FailureKind) {
+	current, task := entry.Destination, t.getTask(entry.Version)
+	task.failedOn = append(task.failedOn, current.Worker)
 	t.markDirty(task)
 	failureCount := len(task.failedOn)
-	if parent := t.findParentTask(entry.version); parent != nil {
+	if parent := t.findParentTask(entry.Version); parent != nil {
 		failureCount = t.recordPartFailure(parent)
 	}
 	if kind == pb.FailureKind_FAILURE_KIND_OBJECT {
-		task.recordObjectFailure(current.worker, entry.lastError)
+		task.recordObjectFailure(current.Worker, entry.LastError)
 		return
 	}
 	if len(task.objectFailures) == 0 {
-		task.failureMessage = entry.lastError
+		task.failureMessage = entry.LastError
 	}
 	isAtOrigin := kind == pb.FailureKind_FAILURE_KIND_ACCESS
-	if isAtOrigin && failureCount > maxBlamedWorkers {
-		t.postponeTask(task, task.describeFailure(), t.settings.SilenceTimeout())
+	if isAtOrigin && failureCount > fleet.MaxBlamedWorkers {
+		t.postponeTask(task, task.describeFailure(), t.Settings.SilenceTimeout())
 		return
 	}
-	t.fleet.recordFailure(current, entry.lastError, isAtOrigin)
+	t.fleet.RecordFailure(current, entry.LastError, isAtOrigin)
 }

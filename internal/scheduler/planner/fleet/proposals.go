@@ -1,0 +1,36 @@
+package fleet
+
+import (
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// The state shows a step's operations only after their commit. These methods count them at once, for the rest of the step.
+
+// AssignDownload counts the space and the budget of an accepted offer. The source is nil unless a peer uploads.
+func (f *Fleet) AssignDownload(version placement.Version, reason pb.Reason, accepted *Offer, source *Node) {
+	f.addDownload(version, reason, accepted, source)
+	if source != nil {
+		f.reindex(source)
+	}
+	destination := accepted.Node
+	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+destination.Worker.GetCharge(version), true
+	if version.IsPart() {
+		destination.partAssignedAt = f.Now
+	}
+	f.reindex(destination)
+	f.markStale(destination)
+}
+
+// RelistCopy counts the holder's retired copy of version toward its fill.
+func (f *Fleet) RelistCopy(version placement.Version, holder *Node) {
+	holder.relistedBytes += holder.Worker.GetCharge(version)
+	f.reindex(holder)
+	f.markStale(holder)
+}
+
+// AddOutgoingBytes deducts byteCount from the fill of a move's source. A negative byteCount ends the move.
+func (f *Fleet) AddOutgoingBytes(source *Node, byteCount int64) {
+	source.outgoingBytes += byteCount
+	f.reindex(source)
+}

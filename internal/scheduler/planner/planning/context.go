@@ -1,0 +1,24 @@
+// Package planning holds the input and the output of one cycle, which the planner's components share.
+package planning
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/settings"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+)
+
+// Context is the input of the current step, which all components share.
+type Context struct {
+	State    *placement.State
+	Settings settings.Settings
+	Now      time.Duration
+	Step     *Step
+	// StepCount numbers the steps.
+	StepCount uint64
+	// VisitsLeft counts down the workers that the current step may still examine.
+	VisitsLeft int
+}
+
+// CanContinue reports whether the step is within its limits on work.
+func (c *Context) CanContinue() bool { return c.VisitsLeft > 0 && !c.Step.IsFull() }

@@ -1,0 +1,48 @@
+package planning
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// maxOperations keeps a cycle's log entry below 512 KiB.
+const maxOperations = 12_000
+
+// operationBytes is the space that each of those may take.
+const operationBytes = 512 << 10 / maxOperations
+
+// Step is the input and the output of one cycle.
+type Step struct {
+	Now time.Duration
+	// ExpiredNumber is the highest commit that is older than the retention.
+	ExpiredNumber uint64
+	// ArchivedSequence is the last catalog record that the archive has. The cycle's command must carry it.
+	ArchivedSequence uint64
+	// MassFailure restricts repairs to last copies.
+	MassFailure bool
+	// WithholdsPublications keeps complete changes pending.
+	WithholdsPublications bool
+	Operations            []*pb.Operation
+	// inventoryBytes sums the sizes of those that list an inventory.
+	inventoryBytes int
+}
+
+// Add appends an operation.
+func (s *Step) Add(operation *pb.Operation) {
+	if s.Operations = append(s.Operations, operation); operation.GetKind() == placement.OpListInventory {
+		s.inventoryBytes += proto.Size(operation)
+	}
+}
+
+func (s *Step) getSize() int { return len(s.Operations) + s.inventoryBytes/operationBytes }
+
+// IsFull reports whether further work must wait for the next cycle. A unit of
+// work that has begun may still add its operations.
+func (s *Step) IsFull() bool { return s.getSize() >= maxOperations }
+
+// IsHalfFull is like IsFull, for the operations that precede the planner's.
+func (s *Step) IsHalfFull() bool { return s.getSize() >= maxOperations/2 }
