@@ -31,8 +31,9 @@ CSV may be separated by commas, semicolons, tabs or |, and have its fields in an
 Text is UTF-8, or UTF-16 with a byte order mark. A title and # comments are skipped. A line
 that may also be a record is refused, so quote a first value that starts with #.
 
-A bad object fails its change. Up to 1,000 chunks get a change each, and beyond that up to
-256 share one. If a concurrent change refuses some, the error counts those that were submitted.
+A bad object fails its change, as does a table of under half its former size, which --dry-run
+does not show. Up to 1,000 chunks get a change each, and beyond that up to 256 share one.
+If a concurrent change refuses some, the error counts those that were submitted.
 
 A record that equals the visible chunk is left alone. Any other is in conflict if its keys
 were decided after --based-on, or have another pending change. The exit status is then 3,
