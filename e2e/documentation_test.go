@@ -37,7 +37,7 @@ func TestEachLinkOfTheManualResolves(t *testing.T) {
 	pages, err := filepath.Glob("../docs/*.md")
 	require.NoError(t, err)
 	require.NotEmpty(t, pages)
-	for _, page := range append(pages, "../README.md", "../CHANGELOG.md", "../examples/README.md") {
+	for _, page := range append(pages, "../README.md", "../CHANGELOG.md", "../journal/README.md", "../examples/README.md") {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readProse(t, page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {
