@@ -32,6 +32,7 @@ type mockScheduler struct {
 	submitChanges  func(*pb.SubmitChangesRequest) []*pb.SubmitResult
 	getChange      func(id uint64) (*pb.Change, error)
 	createUpload   func(*pb.CreateUploadRequest) *pb.CreateUploadResponse
+	confirmUpload  func(*pb.ConfirmUploadRequest) error
 	completeUpload func(*pb.CompleteUploadRequest)
 	backup         func(send func(data string)) error
 	getSnapshot    func() uint64
@@ -80,6 +81,10 @@ func (m mockScheduler) GetChunkURL(_ context.Context, request *pb.GetChunkURLReq
 
 func (m mockScheduler) CreateUpload(_ context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	return m.createUpload(request), nil
+}
+
+func (m mockScheduler) ConfirmUpload(_ context.Context, request *pb.ConfirmUploadRequest) (*pb.ConfirmUploadResponse, error) {
+	return &pb.ConfirmUploadResponse{}, m.confirmUpload(request)
 }
 
 func (m mockScheduler) CompleteUpload(_ context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {

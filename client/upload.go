@@ -92,7 +92,8 @@ func hashParts(ctx context.Context, parts []*pb.UploadPart, content io.ReaderAt)
 // that object, so it is neither reused nor replaced.
 func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
 	request = proto.CloneOf(request)
-	request.SkipArchiveWait = true
+	// An empty object has no last byte to delay.
+	request.SkipArchiveWait = request.Size > 0
 	for {
 		upload, err := callScheduler(ctx, c, schedulerService.CreateUpload, request)
 		if err != nil || upload.ExistingUrl == "" {
@@ -181,7 +182,21 @@ func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadReque
 	etags := make([]string, len(upload.Parts))
 	progress := uploadProgress{onProgress: onProgress, partBytes: make([]int64, len(upload.Parts))}
 	group, groupContext := errgroup.WithContext(ctx)
+	// The confirmation takes the slot of a transfer for about one write to the archive.
 	group.SetLimit(maxConcurrentTransfers)
+	if upload.NeedsConfirmation && len(upload.Parts) > 0 {
+		confirmed := make(chan struct{})
+		group.Go(func() error {
+			_, err := callScheduler(groupContext, c, schedulerService.ConfirmUpload, &pb.ConfirmUploadRequest{Dataset: request.Dataset, Url: upload.Url})
+			if err == nil {
+				close(confirmed)
+			}
+			return markObsolete(err)
+		})
+		if upload.UploadId == "" {
+			content = gatedContent{groupContext, content, request.Size, confirmed}
+		}
+	}
 	for index, part := range upload.Parts {
 		group.Go(func() error {
 			return c.retryOrigin(groupContext, part.PutUrl, func(ctx context.Context, recordProgress func()) (err error) {
@@ -201,10 +216,33 @@ func (c *Client) uploadObject(ctx context.Context, request *pb.CreateUploadReque
 	}
 	_, err := callSchedulerWithTimeoutFactor(ctx, c, completionTimeoutFactor, schedulerService.CompleteUpload,
 		&pb.CompleteUploadRequest{Dataset: request.Dataset, Sha256: request.Sha256, UploadId: upload.UploadId, Etags: etags, Generation: upload.Generation})
-	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && refusal.Code == connect.CodeDataLoss {
+	return markObsolete(err)
+}
+
+func markObsolete(err error) error {
+	if hasRefusalCode(err, connect.CodeDataLoss) {
 		return obsoleteUploadError{err}
 	}
 	return err
+}
+
+// gatedContent delays the read of its last byte until confirmed is closed, so that the origin cannot store it earlier.
+type gatedContent struct {
+	ctx       context.Context
+	source    io.ReaderAt
+	size      int64
+	confirmed <-chan struct{}
+}
+
+func (g gatedContent) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset+int64(len(buffer)) >= g.size {
+		select {
+		case <-g.confirmed:
+		case <-g.ctx.Done():
+			return 0, g.ctx.Err()
+		}
+	}
+	return g.source.ReadAt(buffer, offset)
 }
 
 // uploadPart makes one attempt, and returns the ETag of the response.

@@ -12,7 +12,7 @@ A trace of S3 requests showed six in series before the first uploaded byte: a pr
 | no wait for the archive in `CreateUpload` | one write to the archive |
 | the base and the dataset at once; one listing for the patch and the size check | up to two calls to a scheduler |
 
-The [first attempt](publisher-api.md) without that wait failed puts that spanned a recovery. Now the client asks for it, and uploads again if the registration was lost; `TestPutOutlastsARecoveryThatLosesItsUpload` fails without that retry. No change is acknowledged before the archive has it and its registration. A failing archive still fails `CreateUpload`. The cost is an object that `origin gc` never deletes, if the schedulers' disks are lost within 5 s of its registration.
+The [first attempt](publisher-api.md) without that wait failed puts that spanned a recovery. Now the client asks for it, and uploads again if the registration was lost. No change is acknowledged before the archive has it and its registration. A failing archive still fails `CreateUpload`. That leaked an object if the schedulers' disks were lost within 5 s of its registration, so [the write now runs beside the transfer](bugs/lost-registration-leaks-object.md).
 
 ## Result
 

@@ -39,6 +39,7 @@ func (s apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRe
 	isArchiveWorking := s.core.GetArchiveFailure() == nil
 	s.mutex.Unlock()
 	if request.GetSkipArchiveWait() && isArchiveWorking {
+		response.NeedsConfirmation = catalog.HasUploadName(response.GetUrl())
 		return response, nil
 	}
 	// After a recovery without the registration, the URL would count as another cluster's.
@@ -54,6 +55,27 @@ func (s apiService) registerUpload(ctx context.Context, contentURL string, reque
 	}
 	objectURL = outcome.Objects[0].GetUrl()
 	return objectURL, strings.HasSuffix(objectURL, registration.GetToken()), nil
+}
+
+func (s apiService) ConfirmUpload(ctx context.Context, request *pb.ConfirmUploadRequest) (*pb.ConfirmUploadResponse, error) {
+	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
+		return nil, err
+	}
+	checkArchived := func(time.Duration) (bool, error) {
+		if !s.getCatalog().IsKnownUpload(request.GetUrl()) {
+			return false, connect.Errorf(connect.CodeDataLoss, "%.200q is no registered upload: create it again", request.GetUrl())
+		}
+		return s.core.GetArchivedSequence() == s.getCatalog().Sequence(), nil
+	}
+	isArchived, err := readAsLeader(s.server, checkArchived)
+	if err != nil {
+		// A deposed leader may lack the registration.
+		isArchived, err = readLinearizable(ctx, s.server, checkArchived)
+	}
+	if err == nil && !isArchived {
+		err = s.waitForArchive(ctx)
+	}
+	return &pb.ConfirmUploadResponse{}, err
 }
 
 func (s apiService) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {

@@ -36,6 +36,7 @@ type apiRule struct {
 var apiRules = map[string]apiRule{
 	api.SchedulerServiceListDatasetsProcedure:      {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceCreateUploadProcedure:      {allowsPublisher: true},
+	api.SchedulerServiceConfirmUploadProcedure:     {allowsPublisher: true},
 	api.SchedulerServiceCompleteUploadProcedure:    {allowsPublisher: true},
 	api.SchedulerServiceSubmitChangeProcedure:      {allowsPublisher: true},
 	api.SchedulerServiceSubmitChangesProcedure:     {allowsPublisher: true},

@@ -73,7 +73,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 		pki.RoleScheduler: {"ForwardReports", "ProbeOrigin", "HashObject", "HashRange", "InspectWorker", "CommitCommand"},
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
-			"ListDatasets", "CreateUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",
+			"ListDatasets", "CreateUpload", "ConfirmUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",
 			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL", "CheckSchema", "GetSnapshot",
 		},
 	}
@@ -126,6 +126,7 @@ func TestPublisherIsHeldToItsDatasets(t *testing.T) {
 		assertDenied(publisher.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: change}))
 		assertDenied(publisher.SubmitChange(ctx, &pb.SubmitChangeRequest{Change: change, DryRun: true}))
 		assertDenied(publisher.CreateUpload(ctx, &pb.CreateUploadRequest{Dataset: "secret"}))
+		assertDenied(publisher.ConfirmUpload(ctx, &pb.ConfirmUploadRequest{Dataset: "secret"}))
 		assertDenied(publisher.CompleteUpload(ctx, &pb.CompleteUploadRequest{Dataset: "secret"}))
 		assertDenied(publisher.GetChange(ctx, &pb.GetChangeRequest{Id: foreign.Id}))
 		assertDenied(publisher.CancelChange(ctx, &pb.CancelChangeRequest{Id: foreign.Id}))

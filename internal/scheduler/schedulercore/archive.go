@@ -101,7 +101,7 @@ func (l *leader) listUnarchivedRecords() []*pb.CatalogRecord {
 // would often be in flight when the decision of a change follows.
 func isAwaitedRecord(record *pb.CatalogRecord) bool {
 	switch record.GetEffect().GetEffect().(type) {
-	case *pb.CatalogEffect_SetRoot, *pb.CatalogEffect_SetObjectState, *pb.CatalogEffect_ExpireVersion, *pb.CatalogEffect_AddUpload,
+	case *pb.CatalogEffect_SetRoot, *pb.CatalogEffect_SetObjectState, *pb.CatalogEffect_ExpireVersion,
 		*pb.CatalogEffect_EnableParts, *pb.CatalogEffect_SplitVersion, *pb.CatalogEffect_DiscardParts, *pb.CatalogEffect_JoinParts:
 		return false
 	}

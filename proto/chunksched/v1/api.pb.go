@@ -890,8 +890,7 @@ type CreateUploadRequest struct {
 	// The MD5 of each part of an earlier response, for a bucket that refuses parts without
 	// a checksum, as with Object Lock.
 	PartMd5 [][]byte `protobuf:"bytes,5,rep,name=part_md5,json=partMd5,proto3" json:"part_md5,omitempty"`
-	// Answers before a working archive has the upload's registration. If a recovery loses
-	// that, the submission is refused, and the caller must upload again.
+	// Permits an answer with needs_confirmation, which precedes the write to the archive.
 	SkipArchiveWait bool `protobuf:"varint,20,opt,name=skip_archive_wait,json=skipArchiveWait,proto3" json:"skip_archive_wait,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -981,9 +980,12 @@ type CreateUploadResponse struct {
 	// repeat the call with generation + 1.
 	ExistingUrl string `protobuf:"bytes,4,opt,name=existing_url,json=existingUrl,proto3" json:"existing_url,omitempty"`
 	// The request's generation, or a higher one if an object has the wrong size.
-	Generation    uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint32 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// ConfirmUpload must precede the object's last byte, or CompleteUpload. Otherwise a recovery
+	// can lose the registration, without which `origin gc` never deletes the object.
+	NeedsConfirmation bool `protobuf:"varint,20,opt,name=needs_confirmation,json=needsConfirmation,proto3" json:"needs_confirmation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateUploadResponse) Reset() {
@@ -1051,6 +1053,102 @@ func (x *CreateUploadResponse) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *CreateUploadResponse) GetNeedsConfirmation() bool {
+	if x != nil {
+		return x.NeedsConfirmation
+	}
+	return false
+}
+
+type ConfirmUploadRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// CreateUploadResponse.url.
+	Url           string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmUploadRequest) Reset() {
+	*x = ConfirmUploadRequest{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmUploadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmUploadRequest) ProtoMessage() {}
+
+func (x *ConfirmUploadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmUploadRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmUploadRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ConfirmUploadRequest) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *ConfirmUploadRequest) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+type ConfirmUploadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmUploadResponse) Reset() {
+	*x = ConfirmUploadResponse{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmUploadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmUploadResponse) ProtoMessage() {}
+
+func (x *ConfirmUploadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmUploadResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmUploadResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
 type UploadPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	PutUrl string                 `protobuf:"bytes,1,opt,name=put_url,json=putUrl,proto3" json:"put_url,omitempty"`
@@ -1064,7 +1162,7 @@ type UploadPart struct {
 
 func (x *UploadPart) Reset() {
 	*x = UploadPart{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1174,7 @@ func (x *UploadPart) String() string {
 func (*UploadPart) ProtoMessage() {}
 
 func (x *UploadPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1187,7 @@ func (x *UploadPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadPart.ProtoReflect.Descriptor instead.
 func (*UploadPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UploadPart) GetPutUrl() string {
@@ -1135,7 +1233,7 @@ type CompleteUploadRequest struct {
 
 func (x *CompleteUploadRequest) Reset() {
 	*x = CompleteUploadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1245,7 @@ func (x *CompleteUploadRequest) String() string {
 func (*CompleteUploadRequest) ProtoMessage() {}
 
 func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1258,7 @@ func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompleteUploadRequest) GetDataset() string {
@@ -1206,7 +1304,7 @@ type CompleteUploadResponse struct {
 
 func (x *CompleteUploadResponse) Reset() {
 	*x = CompleteUploadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1316,7 @@ func (x *CompleteUploadResponse) String() string {
 func (*CompleteUploadResponse) ProtoMessage() {}
 
 func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1329,7 @@ func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadResponse.ProtoReflect.Descriptor instead.
 func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 type GetSnapshotRequest struct {
@@ -1244,7 +1342,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1354,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1367,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetSnapshotRequest) GetClusterId() string {
@@ -1290,7 +1388,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1400,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1413,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() uint64 {
@@ -1350,7 +1448,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1460,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1473,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubmitChangeRequest) GetChange() *ChangeRequest {
@@ -1422,7 +1520,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1532,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1545,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubmitChangeResponse) GetChange() *Change {
@@ -1474,7 +1572,7 @@ type SubmitChangesRequest struct {
 
 func (x *SubmitChangesRequest) Reset() {
 	*x = SubmitChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1584,7 @@ func (x *SubmitChangesRequest) String() string {
 func (*SubmitChangesRequest) ProtoMessage() {}
 
 func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1597,7 @@ func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SubmitChangesRequest) GetChanges() []*ChangeRequest {
@@ -1547,7 +1645,7 @@ type SubmitChangesResponse struct {
 
 func (x *SubmitChangesResponse) Reset() {
 	*x = SubmitChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1657,7 @@ func (x *SubmitChangesResponse) String() string {
 func (*SubmitChangesResponse) ProtoMessage() {}
 
 func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1670,7 @@ func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubmitChangesResponse) GetResults() []*SubmitResult {
@@ -1595,7 +1693,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1705,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1718,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmitResult) GetChange() *Change {
@@ -1657,7 +1755,7 @@ type GetChangeRequest struct {
 
 func (x *GetChangeRequest) Reset() {
 	*x = GetChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1767,7 @@ func (x *GetChangeRequest) String() string {
 func (*GetChangeRequest) ProtoMessage() {}
 
 func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1780,7 @@ func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetChangeRequest) GetId() uint64 {
@@ -1715,7 +1813,7 @@ type GetChangeResponse struct {
 
 func (x *GetChangeResponse) Reset() {
 	*x = GetChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1825,7 @@ func (x *GetChangeResponse) String() string {
 func (*GetChangeResponse) ProtoMessage() {}
 
 func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1838,7 @@ func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetChangeResponse) GetChange() *Change {
@@ -1771,7 +1869,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1881,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1894,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListChangesRequest) GetDataset() string {
@@ -1859,7 +1957,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1969,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1982,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Change {
@@ -1914,7 +2012,7 @@ type CancelChangeRequest struct {
 
 func (x *CancelChangeRequest) Reset() {
 	*x = CancelChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2024,7 @@ func (x *CancelChangeRequest) String() string {
 func (*CancelChangeRequest) ProtoMessage() {}
 
 func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2037,7 @@ func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeRequest.ProtoReflect.Descriptor instead.
 func (*CancelChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelChangeRequest) GetId() uint64 {
@@ -1972,7 +2070,7 @@ type CancelChangeResponse struct {
 
 func (x *CancelChangeResponse) Reset() {
 	*x = CancelChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2082,7 @@ func (x *CancelChangeResponse) String() string {
 func (*CancelChangeResponse) ProtoMessage() {}
 
 func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2095,7 @@ func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeResponse.ProtoReflect.Descriptor instead.
 func (*CancelChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CancelChangeResponse) GetChange() *Change {
@@ -2022,7 +2120,7 @@ type ListChunksRequest struct {
 
 func (x *ListChunksRequest) Reset() {
 	*x = ListChunksRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2132,7 @@ func (x *ListChunksRequest) String() string {
 func (*ListChunksRequest) ProtoMessage() {}
 
 func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2145,7 @@ func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksRequest.ProtoReflect.Descriptor instead.
 func (*ListChunksRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListChunksRequest) GetDataset() string {
@@ -2091,7 +2189,7 @@ type ListChunksResponse struct {
 
 func (x *ListChunksResponse) Reset() {
 	*x = ListChunksResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2201,7 @@ func (x *ListChunksResponse) String() string {
 func (*ListChunksResponse) ProtoMessage() {}
 
 func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2214,7 @@ func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksResponse.ProtoReflect.Descriptor instead.
 func (*ListChunksResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListChunksResponse) GetSnapshot() uint64 {
@@ -2169,7 +2267,7 @@ type ChunkInfo struct {
 
 func (x *ChunkInfo) Reset() {
 	*x = ChunkInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2279,7 @@ func (x *ChunkInfo) String() string {
 func (*ChunkInfo) ProtoMessage() {}
 
 func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2292,7 @@ func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInfo.ProtoReflect.Descriptor instead.
 func (*ChunkInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChunkInfo) GetVersion() uint64 {
@@ -2312,7 +2410,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2422,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2435,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaInfo) GetWorker() string {
@@ -2406,7 +2504,7 @@ type ExplainChunkRequest struct {
 
 func (x *ExplainChunkRequest) Reset() {
 	*x = ExplainChunkRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2516,7 @@ func (x *ExplainChunkRequest) String() string {
 func (*ExplainChunkRequest) ProtoMessage() {}
 
 func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2529,7 @@ func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkRequest.ProtoReflect.Descriptor instead.
 func (*ExplainChunkRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExplainChunkRequest) GetDataset() string {
@@ -2458,7 +2556,7 @@ type ExplainChunkResponse struct {
 
 func (x *ExplainChunkResponse) Reset() {
 	*x = ExplainChunkResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2568,7 @@ func (x *ExplainChunkResponse) String() string {
 func (*ExplainChunkResponse) ProtoMessage() {}
 
 func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2581,7 @@ func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkResponse.ProtoReflect.Descriptor instead.
 func (*ExplainChunkResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExplainChunkResponse) GetSnapshot() uint64 {
@@ -2508,7 +2606,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2618,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2631,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type GetStatusResponse struct {
@@ -2610,7 +2708,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2720,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2733,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2964,7 +3062,7 @@ type PartsStatus struct {
 
 func (x *PartsStatus) Reset() {
 	*x = PartsStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3074,7 @@ func (x *PartsStatus) String() string {
 func (*PartsStatus) ProtoMessage() {}
 
 func (x *PartsStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3087,7 @@ func (x *PartsStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartsStatus.ProtoReflect.Descriptor instead.
 func (*PartsStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PartsStatus) GetEnabled() bool {
@@ -3043,7 +3141,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3153,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3166,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ArchiveStatus) GetUrl() string {
@@ -3109,7 +3207,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3219,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3232,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WorkerProblem) GetName() string {
@@ -3166,7 +3264,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3276,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3289,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -3256,7 +3354,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3366,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3379,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -3347,7 +3445,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3457,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3470,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -3432,7 +3530,7 @@ type ListSchedulersRequest struct {
 
 func (x *ListSchedulersRequest) Reset() {
 	*x = ListSchedulersRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3542,7 @@ func (x *ListSchedulersRequest) String() string {
 func (*ListSchedulersRequest) ProtoMessage() {}
 
 func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3555,7 @@ func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulersRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 type ListSchedulersResponse struct {
@@ -3472,7 +3570,7 @@ type ListSchedulersResponse struct {
 
 func (x *ListSchedulersResponse) Reset() {
 	*x = ListSchedulersResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3582,7 @@ func (x *ListSchedulersResponse) String() string {
 func (*ListSchedulersResponse) ProtoMessage() {}
 
 func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3595,7 @@ func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulersResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListSchedulersResponse) GetSchedulers() []*SchedulerInfo {
@@ -3529,7 +3627,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3639,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3652,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 type ListNodesResponse struct {
@@ -3568,7 +3666,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3678,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3691,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -3642,7 +3740,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3752,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3765,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -3777,7 +3875,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +3887,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +3900,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -3862,7 +3960,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3972,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3985,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -3926,7 +4024,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4036,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4049,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type MarkNodesDeadRequest struct {
@@ -3968,7 +4066,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4078,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4091,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -4025,7 +4123,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4135,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4148,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type RevokeNodeRequest struct {
@@ -4066,7 +4164,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4176,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4189,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -4123,7 +4221,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4233,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4246,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 type TransferLeaderRequest struct {
@@ -4166,7 +4264,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4276,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4289,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -4224,7 +4322,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4334,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4347,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -4267,7 +4365,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4377,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4390,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 type GetSettingsResponse struct {
@@ -4309,7 +4407,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4419,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4432,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4371,7 +4469,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4481,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4396,7 +4494,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -4429,7 +4527,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4539,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4552,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4475,7 +4573,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4585,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4598,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -4519,7 +4617,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[67]
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4629,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[67]
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4642,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -4572,7 +4670,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[68]
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4682,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[68]
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4695,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -4651,7 +4749,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	mi := &file_chunksched_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4761,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	mi := &file_chunksched_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4774,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -4715,7 +4813,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	mi := &file_chunksched_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4825,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	mi := &file_chunksched_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +4838,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 type RecoveryResponse struct {
@@ -4753,7 +4851,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[71]
+	mi := &file_chunksched_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4863,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[71]
+	mi := &file_chunksched_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4876,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RecoveryResponse) GetWasNeeded() bool {
@@ -4856,7 +4954,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x19\n" +
 	"\bpart_md5\x18\x05 \x03(\fR\apartMd5\x12*\n" +
-	"\x11skip_archive_wait\x18\x14 \x01(\bR\x0fskipArchiveWaitJ\x04\b\x06\x10\r\"\xc5\x01\n" +
+	"\x11skip_archive_wait\x18\x14 \x01(\bR\x0fskipArchiveWaitJ\x04\b\x06\x10\r\"\xf4\x01\n" +
 	"\x14CreateUploadResponse\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12/\n" +
 	"\x05parts\x18\x02 \x03(\v2\x19.chunksched.v1.UploadPartR\x05parts\x12\x1b\n" +
@@ -4864,7 +4962,12 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fexisting_url\x18\x04 \x01(\tR\vexistingUrl\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\rR\n" +
-	"generationJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xcf\x01\n" +
+	"generation\x12-\n" +
+	"\x12needs_confirmation\x18\x14 \x01(\bR\x11needsConfirmationJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
+	"\x14ConfirmUploadRequest\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\"\x17\n" +
+	"\x15ConfirmUploadResponse\"\xcf\x01\n" +
 	"\n" +
 	"UploadPart\x12\x17\n" +
 	"\aput_url\x18\x01 \x01(\tR\x06putUrl\x12\x16\n" +
@@ -5163,13 +5266,14 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x0fRecoveryRequest\"1\n" +
 	"\x10RecoveryResponse\x12\x1d\n" +
 	"\n" +
-	"was_needed\x18\x01 \x01(\bR\twasNeeded2\xa2\x18\n" +
+	"was_needed\x18\x01 \x01(\bR\twasNeeded2\xfe\x18\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
 	"\fListDatasets\x12\".chunksched.v1.ListDatasetsRequest\x1a#.chunksched.v1.ListDatasetsResponse\x12Z\n" +
 	"\rDeleteDataset\x12#.chunksched.v1.DeleteDatasetRequest\x1a$.chunksched.v1.DeleteDatasetResponse\x12W\n" +
-	"\fCreateUpload\x12\".chunksched.v1.CreateUploadRequest\x1a#.chunksched.v1.CreateUploadResponse\x12]\n" +
+	"\fCreateUpload\x12\".chunksched.v1.CreateUploadRequest\x1a#.chunksched.v1.CreateUploadResponse\x12Z\n" +
+	"\rConfirmUpload\x12#.chunksched.v1.ConfirmUploadRequest\x1a$.chunksched.v1.ConfirmUploadResponse\x12]\n" +
 	"\x0eCompleteUpload\x12$.chunksched.v1.CompleteUploadRequest\x1a%.chunksched.v1.CompleteUploadResponse\x12T\n" +
 	"\vGetChunkURL\x12!.chunksched.v1.GetChunkURLRequest\x1a\".chunksched.v1.GetChunkURLResponse\x12T\n" +
 	"\vCheckSchema\x12!.chunksched.v1.CheckSchemaRequest\x1a\".chunksched.v1.CheckSchemaResponse\x12Z\n" +
@@ -5215,7 +5319,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),     // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),    // 1: chunksched.v1.CreateDatasetResponse
@@ -5235,205 +5339,209 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*OriginObject)(nil),             // 15: chunksched.v1.OriginObject
 	(*CreateUploadRequest)(nil),      // 16: chunksched.v1.CreateUploadRequest
 	(*CreateUploadResponse)(nil),     // 17: chunksched.v1.CreateUploadResponse
-	(*UploadPart)(nil),               // 18: chunksched.v1.UploadPart
-	(*CompleteUploadRequest)(nil),    // 19: chunksched.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil),   // 20: chunksched.v1.CompleteUploadResponse
-	(*GetSnapshotRequest)(nil),       // 21: chunksched.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 22: chunksched.v1.GetSnapshotResponse
-	(*SubmitChangeRequest)(nil),      // 23: chunksched.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),     // 24: chunksched.v1.SubmitChangeResponse
-	(*SubmitChangesRequest)(nil),     // 25: chunksched.v1.SubmitChangesRequest
-	(*SubmitChangesResponse)(nil),    // 26: chunksched.v1.SubmitChangesResponse
-	(*SubmitResult)(nil),             // 27: chunksched.v1.SubmitResult
-	(*GetChangeRequest)(nil),         // 28: chunksched.v1.GetChangeRequest
-	(*GetChangeResponse)(nil),        // 29: chunksched.v1.GetChangeResponse
-	(*ListChangesRequest)(nil),       // 30: chunksched.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),      // 31: chunksched.v1.ListChangesResponse
-	(*CancelChangeRequest)(nil),      // 32: chunksched.v1.CancelChangeRequest
-	(*CancelChangeResponse)(nil),     // 33: chunksched.v1.CancelChangeResponse
-	(*ListChunksRequest)(nil),        // 34: chunksched.v1.ListChunksRequest
-	(*ListChunksResponse)(nil),       // 35: chunksched.v1.ListChunksResponse
-	(*ChunkInfo)(nil),                // 36: chunksched.v1.ChunkInfo
-	(*ReplicaInfo)(nil),              // 37: chunksched.v1.ReplicaInfo
-	(*ExplainChunkRequest)(nil),      // 38: chunksched.v1.ExplainChunkRequest
-	(*ExplainChunkResponse)(nil),     // 39: chunksched.v1.ExplainChunkResponse
-	(*GetStatusRequest)(nil),         // 40: chunksched.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 41: chunksched.v1.GetStatusResponse
-	(*PartsStatus)(nil),              // 42: chunksched.v1.PartsStatus
-	(*ArchiveStatus)(nil),            // 43: chunksched.v1.ArchiveStatus
-	(*WorkerProblem)(nil),            // 44: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),                 // 45: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),          // 46: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),            // 47: chunksched.v1.SchedulerInfo
-	(*ListSchedulersRequest)(nil),    // 48: chunksched.v1.ListSchedulersRequest
-	(*ListSchedulersResponse)(nil),   // 49: chunksched.v1.ListSchedulersResponse
-	(*ListNodesRequest)(nil),         // 50: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 51: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),               // 52: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),              // 53: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),         // 54: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 55: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),     // 56: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),    // 57: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),        // 58: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),       // 59: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),    // 60: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 61: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),       // 62: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),      // 63: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),    // 64: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),   // 65: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),            // 66: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),           // 67: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),           // 68: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),          // 69: chunksched.v1.RestoreResponse
-	(*RecoveryRequest)(nil),          // 70: chunksched.v1.RecoveryRequest
-	(*RecoveryResponse)(nil),         // 71: chunksched.v1.RecoveryResponse
-	nil,                              // 72: chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	nil,                              // 73: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                  // 74: chunksched.v1.Dataset
-	(*Change)(nil),                   // 75: chunksched.v1.Change
-	(*KeyRange)(nil),                 // 76: chunksched.v1.KeyRange
-	(*ChangeRequest)(nil),            // 77: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),                 // 78: chunksched.v1.Conflict
-	(*ChunkSpec)(nil),                // 79: chunksched.v1.ChunkSpec
-	(Liveness)(0),                    // 80: chunksched.v1.Liveness
-	(ReplicaState)(0),                // 81: chunksched.v1.ReplicaState
-	(Reason)(0),                      // 82: chunksched.v1.Reason
-	(*WorkerSpec)(nil),               // 83: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),             // 84: chunksched.v1.WorkerStatus
-	(*Settings)(nil),                 // 85: chunksched.v1.Settings
-	(*RevokeOperatorRequest)(nil),    // 86: chunksched.v1.RevokeOperatorRequest
-	(*CreateInvitationRequest)(nil),  // 87: chunksched.v1.CreateInvitationRequest
-	(*ListInvitationsRequest)(nil),   // 88: chunksched.v1.ListInvitationsRequest
-	(*RevokeInvitationRequest)(nil),  // 89: chunksched.v1.RevokeInvitationRequest
-	(*GetUsageRequest)(nil),          // 90: chunksched.v1.GetUsageRequest
-	(*RevokeOperatorResponse)(nil),   // 91: chunksched.v1.RevokeOperatorResponse
-	(*CreateInvitationResponse)(nil), // 92: chunksched.v1.CreateInvitationResponse
-	(*ListInvitationsResponse)(nil),  // 93: chunksched.v1.ListInvitationsResponse
-	(*RevokeInvitationResponse)(nil), // 94: chunksched.v1.RevokeInvitationResponse
-	(*GetUsageResponse)(nil),         // 95: chunksched.v1.GetUsageResponse
+	(*ConfirmUploadRequest)(nil),     // 18: chunksched.v1.ConfirmUploadRequest
+	(*ConfirmUploadResponse)(nil),    // 19: chunksched.v1.ConfirmUploadResponse
+	(*UploadPart)(nil),               // 20: chunksched.v1.UploadPart
+	(*CompleteUploadRequest)(nil),    // 21: chunksched.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil),   // 22: chunksched.v1.CompleteUploadResponse
+	(*GetSnapshotRequest)(nil),       // 23: chunksched.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 24: chunksched.v1.GetSnapshotResponse
+	(*SubmitChangeRequest)(nil),      // 25: chunksched.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),     // 26: chunksched.v1.SubmitChangeResponse
+	(*SubmitChangesRequest)(nil),     // 27: chunksched.v1.SubmitChangesRequest
+	(*SubmitChangesResponse)(nil),    // 28: chunksched.v1.SubmitChangesResponse
+	(*SubmitResult)(nil),             // 29: chunksched.v1.SubmitResult
+	(*GetChangeRequest)(nil),         // 30: chunksched.v1.GetChangeRequest
+	(*GetChangeResponse)(nil),        // 31: chunksched.v1.GetChangeResponse
+	(*ListChangesRequest)(nil),       // 32: chunksched.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),      // 33: chunksched.v1.ListChangesResponse
+	(*CancelChangeRequest)(nil),      // 34: chunksched.v1.CancelChangeRequest
+	(*CancelChangeResponse)(nil),     // 35: chunksched.v1.CancelChangeResponse
+	(*ListChunksRequest)(nil),        // 36: chunksched.v1.ListChunksRequest
+	(*ListChunksResponse)(nil),       // 37: chunksched.v1.ListChunksResponse
+	(*ChunkInfo)(nil),                // 38: chunksched.v1.ChunkInfo
+	(*ReplicaInfo)(nil),              // 39: chunksched.v1.ReplicaInfo
+	(*ExplainChunkRequest)(nil),      // 40: chunksched.v1.ExplainChunkRequest
+	(*ExplainChunkResponse)(nil),     // 41: chunksched.v1.ExplainChunkResponse
+	(*GetStatusRequest)(nil),         // 42: chunksched.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 43: chunksched.v1.GetStatusResponse
+	(*PartsStatus)(nil),              // 44: chunksched.v1.PartsStatus
+	(*ArchiveStatus)(nil),            // 45: chunksched.v1.ArchiveStatus
+	(*WorkerProblem)(nil),            // 46: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),                 // 47: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),          // 48: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),            // 49: chunksched.v1.SchedulerInfo
+	(*ListSchedulersRequest)(nil),    // 50: chunksched.v1.ListSchedulersRequest
+	(*ListSchedulersResponse)(nil),   // 51: chunksched.v1.ListSchedulersResponse
+	(*ListNodesRequest)(nil),         // 52: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 53: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),               // 54: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),              // 55: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),         // 56: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 57: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),     // 58: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),    // 59: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),        // 60: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),       // 61: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),    // 62: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 63: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),       // 64: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 65: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),    // 66: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),   // 67: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),            // 68: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),           // 69: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),           // 70: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),          // 71: chunksched.v1.RestoreResponse
+	(*RecoveryRequest)(nil),          // 72: chunksched.v1.RecoveryRequest
+	(*RecoveryResponse)(nil),         // 73: chunksched.v1.RecoveryResponse
+	nil,                              // 74: chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	nil,                              // 75: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                  // 76: chunksched.v1.Dataset
+	(*Change)(nil),                   // 77: chunksched.v1.Change
+	(*KeyRange)(nil),                 // 78: chunksched.v1.KeyRange
+	(*ChangeRequest)(nil),            // 79: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),                 // 80: chunksched.v1.Conflict
+	(*ChunkSpec)(nil),                // 81: chunksched.v1.ChunkSpec
+	(Liveness)(0),                    // 82: chunksched.v1.Liveness
+	(ReplicaState)(0),                // 83: chunksched.v1.ReplicaState
+	(Reason)(0),                      // 84: chunksched.v1.Reason
+	(*WorkerSpec)(nil),               // 85: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),             // 86: chunksched.v1.WorkerStatus
+	(*Settings)(nil),                 // 87: chunksched.v1.Settings
+	(*RevokeOperatorRequest)(nil),    // 88: chunksched.v1.RevokeOperatorRequest
+	(*CreateInvitationRequest)(nil),  // 89: chunksched.v1.CreateInvitationRequest
+	(*ListInvitationsRequest)(nil),   // 90: chunksched.v1.ListInvitationsRequest
+	(*RevokeInvitationRequest)(nil),  // 91: chunksched.v1.RevokeInvitationRequest
+	(*GetUsageRequest)(nil),          // 92: chunksched.v1.GetUsageRequest
+	(*RevokeOperatorResponse)(nil),   // 93: chunksched.v1.RevokeOperatorResponse
+	(*CreateInvitationResponse)(nil), // 94: chunksched.v1.CreateInvitationResponse
+	(*ListInvitationsResponse)(nil),  // 95: chunksched.v1.ListInvitationsResponse
+	(*RevokeInvitationResponse)(nil), // 96: chunksched.v1.RevokeInvitationResponse
+	(*GetUsageResponse)(nil),         // 97: chunksched.v1.GetUsageResponse
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	74, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	74, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	74, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	74, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	76, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	76, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	76, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	76, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
 	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	74, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	75, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
-	76, // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
-	72, // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	76, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	77, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	78, // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
+	74, // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
 	15, // 9: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
-	18, // 10: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	73, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	77, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	75, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	77, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	27, // 15: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	75, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	78, // 17: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
-	75, // 18: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	75, // 19: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	75, // 20: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	76, // 21: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	36, // 22: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	76, // 23: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	79, // 24: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	37, // 25: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	36, // 26: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
-	80, // 27: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	81, // 28: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	82, // 29: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	36, // 30: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	47, // 31: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	46, // 32: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	44, // 33: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	45, // 34: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	43, // 35: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
-	42, // 36: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
-	47, // 37: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	47, // 38: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	52, // 39: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	53, // 40: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	83, // 41: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	84, // 42: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	85, // 43: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	85, // 44: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	85, // 45: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	75, // 46: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	20, // 10: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	75, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	79, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	77, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	79, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	29, // 15: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	77, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	80, // 17: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	77, // 18: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	77, // 19: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	77, // 20: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	78, // 21: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	38, // 22: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	78, // 23: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	81, // 24: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	39, // 25: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	38, // 26: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
+	82, // 27: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	83, // 28: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	84, // 29: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	38, // 30: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	49, // 31: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	48, // 32: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	46, // 33: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	47, // 34: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	45, // 35: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
+	44, // 36: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
+	49, // 37: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	49, // 38: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	54, // 39: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	55, // 40: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	85, // 41: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	86, // 42: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	87, // 43: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	87, // 44: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	87, // 45: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	77, // 46: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
 	0,  // 47: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
 	2,  // 48: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
 	4,  // 49: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
 	7,  // 50: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
 	16, // 51: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	19, // 52: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	11, // 53: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	9,  // 54: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
-	13, // 55: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	21, // 56: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	23, // 57: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	25, // 58: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	28, // 59: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	30, // 60: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	32, // 61: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	34, // 62: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	38, // 63: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	40, // 64: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	48, // 65: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	50, // 66: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	54, // 67: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	56, // 68: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	58, // 69: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	86, // 70: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
-	87, // 71: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
-	88, // 72: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
-	89, // 73: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
-	90, // 74: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
-	60, // 75: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	62, // 76: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	64, // 77: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	66, // 78: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	68, // 79: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	70, // 80: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	70, // 81: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,  // 82: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 83: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 84: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 85: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	17, // 86: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	20, // 87: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	12, // 88: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10, // 89: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	14, // 90: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	22, // 91: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	24, // 92: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	26, // 93: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	29, // 94: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	31, // 95: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	33, // 96: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	35, // 97: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	39, // 98: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	41, // 99: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	49, // 100: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	51, // 101: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	55, // 102: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	57, // 103: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	59, // 104: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	91, // 105: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
-	92, // 106: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
-	93, // 107: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
-	94, // 108: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
-	95, // 109: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
-	61, // 110: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	63, // 111: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	65, // 112: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	67, // 113: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	69, // 114: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	71, // 115: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	71, // 116: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	82, // [82:117] is the sub-list for method output_type
-	47, // [47:82] is the sub-list for method input_type
+	18, // 52: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
+	21, // 53: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	11, // 54: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	9,  // 55: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
+	13, // 56: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	23, // 57: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	25, // 58: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	27, // 59: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	30, // 60: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	32, // 61: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	34, // 62: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	36, // 63: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	40, // 64: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	42, // 65: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	50, // 66: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	52, // 67: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	56, // 68: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	58, // 69: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	60, // 70: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	88, // 71: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
+	89, // 72: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
+	90, // 73: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
+	91, // 74: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
+	92, // 75: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
+	62, // 76: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	64, // 77: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	66, // 78: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	68, // 79: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	70, // 80: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	72, // 81: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	72, // 82: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,  // 83: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,  // 84: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,  // 85: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,  // 86: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	17, // 87: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	19, // 88: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
+	22, // 89: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	12, // 90: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10, // 91: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	14, // 92: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	24, // 93: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	26, // 94: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	28, // 95: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	31, // 96: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	33, // 97: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	35, // 98: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	37, // 99: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	41, // 100: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	43, // 101: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	51, // 102: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	53, // 103: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	57, // 104: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	59, // 105: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	61, // 106: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	93, // 107: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
+	94, // 108: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
+	95, // 109: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
+	96, // 110: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
+	97, // 111: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
+	63, // 112: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	65, // 113: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	67, // 114: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	69, // 115: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	71, // 116: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	73, // 117: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	73, // 118: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	83, // [83:119] is the sub-list for method output_type
+	47, // [47:83] is the sub-list for method input_type
 	47, // [47:47] is the sub-list for extension type_name
 	47, // [47:47] is the sub-list for extension extendee
 	0,  // [0:47] is the sub-list for field type_name
@@ -5448,14 +5556,14 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_volunteers_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_chunksched_v1_api_proto_msgTypes[13].OneofWrappers = []any{}
-	file_chunksched_v1_api_proto_msgTypes[52].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,9 @@ const (
 	// SchedulerServiceCreateUploadProcedure is the procedure name of the SchedulerService's
 	// CreateUpload RPC.
 	SchedulerServiceCreateUploadProcedure = "/chunksched.v1.SchedulerService/CreateUpload"
+	// SchedulerServiceConfirmUploadProcedure is the procedure name of the SchedulerService's
+	// ConfirmUpload RPC.
+	SchedulerServiceConfirmUploadProcedure = "/chunksched.v1.SchedulerService/ConfirmUpload"
 	// SchedulerServiceCompleteUploadProcedure is the procedure name of the SchedulerService's
 	// CompleteUpload RPC.
 	SchedulerServiceCompleteUploadProcedure = "/chunksched.v1.SchedulerService/CompleteUpload"
@@ -158,6 +161,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CreateUpload"),
 			Procedure:  SchedulerServiceCreateUploadProcedure,
+		}
+	})
+	schedulerServiceConfirmUploadSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("ConfirmUpload"),
+			Procedure:  SchedulerServiceConfirmUploadProcedure,
 		}
 	})
 	schedulerServiceCompleteUploadSpec = sync.OnceValue(func() connect.Spec {
@@ -382,6 +392,8 @@ type SchedulerServiceClient interface {
 	// CreateUpload tells a publisher where to store an object or a patch in the origin. PUT each
 	// of its parts, call CompleteUpload if it has an upload_id, and submit its url.
 	CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error)
+	// ConfirmUpload returns once the archive has an upload's registration. It gives data_loss if the upload must start again.
+	ConfirmUpload(context.Context, *v1.ConfirmUploadRequest) (*v1.ConfirmUploadResponse, error)
 	// CompleteUpload gives data_loss if the upload must start again.
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
@@ -493,6 +505,8 @@ type SchedulerServiceHandler interface {
 	// CreateUpload tells a publisher where to store an object or a patch in the origin. PUT each
 	// of its parts, call CompleteUpload if it has an upload_id, and submit its url.
 	CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error)
+	// ConfirmUpload returns once the archive has an upload's registration. It gives data_loss if the upload must start again.
+	ConfirmUpload(context.Context, *v1.ConfirmUploadRequest) (*v1.ConfirmUploadResponse, error)
 	// CompleteUpload gives data_loss if the upload must start again.
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
@@ -549,6 +563,7 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceListDatasetsSpec(), Handler: adapter.listDatasets},
 		connect.Method{Spec: schedulerServiceDeleteDatasetSpec(), Handler: adapter.deleteDataset},
 		connect.Method{Spec: schedulerServiceCreateUploadSpec(), Handler: adapter.createUpload},
+		connect.Method{Spec: schedulerServiceConfirmUploadSpec(), Handler: adapter.confirmUpload},
 		connect.Method{Spec: schedulerServiceCompleteUploadSpec(), Handler: adapter.completeUpload},
 		connect.Method{Spec: schedulerServiceGetChunkURLSpec(), Handler: adapter.getChunkURL},
 		connect.Method{Spec: schedulerServiceCheckSchemaSpec(), Handler: adapter.checkSchema},
@@ -632,6 +647,10 @@ func (UnimplementedSchedulerServiceHandler) DeleteDataset(context.Context, *v1.D
 
 func (UnimplementedSchedulerServiceHandler) CreateUpload(context.Context, *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CreateUpload is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) ConfirmUpload(context.Context, *v1.ConfirmUploadRequest) (*v1.ConfirmUploadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.ConfirmUpload is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error) {
@@ -793,6 +812,14 @@ func (c *schedulerServiceClient) DeleteDataset(ctx context.Context, req *v1.Dele
 func (c *schedulerServiceClient) CreateUpload(ctx context.Context, req *v1.CreateUploadRequest) (*v1.CreateUploadResponse, error) {
 	var res v1.CreateUploadResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceCreateUploadSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) ConfirmUpload(ctx context.Context, req *v1.ConfirmUploadRequest) (*v1.ConfirmUploadResponse, error) {
+	var res v1.ConfirmUploadResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceConfirmUploadSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1094,6 +1121,18 @@ func (h schedulerServiceHandler) createUpload(ctx context.Context, _ connect.Spe
 		return err
 	}
 	res, err := h.svc.CreateUpload(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) confirmUpload(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ConfirmUploadRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ConfirmUpload(ctx, &req)
 	if err != nil {
 		return err
 	}
