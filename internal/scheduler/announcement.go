@@ -11,8 +11,8 @@ import (
 // announceAddresses adds the schedulers' addresses to each response to a member of the cluster.
 func (s *server) announceAddresses(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if _, err := s.credentials.Authorize(request.TLS); err == nil {
-			addresses := s.node.GetAdvertisedAddresses()
+		if _, err := s.process.Credentials.Authorize(request.TLS); err == nil {
+			addresses := s.process.Node.GetAdvertisedAddresses()
 			writer.Header().Set(addresslist.Header, strings.Join(addresses[:], ","))
 		}
 		next.ServeHTTP(writer, request)
@@ -22,7 +22,7 @@ func (s *server) announceAddresses(next http.Handler) http.Handler {
 // announceCommitDelay must also cover /healthz, which a client probes before its first call.
 func (s *server) announceCommitDelay(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		commitdelay.SetHeader(writer.Header(), s.node.GetDiskLatency())
+		commitdelay.SetHeader(writer.Header(), s.process.Node.GetDiskLatency())
 		next.ServeHTTP(writer, request)
 	})
 }

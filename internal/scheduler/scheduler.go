@@ -1,43 +1,26 @@
-// Package scheduler runs one of a cluster's three schedulers. It connects package
-// schedulercore, which makes every decision, to Raft, to the streams of workers
-// and gateways, and to the API that docs/scheduler-api.md describes.
+// Package scheduler runs one of a cluster's three schedulers. It only connects its subpackages:
 //
-// One mutex serializes the core's events with the reads of the API. The core's
-// actions only enqueue work, so no client, peer or disk can delay a cycle.
+//   - catalog and placement are the replicated state, and checkpoint is its encoding.
+//   - schedulercore and planner make every decision, without I/O. driver runs them on consensus, the Raft node.
+//   - apiserver, nodeserver, usageserver, dashboard and gauges answer requests, within the limits of handshake and calllimit.
+//   - objectcheck, workercheck, reports and archiver execute the core's actions.
+//   - recovery continues from the archive or from a backup, and conversion from the log of an earlier release.
 package scheduler
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
-	"maps"
-	mathrand "math/rand/v2"
 	"net"
-	"net/http"
-	"runtime"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/origin"
-	"github.com/fathom-archive/chunksched/internal/protocol/settings"
-	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
-	"github.com/fathom-archive/chunksched/internal/scheduler/migrate"
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/scheduler/handshake"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
-	"github.com/fathom-archive/chunksched/internal/transport/pki"
-	"github.com/fathom-archive/chunksched/internal/transport/workerdial"
 )
 
 // Config describes one scheduler.
@@ -72,53 +55,6 @@ type Config struct {
 	foundedHistoryID string
 }
 
-// server is a running scheduler. It implements schedulercore.Output.
-type server struct {
-	driver
-	conversion conversion
-	served     servedCollector
-
-	name           string
-	memberNames    []string
-	logger         *slog.Logger
-	credentials    *pki.Credentials
-	origins        *origin.Set
-	originClient   *origin.Client
-	archiveLocator *archive.Locator
-	workerDialer   workerdial.Dialer
-	// isProbingOrigin admits one run of observeOriginFailure at a time.
-	isProbingOrigin atomic.Bool
-	hashingPeer     atomic.Pointer[peerPreference]
-	node            *consensus.Node
-	router          leaderRouter
-	metrics         *metrics
-	events          chan event
-	transfers       transferTable
-	submissions     submissionGroup
-	authorLocks     authorLocks
-	reportLimiters  reportLimiters
-
-	// settings and isInitialized follow the committed state.
-	settings      atomic.Pointer[settings.Settings]
-	isInitialized atomic.Bool
-	// hasConflict means that the log lacks commits, or that this scheduler has sealed its history.
-	hasConflict   atomic.Bool
-	dataDirectory string
-
-	// clientGate admits the handshakes of all but workers and peers.
-	workerGate, clientGate              *handshakeGate
-	recoveryHandshakes, backgroundReads *rate.Limiter
-	// hasRefusedWorker is passed to the core at its next tick.
-	hasRefusedWorker atomic.Bool
-
-	handshakeSlots, workerHandshakeSlots, pageSlots, probeSlots, backgroundProbeSlots, scanSlots, restoreSlots *semaphore.Weighted
-
-	// ctx ends at shutdown, and with it every task.
-	ctx     context.Context
-	tasks   sync.WaitGroup
-	schemas *schemaCache
-}
-
 // Run runs a scheduler until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
 	return Serve(ctx, func() (net.Listener, error) { return net.Listen("tcp", config.ListenAddress) }, config)
@@ -150,171 +86,47 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 	if err != nil {
 		return err
 	}
-	forwarder := s.newForwarder()
-	if err := forwarder.RegisterMetrics(s.metrics.registry); err != nil {
-		return err
-	}
 	if err := s.openConsensus(config, listener.Addr().String()); err != nil {
 		return err
 	}
-	monitoring := httpserver.Monitoring{Registry: s.metrics.registry, CheckReady: s.checkProcessReady, Profiling: config.Profiling}
-	s.logger.Info("scheduler started", "address", listener.Addr().String())
-	s.tasks.Go(func() { s.runTimers(ctx) })
-	s.tasks.Go(func() { s.storeArchiveReference(ctx) })
-	s.tasks.Go(func() { s.watchLeader(ctx) })
-	s.tasks.Go(func() { s.writeEvents(ctx) })
-	s.tasks.Go(func() { s.origins.SynchronizeClocks(ctx) })
-	s.tasks.Go(func() { s.credentials.RunRenewal(ctx, s.logger) })
-	s.tasks.Go(func() { s.pollPeerClocks(ctx, config.Peers) })
-	group.Go(func() error { return s.runConversion(ctx) })
+	monitoring := httpserver.Monitoring{Registry: s.process.Registry, CheckReady: s.checkProcessReady, Profiling: config.Profiling}
+	s.process.Logger.Info("scheduler started", "address", listener.Addr().String())
+	s.process.Go(func() { s.driver.RunTimers(ctx) })
+	s.process.Go(func() { s.recovery.StoreArchiveReference(ctx) })
+	s.process.Go(func() { s.reports.WatchLeader(ctx) })
+	s.process.Go(func() { s.driver.WriteLogRecords(ctx) })
+	s.process.Go(func() { s.origins.SynchronizeClocks(ctx) })
+	s.process.Go(func() { s.process.Credentials.RunRenewal(ctx, s.process.Logger) })
+	s.process.Go(func() { s.pollPeerClocks(ctx, config.Peers) })
+	group.Go(func() error { return s.converter.Run(ctx) })
 	group.Go(func() error { return monitoring.ListenAndServe(ctx, config.MetricsAddress) })
 	group.Go(func() error {
-		serverTLS := s.credentials.PublicServerTLS()
-		serverTLS.GetConfigForClient = s.admitHandshake
-		return httpserver.Serve(ctx, &throttledListener{Listener: listener}, httpserver.Config{
-			Handler: s.announceCommitDelay(s.newHandler(monitoring)), TLS: serverTLS, Logger: s.logger,
-			GetShutdownTimeout: s.getShutdownTimeout, Configure: forwarder.Register,
+		serverTLS := s.process.Credentials.PublicServerTLS()
+		serverTLS.GetConfigForClient = s.handshakes.WaitForHandshakeSlot
+		return httpserver.Serve(ctx, handshake.WrapListener(listener), httpserver.Config{
+			Handler: s.announceCommitDelay(s.newHandler(monitoring)), TLS: serverTLS, Logger: s.process.Logger,
+			GetShutdownTimeout: s.getShutdownTimeout, Configure: s.readForwarder.Register,
 		})
 	})
 	group.Go(func() error {
 		// Closing the node first ends the calls that wait for a commit.
 		select {
 		case <-ctx.Done():
-			return s.node.Close()
-		case err := <-s.node.Failed():
-			return errors.Join(err, s.node.Close())
+			return s.process.Node.Close()
+		case err := <-s.process.Node.Failed():
+			return errors.Join(err, s.process.Node.Close())
 		}
 	})
 	err = group.Wait()
-	s.tasks.Wait()
+	s.process.Wait()
 	return err
 }
 
-func newServer(ctx context.Context, config Config) (*server, error) {
-	initial, err := settings.Default().With(config.InitialSettings)
-	if err != nil {
-		return nil, err
+// getShutdownTimeout is short before a restart within the process, because HTTP/2 waits a second for each idle peer.
+func (s *server) getShutdownTimeout() time.Duration {
+	const sealedShutdownTimeout = 200 * time.Millisecond
+	if _, isSealed := errors.AsType[*consensus.SealedError](context.Cause(s.process.Context)); isSealed {
+		return sealedShutdownTimeout
 	}
-	credentials, err := pki.Load(config.CredentialsDirectory)
-	if err != nil {
-		return nil, err
-	}
-	identity := credentials.Identity()
-	if identity.Role != pki.RoleScheduler {
-		return nil, fmt.Errorf("the credentials in %s are those of %s, expected a scheduler", config.CredentialsDirectory, identity)
-	}
-	origins, err := origin.NewSet(origin.SetConfig{URLs: config.Origins, S3: config.S3, Credentials: credentials})
-	if err != nil {
-		return nil, err
-	}
-	archiveLocator, err := archive.NewLocator(config.Archive, origins, credentials)
-	if err != nil {
-		return nil, err
-	}
-	s := &server{
-		dataDirectory:        config.DataDirectory,
-		name:                 identity.Name,
-		logger:               cmp.Or(config.Logger, slog.Default()),
-		credentials:          credentials,
-		origins:              origins,
-		archiveLocator:       archiveLocator,
-		originClient:         origin.NewClient(credentials, "chunksched-scheduler"),
-		backgroundReads:      rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
-		schemas:              newSchemaCache(),
-		events:               make(chan event, maxQueuedEvents),
-		pageSlots:            semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxPageSlots))),
-		handshakeSlots:       semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
-		workerHandshakeSlots: semaphore.NewWeighted(int64(handshakeSlotsPerCore * runtime.GOMAXPROCS(0))),
-		recoveryHandshakes:   rate.NewLimiter(recoveryHandshakesPerSecond, recoveryHandshakeBurst),
-		backgroundProbeSlots: semaphore.NewWeighted(maxBackgroundProbes),
-		probeSlots:           semaphore.NewWeighted(maxConcurrentProbes),
-		scanSlots:            semaphore.NewWeighted(1),
-		restoreSlots:         semaphore.NewWeighted(1),
-		reportLimiters:       newReportLimiters(),
-		ctx:                  ctx,
-	}
-	s.workerGate, s.clientGate = newHandshakeGate(s.waitForWorkerEvents), newHandshakeGate(func() {})
-	s.settings.Store(&initial)
-	s.metrics = newMetrics(s)
-	s.startTime, s.timer = time.Now(), time.NewTimer(0)
-	s.streams = map[schedulercore.StreamID]*outbox{}
-	s.machine = schedulercore.NewMachine(placement.New())
-	s.core = schedulercore.New(schedulercore.Config{
-		OnLostCommits: func() { s.handleArchiveConflict(errors.New("nodes have applied commits that the log lacks")) },
-		Session:       newRandomID(), ClusterID: rand.Text(), InitialSettings: initial, ReadWallClock: s.readMedianClock,
-	}, s.machine, s, 0)
-	return s, nil
+	return httpserver.DefaultShutdownTimeout
 }
-
-func (s *server) openConsensus(config Config, listenAddress string) (err error) {
-	peers := maps.Clone(config.Peers)
-	delete(peers, s.name)
-	// The mutex keeps the node's callbacks from running before s.node is set.
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.node, err = consensus.Open(consensus.Config{
-		Name:             s.name,
-		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, config.Peers[s.name], listenAddress),
-		Peers:            peers,
-		Directory:        config.DataDirectory,
-		MarkDirectory:    consensus.GetDefaultMarkDirectory(),
-		StateMachine:     stateMachine{s},
-		CommandVersion:   placement.CommandVersion,
-		Dial: func(ctx context.Context, name, address string) (net.Conn, error) {
-			return (&tls.Dialer{Config: s.credentials.ClientTLS(pki.RoleScheduler, name)}).DialContext(ctx, "tcp", address)
-		},
-		GetPeerName: func(request *http.Request) (string, error) {
-			identity, err := s.credentials.Authorize(request.TLS, pki.RoleScheduler)
-			return identity.Name, err
-		},
-		ReadSeal:              s.readSeal,
-		Recover:               s.recoverFromArchive,
-		FoundedHistoryID:      config.foundedHistoryID,
-		FetchDigest:           s.fetchLeaderDigest,
-		MinPeerCommandVersion: migrate.MinPeerCommandVersion,
-		OnStoredCommand:       s.conversion.machine.AddStoredCommand,
-		CheckCanLead:          s.checkConversion,
-		OnLeadership:          s.filterLeadership,
-		ProbeProposer:         func() { s.runEvent(func(time.Duration) {}) },
-		HeartbeatInterval:     s.getSettings().HeartbeatInterval,
-		Logger:                s.logger,
-	})
-	s.memberNames = append(slices.Collect(maps.Keys(peers)), s.name)
-	s.credentials.SetSchedulerNames(s.memberNames)
-	return err
-}
-
-// pollPeerClocks uses the same addresses as the consensus: the configured and the advertised ones.
-func (s *server) pollPeerClocks(ctx context.Context, peers map[string]string) {
-	s.credentials.PollClocks(ctx, func() []string {
-		advertised := s.node.GetAdvertisedAddresses()
-		addresses := slices.AppendSeq(advertised[:], maps.Values(peers))
-		slices.Sort(addresses)
-		return slices.Compact(addresses)
-	})
-}
-
-// checkProcessReady also passes while this scheduler waits for the upgrade of the others, so that a rollout continues.
-func (s *server) checkProcessReady() error {
-	if s.ctx.Err() == nil && s.conversion.isPending.Load() && s.node.IsReady() {
-		return s.checkConversion()
-	}
-	return s.checkReady()
-}
-
-func (s *server) checkReady() error {
-	switch {
-	case s.ctx.Err() != nil:
-		return errors.New(errShuttingDown.Message())
-	case s.conversion.isPending.Load():
-		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it serves once two schedulers are upgraded, and one of them leads"))
-	case s.hasConflict.Load():
-		return fmt.Errorf("scheduler %q is not ready: its log is superseded, so it recovers from the archive", s.name)
-	case !s.node.IsReady() || !s.isInitialized.Load():
-		return fmt.Errorf("scheduler %q is not ready: %s", s.name, cmp.Or(s.node.DescribeProblem(), "it is recovering, and waits for the initialization of the cluster"))
-	}
-	return nil
-}
-
-// newRandomID is never zero.
-func newRandomID() uint64 { return mathrand.Uint64() | 1 }

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -39,4 +41,27 @@ func (e *Error) Error() string { return e.Message }
 // Errorf returns an *Error with a formatted message.
 func Errorf(code ErrorCode, format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// HasErrorCode reports whether err is a refusal with code.
+func HasErrorCode(err error, code ErrorCode) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && refusal.Code == code
+}
+
+// ExtendRefusal returns a copy of err whose message ends with suffix.
+func ExtendRefusal(err error, suffix string) error {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	if !isRefusal {
+		return err
+	}
+	return &Error{Code: refusal.Code, Message: refusal.Message + suffix, Conflict: refusal.Conflict}
+}
+
+// GetConflict returns nil unless err is a conflict of keys.
+func GetConflict(err error) *pb.Conflict {
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && refusal.Code == KeyConflict {
+		return cmp.Or(refusal.Conflict, &pb.Conflict{})
+	}
+	return nil
 }

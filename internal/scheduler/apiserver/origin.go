@@ -1,0 +1,154 @@
+package apiserver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
+	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func (s *apiService) CreateUpload(ctx context.Context, request *pb.CreateUploadRequest) (*pb.CreateUploadResponse, error) {
+	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
+		return nil, err
+	}
+	// A part has at least 5 MiB, and a presigned URL of about 2 kB.
+	const objectBytesPerResponseByte = 2500
+	if err := calllimit.ReserveResponse(ctx, int(min(max(request.GetSize(), 0)/objectBytesPerResponseByte, httpserver.MaxMessageBytes/2))); err != nil {
+		return nil, err
+	}
+	response, err := s.origins.CreateUpload(ctx, request, func(contentURL string) (string, bool, error) {
+		return s.registerUpload(ctx, contentURL, request)
+	})
+	if err != nil {
+		return nil, s.objects.HandleUploadFailure(err)
+	}
+	view := s.driver.Lock()
+	isArchiveWorking := view.Core.GetArchiveFailure() == nil
+	view.Unlock()
+	if request.GetSkipArchiveWait() && isArchiveWorking {
+		response.NeedsConfirmation = catalog.HasUploadName(response.GetUrl())
+		return response, nil
+	}
+	// After a recovery without the registration, the URL would count as another cluster's.
+	return response, s.driver.WaitForArchive(ctx)
+}
+
+// registerUpload implements origin.RegisterFunc.
+func (s *apiService) registerUpload(ctx context.Context, contentURL string, request *pb.CreateUploadRequest) (objectURL string, isNew bool, err error) {
+	registration := &pb.AddUpload{ContentUrl: contentURL, Token: strings.ToLower(rand.Text()), Size: request.GetSize()}
+	outcome, err := s.driver.ProposeEffect(ctx, &pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: registration}})
+	if err != nil {
+		return "", false, err
+	}
+	objectURL = outcome.Objects[0].GetUrl()
+	return objectURL, strings.HasSuffix(objectURL, registration.GetToken()), nil
+}
+
+func (s *apiService) ConfirmUpload(ctx context.Context, request *pb.ConfirmUploadRequest) (*pb.ConfirmUploadResponse, error) {
+	if err := authorizeDataset(ctx, request.GetDataset()); err != nil {
+		return nil, err
+	}
+	checkArchived := func(view driver.View) (bool, error) {
+		if !view.Catalog().IsKnownUpload(request.GetUrl()) {
+			return false, connect.Errorf(connect.CodeDataLoss, "%.200q is no registered upload: create it again", request.GetUrl())
+		}
+		return view.Core.GetArchivedSequence() == view.Catalog().Sequence(), nil
+	}
+	isArchived, err := driver.ReadAsLeader(s.driver, checkArchived)
+	if err != nil {
+		// A deposed leader may lack the registration.
+		isArchived, err = driver.ReadLinearizable(ctx, s.driver, checkArchived)
+	}
+	if err == nil && !isArchived {
+		err = s.driver.WaitForArchive(ctx)
+	}
+	return &pb.ConfirmUploadResponse{}, err
+}
+
+func (s *apiService) CompleteUpload(ctx context.Context, request *pb.CompleteUploadRequest) (*pb.CompleteUploadResponse, error) {
+	if err := s.checkUpload(ctx, request.GetDataset()); err != nil {
+		return nil, err
+	}
+	return s.origins.CompleteUpload(ctx, request, func(contentURL string) string {
+		view := s.driver.Lock()
+		defer view.Unlock()
+		return view.Catalog().FindUpload(contentURL)
+	})
+}
+
+// checkUpload waits for a barrier only before it denies that the dataset exists. A
+// stale approval is harmless, because the submission is checked again.
+func (s *apiService) checkUpload(ctx context.Context, dataset string) error {
+	if err := authorizeDataset(ctx, dataset); err != nil {
+		return err
+	}
+	findDataset := func(view driver.View) (placement.Dataset, error) { return view.Catalog().RequireDataset(dataset) }
+	_, err := driver.ReadAsLeader(s.driver, findDataset)
+	if err != nil {
+		_, err = driver.ReadLinearizable(ctx, s.driver, findDataset)
+	}
+	return err
+}
+
+func (s *apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLRequest) (*pb.GetChunkURLResponse, error) {
+	objectURL, err := driver.ReadAsLeader(s.driver, func(view driver.View) (string, error) {
+		// A version that was never visible may name another publisher's object, whose hash its submitter does not know.
+		version := view.State.Version(request.GetVersion())
+		if version.IsZero() || version.VisibleFrom() == 0 || !apicall.GetCaller(ctx).CanPublish(version.Dataset().Name()) {
+			return "", catalog.Errorf(catalog.NotFound, "version %d is not a published version of the caller's datasets", request.GetVersion())
+		}
+		if version.Object() == catalog.ObjectVerified {
+			return version.URL(), nil
+		}
+		// So may one that a patch or an adoption has made visible, if an earlier release admitted it.
+		err := s.authorizeURL(apicall.GetCaller(ctx), version.URL())
+		isUncheckedImport := version.Phase() == catalog.Visible && version.Object() == catalog.ObjectPresent && version.Patch() == nil
+		if isUncheckedImport && connect.CodeOf(err) == connect.CodePermissionDenied {
+			view.Core.PrioritizeObjectCheck(version)
+			return "", catalog.Errorf(catalog.Unavailable, "the object of version %d is not yet hashed: retry", version.ID())
+		}
+		return version.URL(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	resolved, err := s.origins.ResolveURL(ctx, objectURL)
+	return &pb.GetChunkURLResponse{Url: resolved}, err
+}
+
+// CheckSchema lets a publisher refuse a file before its upload.
+func (s *apiService) CheckSchema(ctx context.Context, request *pb.CheckSchemaRequest) (*pb.CheckSchemaResponse, error) {
+	schema := format.Schema(request.GetColumns())
+	references, err := driver.ReadAsLeader(s.driver, func(view driver.View) ([]*pb.ChunkSpec, error) {
+		dataset := view.State.Dataset(request.GetDataset())
+		if dataset.IsZero() || !apicall.GetCaller(ctx).CanPublish(dataset.Name()) {
+			return nil, catalog.Errorf(catalog.NotFound, "dataset %.80q does not exist, or these credentials do not cover it", request.GetDataset())
+		}
+		references := dataset.ListSchemaReferences(request.GetKeys().GetStart(), request.GetKeys().GetEnd())
+		if catalog.IsKnownSchema(schema.ComputeHash(), references) {
+			return nil, nil
+		}
+		return schedulercore.DescribeVersions(references), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// After any other error, the check that follows the submission decides.
+	if err := s.objects.CompareSchemas(ctx, schema, references); errors.Is(err, objectcheck.ErrOtherSchema) {
+		return nil, catalog.Errorf(catalog.Invalid, "%v", err)
+	}
+	return &pb.CheckSchemaResponse{}, nil
+}

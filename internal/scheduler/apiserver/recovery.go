@@ -1,0 +1,29 @@
+package apiserver
+
+import (
+	"context"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+func (s *apiService) AuthorizeRecovery(ctx context.Context, _ *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {
+	if s.peers.GetLeaderRoute() != nil {
+		return &pb.RecoveryResponse{}, nil
+	}
+	if err := s.recovery.AuthorizeRecovery(ctx, apicall.GetCaller(ctx)); err != nil {
+		return nil, err
+	}
+	return &pb.RecoveryResponse{WasNeeded: true}, nil
+}
+
+func (s *apiService) WaiveWorkerMajority(ctx context.Context, _ *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {
+	return driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (*pb.RecoveryResponse, error) {
+		wasNeeded, err := view.Core.WaiveWorkerMajority(view.Now)
+		if wasNeeded {
+			s.process.Logger.Warn("an administrator has waived the majority of the workers", "caller", apicall.GetCaller(ctx).Name)
+		}
+		return &pb.RecoveryResponse{WasNeeded: wasNeeded}, err
+	})
+}

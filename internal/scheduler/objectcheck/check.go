@@ -1,0 +1,214 @@
+package objectcheck
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/proof"
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
+	"github.com/fathom-archive/chunksched/internal/origin"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+const (
+	// backgroundBytesPerSecond limits all checks of visible versions together. It is
+	// enough for 900 patched chunks of 500 MB an hour.
+	backgroundBytesPerSecond = 125e6
+	objectBufferBytes        = 256 << 10
+	// wrongObjectAttempts must agree that an object is wrong.
+	wrongObjectAttempts = 3
+	// stallTimeoutFactor times GetTimeout is how long the origin may send nothing.
+	stallTimeoutFactor = 2
+	// A check that stays below minCheckBytesPerSecond for rateIntervalCycles yields its slot.
+	minCheckBytesPerSecond = 1e6
+	rateIntervalCycles     = 5
+)
+
+var errOtherContents = errors.New("the object has other contents")
+
+// CheckObject implements schedulercore.Output.
+func (c *Checker) CheckObject(check schedulercore.ObjectCheck) {
+	c.process.Go(func() {
+		report := c.confirmDescribedObject(check)
+		if report == nil {
+			report = c.checkObjectWithPeers(check)
+		}
+		for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == catalog.ObjectWrong; attempt++ {
+			// The core spreads the checks of a pending version's refusal over time, without holding a slot.
+			if report.GetContentsWrong() || check.IsBackground {
+				ctxtime.Sleep(c.process.Context, c.process.GetSettings().Cycle)
+			}
+			report = c.checkObjectWithPeers(check)
+		}
+		if c.process.Context.Err() == nil {
+			c.driver.RunEvent(func(view driver.View) { view.Core.ObjectChecked(report, view.Now) })
+		}
+	})
+}
+
+func (c *Checker) checkObject(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
+	report := &pb.ObjectReport{Version: check.Version}
+	err := c.readObject(ctx, check, report)
+	if err == nil {
+		return report
+	}
+	report.State, report.Error, report.ContentsWrong = catalog.ObjectUnchecked, err.Error(), isContentsError(err)
+	if ctx.Err() != nil {
+		return report
+	}
+	if report.GetContentsWrong() || c.isObjectAtFault(check, err) {
+		report.State = catalog.ObjectWrong
+	} else {
+		report.Inconclusive = isInconclusive(check, err)
+		c.ObserveOriginFailure(&pb.ProbeOriginRequest{Object: check.Spec})
+	}
+	return report
+}
+
+func isContentsError(err error) bool {
+	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, ErrOtherSchema) || errors.Is(err, replacement.ErrShrink)
+}
+
+// isInconclusive returns pb.ObjectReport.Inconclusive.
+func isInconclusive(check schedulercore.ObjectCheck, err error) bool {
+	return origin.GetKind(err) == origin.KindObject && len(check.References) == 0
+}
+
+// isObjectAtFault reports whether err is a refusal that concerns this object, and not the whole origin.
+func (c *Checker) isObjectAtFault(check schedulercore.ObjectCheck, err error) bool {
+	refusal, isRefusal := errors.AsType[*origin.Error](err)
+	switch {
+	case !isRefusal || refusal.Kind != origin.KindObject && refusal.Kind != origin.KindAccess:
+		return false
+	case refusal.Kind == origin.KindObject && check.IsBackground:
+		// That only raises a warning, which a later check can end.
+		return true
+	case refusal.IsConclusive && len(check.References) < 2:
+		// Only the absence of several objects suggests an outage, such as an unmounted disk.
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(check.References, check.Siblings), func(reference *pb.ChunkSpec) bool {
+		return c.CheckObjectSize(reference) == nil
+	}) && (refusal.Kind == origin.KindObject || c.findPeerWithOriginAccess(&pb.ProbeOriginRequest{Object: check.Spec}) == "")
+}
+
+// CheckObjectSize returns nil if the origin serves object with its size.
+func (c *Checker) CheckObjectSize(object *pb.ChunkSpec) error {
+	return c.readObject(c.process.Context, schedulercore.ObjectCheck{StoredChunk: schedulercore.StoredChunk{Spec: object}}, &pb.ObjectReport{})
+}
+
+// newRateMonitor returns a writer that demotes the version's check once it is slow for a whole interval.
+func (c *Checker) newRateMonitor(version uint64, interval time.Duration) io.Writer {
+	startedAt, byteCount, isDemoted := time.Now(), 0, false
+	return writerFunc(func(data []byte) (int, error) {
+		byteCount += len(data)
+		elapsed := time.Since(startedAt)
+		if isDemoted || elapsed < interval {
+			return len(data), nil
+		}
+		if float64(byteCount) < minCheckBytesPerSecond*elapsed.Seconds() {
+			c.driver.RunEvent(func(view driver.View) { isDemoted = view.Core.DemoteObjectCheck(version) })
+			if !isDemoted {
+				return 0, fmt.Errorf("the origin has sent only %d bytes in %s", byteCount, elapsed.Round(time.Millisecond))
+			}
+		}
+		startedAt, byteCount = time.Now(), 0
+		return len(data), nil
+	})
+}
+
+func (c *Checker) openObject(ctx context.Context, spec *pb.ChunkSpec) (origin.ObjectReader, error) {
+	timeout := stallTimeoutFactor * c.process.GetTimeout()
+	resolveContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	url, err := c.origins.ResolveURL(resolveContext, spec.GetUrl())
+	return origin.ObjectReader{Context: ctx, StallTimeout: timeout, Client: c.originClient, URL: url, Size: spec.GetSize()}, err
+}
+
+// readObject fills in report, unless it fails.
+func (c *Checker) readObject(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+	object, err := c.openObject(ctx, check.Spec)
+	if err != nil {
+		return err
+	}
+	if !check.ReadsContents {
+		// The answer to a ranged request states the object's size.
+		report.State = catalog.ObjectPresent
+		if check.ComparesSchema || len(check.AddedChunks) > 0 {
+			return c.checkSchema(ctx, check, report)
+		}
+		if check.DetectsFormat && object.Size > 0 {
+			prefix, err := format.ReadPrefix(object)
+			report.Format = format.Detect(prefix)
+			return err
+		}
+		report.Format = format.Detect(nil)
+		return object.CopyRange(io.Discard, 0, min(object.Size, 1))
+	}
+	progress := writerFunc(func(data []byte) (int, error) {
+		c.objectCheckBytes.Add(float64(len(data)))
+		if !check.IsBackground || check.IsAwaited {
+			return len(data), nil
+		}
+		return len(data), c.backgroundReads.WaitN(ctx, len(data))
+	})
+	if check.Version == 0 {
+		// The core has not started this check, so it holds no slot.
+		return verifyContents(object, check, progress, report)
+	}
+	return verifyContents(object, check, io.MultiWriter(progress, c.newRateMonitor(check.Version, rateIntervalCycles*c.process.GetSettings().Cycle)), report)
+}
+
+// verifyContents sets the root and the format of report.
+func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck, progress io.Writer, report *pb.ObjectReport) error {
+	spec, hash := check.Spec, sha256.New()
+	tree, validator := &proof.Builder{}, format.NewValidator(spec, check.KeyField)
+	// Workers have validated bytes with this hash against a known root and format.
+	isDescribed := spec.GetRoot() != "" && spec.GetFormat() != format.Unspecified
+	outputs := []io.Writer{hash, tree}
+	object.Progress = progress
+	if !isDescribed {
+		outputs = append(outputs, validator)
+	}
+	if err := object.CopyRange(io.MultiWriter(outputs...), 0, object.Size); err != nil {
+		return err
+	}
+	actual := hex.EncodeToString(hash.Sum(nil))
+	if actual != spec.GetSha256() {
+		return fmt.Errorf("%w: the SHA-256 of %s is %s, expected %s", errOtherContents, spec.GetUrl(), actual, spec.GetSha256())
+	}
+	root, _ := tree.Finish()
+	// The core replaces a visible version's false root by that of the report.
+	if !check.IsBackground && spec.GetRoot() != "" && root.String() != spec.GetRoot() {
+		return fmt.Errorf("%w: the root of %s is %s, expected %s", errOtherContents, spec.GetUrl(), root, spec.GetRoot())
+	}
+	if isDescribed {
+		report.Root, report.Format = root[:], spec.GetFormat()
+		return nil
+	}
+	result, err := validator.Finish(object)
+	report.Root, report.Format = root[:], result.Format
+	if err == nil && check.NeedsRows && result.IsEmpty && result.Format != format.Opaque {
+		return fmt.Errorf("%w: it has no rows; to publish an empty chunk, set AllowEmpty (--allow-empty)", errOtherContents)
+	}
+	if check.IsPublished && format.MayBePublished(err) {
+		// An earlier release has published it unchecked, and it still needs its root.
+		return nil
+	}
+	return err
+}
+
+type writerFunc func(data []byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }

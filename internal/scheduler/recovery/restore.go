@@ -1,0 +1,169 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/process"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// restoreCall restores one backup. A backup of this cluster is rolled back to, by an ordinary change
+// of each dataset. One of another cluster replaces this cluster, whose history it does not share.
+type restoreCall struct {
+	*Manager
+	rollback catalog.Rollback
+	isForced bool
+}
+
+// TryBeginRestore reserves the memory of a second catalog until EndRestore. It fails while that is in use.
+func (m *Manager) TryBeginRestore() bool { return m.restoreSlots.TryAcquire(1) }
+
+// EndRestore follows a successful TryBeginRestore.
+func (m *Manager) EndRestore() { m.restoreSlots.Release(1) }
+
+// RestoreBackup takes ownership of rollback.Backup.
+func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, isForced bool) (*pb.RestoreResponse, error) {
+	call := &restoreCall{m, rollback, isForced}
+	restoreBackup := call.rollBackDatasets
+	if rollback.Backup.ClusterID() != m.driver.GetClusterID() {
+		restoreBackup = call.replaceCluster
+	}
+	response, err := restoreBackup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.process.Logger.Warn("restored a backup", "caller", rollback.Author, "forced", call.isForced, "replaced_cluster", response.GetReplacedCluster())
+	return response, nil
+}
+
+func (c *restoreCall) checkReasons(reasons []string, forcedAction string) error {
+	if len(reasons) == 0 || c.isForced {
+		return nil
+	}
+	return catalog.Errorf(catalog.Conflict, "nothing was restored: %s; --force %s", strings.Join(reasons, "; "), forcedAction)
+}
+
+func (c *restoreCall) replaceCluster(ctx context.Context) (*pb.RestoreResponse, error) {
+	backup := c.rollback.Backup
+	var visible []catalog.Version
+	for version := range backup.Versions() {
+		if !version.IsPart() && (version.Phase() == catalog.Visible || version.Phase() == catalog.Pending && version.Change().IsDecisionInForce()) {
+			visible = append(visible, version)
+		}
+	}
+	isMissing, reasons := c.findMissingObjects(ctx, visible)
+	// The search can take a minute, so the cluster is examined after it.
+	_, err := driver.ReadLinearizable(ctx, c.driver, func(view driver.View) (any, error) {
+		current := view.Catalog()
+		if datasetCount := len(slices.Collect(current.Datasets())); datasetCount > 0 {
+			reasons = append(reasons, fmt.Sprintf("the backup is of cluster %q, and would replace cluster %q, which has %s",
+				backup.ClusterID(), current.ClusterID(), english.Plural(datasetCount, "dataset", "")))
+		}
+		return nil, c.checkReasons(reasons, "restores it nevertheless")
+	})
+	if err != nil {
+		return nil, err
+	}
+	for id := range isMissing {
+		// It is refused only if the backup has that state already.
+		backup.Apply(catalog.NewObjectStateEffect(id, catalog.ObjectWrong), catalog.Commit{})
+	}
+	snapshot, err := c.replaceClusterByBackup(ctx, backup)
+	return &pb.RestoreResponse{Snapshot: snapshot, ReplacedCluster: true, MissingCount: uint32(len(isMissing))}, err
+}
+
+func (c *restoreCall) rollBackDatasets(ctx context.Context) (*pb.RestoreResponse, error) {
+	c.rollback.Backup.PublishDecidedChanges()
+	names, _ := driver.ReadLocal(c.driver, func(view driver.View) ([]string, error) { return view.Catalog().ListRollbackDatasets(c.rollback), nil })
+	var restored []catalog.Version
+	for _, name := range names {
+		view := c.driver.Lock()
+		restored = append(restored, view.Catalog().ListRestoredVersions(c.rollback, name)...)
+		view.Unlock()
+	}
+	var reasons []string
+	c.rollback.MissingVersions, reasons = c.findMissingObjects(ctx, restored)
+	if err := cmp.Or(ctx.Err(), c.checkReasons(reasons, "restores all but the chunks that are known to be missing")); err != nil {
+		return nil, err
+	}
+	// Only a concurrent change can refuse a dataset after this pass.
+	for _, name := range names {
+		if _, err := c.resolveNextEffect(name); err != nil {
+			return nil, describeRestoreFailure(err, nil)
+		}
+	}
+	response := &pb.RestoreResponse{MissingCount: uint32(len(c.rollback.MissingVersions))}
+	for _, name := range names {
+		change, err := c.rollBackDataset(ctx, name)
+		if err != nil {
+			return nil, describeRestoreFailure(err, response.GetChanges())
+		}
+		if change != nil {
+			change.ClusterId = c.rollback.Backup.ClusterID()
+			response.Changes = append(response.Changes, change)
+		}
+	}
+	response.Snapshot, _ = driver.ReadLocal(c.driver, func(view driver.View) (uint64, error) { return view.State.Number(), nil })
+	return response, c.driver.WaitForArchive(ctx)
+}
+
+// resolveNextEffect returns the creation of the dataset, or else its change, or nil if it needs neither.
+func (c *restoreCall) resolveNextEffect(name string) (*pb.CatalogEffect, error) {
+	return driver.ReadAsLeader(c.driver, func(view driver.View) (*pb.CatalogEffect, error) {
+		if creation, err := view.Catalog().ResolveRollbackDataset(c.rollback, name); creation != nil || err != nil {
+			return creation, err
+		}
+		resolution, err := view.Catalog().ResolveRollback(c.rollback, name, view.State.Number())
+		return resolution.Effect, err
+	})
+}
+
+// rollBackDataset returns nil if the dataset has the chunks of the backup.
+func (c *restoreCall) rollBackDataset(ctx context.Context, name string) (*pb.Change, error) {
+	for range driver.MaxStaleCommits {
+		effect, err := c.resolveNextEffect(name)
+		if effect == nil {
+			return nil, err
+		}
+		var outcomes []catalog.Outcome
+		for _, command := range placement.BuildEffectCommands([]*pb.CatalogEffect{effect}, process.NewRandomID()) {
+			if outcomes, err = c.driver.ProposeCommand(ctx, command); err != nil {
+				return nil, err
+			}
+		}
+		if outcome := outcomes[0]; outcome.Change != nil || outcome.Err != nil && !catalog.HasErrorCode(outcome.Err, catalog.Stale) {
+			return outcome.Change, outcome.Err
+		}
+	}
+	return nil, driver.ErrContention
+}
+
+// describeRestoreFailure replaces the remedy of a conflict, which names flags that `restore` lacks.
+func describeRestoreFailure(err error, submitted []*pb.Change) error {
+	failure := apierror.Convert(err)
+	progress, cause := "nothing was restored", failure.Message()
+	if len(submitted) > 0 || failure.Code() == connect.CodeUnavailable {
+		progress = fmt.Sprintf("the restore stopped after %s, and can be repeated", english.Plural(len(submitted), "change", ""))
+	}
+	if conflict := catalog.GetConflict(err); conflict != nil {
+		cause = fmt.Sprintf("were decided in snapshot %d, after the restore began", conflict.GetSnapshot())
+		if conflict.GetKind() == pb.ConflictKind_CONFLICT_KIND_PENDING {
+			cause = fmt.Sprintf("have the pending change %d: wait for it or cancel it", conflict.GetChange())
+		}
+		keys := conflict.GetKeys()
+		message := fmt.Sprintf("%s: keys %d:%d of dataset %q %s", progress, keys.GetStart(), keys.GetEnd(), conflict.GetDataset(), cause)
+		return &catalog.Error{Code: catalog.KeyConflict, Message: message, Conflict: conflict}
+	}
+	return connect.Errorf(failure.Code(), "%s: %s", progress, cause)
+}
