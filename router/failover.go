@@ -17,13 +17,13 @@ import (
 // attempt. It does not notice a cancellation meanwhile.
 const maxInlineWait = 50 * time.Millisecond
 
-// StartAttempt implements gatewaycore.ReadOutput. The first attempt is left to awaitFirstAnswer.
+// StartAttempt implements gatewaycore.ReadOutput. An attempt of Selector.StartRead itself is left to awaitFirstAnswer.
 func (s *replicaStream) StartAttempt(index int, worker *Worker, kind gatewaycore.AttemptKind) {
 	s.query.router.metrics.attempts[kind].Inc()
 	started := s.newAttempt(index, worker)
 	started.isDetour = kind == gatewaycore.DetourAttempt
 	s.attempts = append(s.attempts, started)
-	if index > 0 {
+	if s.read != nil {
 		s.startInBackground(started)
 	}
 }
@@ -120,6 +120,11 @@ func (s *replicaStream) recordFailure(worker *Worker, cause error, detail string
 // answer on an idle connection, it starts no goroutine.
 func (s *replicaStream) awaitFirstAnswer() {
 	if s.err != nil {
+		return
+	}
+	if len(s.attempts) == 0 {
+		// No holder is known before a pending inventory arrives.
+		s.awaitAnswer()
 		return
 	}
 	first, router := s.attempts[0], s.query.router

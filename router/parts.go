@@ -165,6 +165,34 @@ func (s *joinedStream) Read(buffer []byte) (byteCount int, err error) {
 	return byteCount, s.err
 }
 
+// AwaitWholeCopies returns once each of chunks that is in parts has whole copies. A caller of OpenEngine for several
+// chunks calls it first: a correction cancels the incomplete copies, and a query can restart only before its first byte.
+func (q *Query) AwaitWholeCopies(ctx context.Context, chunks iter.Seq[*Chunk]) error {
+	for chunk := range chunks {
+		if q.snapshot.Parts(chunk) == nil {
+			continue
+		}
+		replicas, err := q.rankWholeCopies(ctx, chunk)
+		if err != nil {
+			return err
+		}
+		if len(replicas) == 0 {
+			return fmt.Errorf("%w: version %d was replaced before it had a whole copy", ErrUnavailable, chunk.Version)
+		}
+	}
+	return nil
+}
+
+func (q *Query) rankWholeCopies(ctx context.Context, chunk *Chunk) ([]*Worker, error) {
+	if err := q.checkChunk(chunk); err != nil {
+		return nil, err
+	}
+	if err := q.awaitWholeCopies(ctx, chunk); err != nil {
+		return nil, err
+	}
+	return q.router.selector.RankReplicas(q.newReadRequest(chunk), q.router.getTime()), nil
+}
+
 // awaitWholeCopies is for the readers that need a whole file.
 func (q *Query) awaitWholeCopies(ctx context.Context, chunk *Chunk) error {
 	if q.snapshot.Parts(chunk) == nil {

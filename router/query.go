@@ -97,14 +97,11 @@ func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {
 // It is for callers that reach workers by a protocol of their own. For a chunk that is in parts,
 // it waits for the whole copies, at most until Deadline.
 func (q *Query) RankReplicas(chunk *Chunk) ([]*Worker, error) {
-	if err := q.checkChunk(chunk); err != nil {
-		return nil, err
+	replicas, err := q.rankWholeCopies(context.Background(), chunk)
+	if err == nil {
+		q.router.reads.countRead(chunk.Version)
 	}
-	if err := q.awaitWholeCopies(context.Background(), chunk); err != nil {
-		return nil, err
-	}
-	q.router.reads.countRead(chunk.Version)
-	return q.router.selector.RankReplicas(q.newReadRequest(chunk), q.router.getTime()), nil
+	return replicas, err
 }
 
 // checkChunk refuses a chunk of another snapshot, whose replicas the pinned one may not know.

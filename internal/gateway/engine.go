@@ -45,6 +45,9 @@ func serveEngineQuery(e *exchange) error {
 		}
 		// An engine may compute for minutes before its first byte.
 		e.slot.RecordProgress()
+		if err := e.query.AwaitWholeCopies(e.request.Context(), e.listChunks(dataset, keys)); err != nil {
+			return err
+		}
 		return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {
 			return e.query.OpenEngine(ctx, chunk, max(keys.Start, chunk.Start), min(keys.End, chunk.End), request)
 		})

@@ -33,6 +33,8 @@ type Cluster struct {
 	Workers []*Worker
 	// Replicas are the IDs of the workers that PutChunks lists, initially all.
 	Replicas []uint32
+	// AbsentWorkers is the field of that name in each Welcome.
+	AbsentWorkers []*pb.WorkerContact
 	// Silent makes the scheduler send no heartbeats.
 	Silent atomic.Bool
 	// RequestsTestReads is the field of that name in each heartbeat.

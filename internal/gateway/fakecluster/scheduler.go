@@ -33,7 +33,7 @@ func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect
 	updates := make(chan *pb.GatewayUpdate, streamCapacity)
 	s.mutex.Lock()
 	updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{
-		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: s.id, Settings: s.Snapshot().Settings().ToProto(),
+		ProtocolVersion: nodeprotocol.ProtocolVersion, ClusterId: s.id, Settings: s.Snapshot().Settings().ToProto(), AbsentWorkers: s.AbsentWorkers,
 	}}}
 	for page := range s.Snapshot().Pages() {
 		updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Delta{Delta: page}}

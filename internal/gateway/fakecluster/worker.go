@@ -3,11 +3,13 @@ package fakecluster
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +48,8 @@ type Worker struct {
 	Name, Address string
 	// ReadCount counts the requests for versions.
 	ReadCount atomic.Int64
+	// InventoryMutex delays the answers with the inventory while a test holds it.
+	InventoryMutex sync.Mutex
 
 	cluster     *Cluster
 	chooseFault atomic.Pointer[func(version uint64) Fault]
@@ -56,6 +60,7 @@ func (c *Cluster) startWorker(name string) *Worker {
 	worker := &Worker{Name: name, cluster: c}
 	mux := http.NewServeMux()
 	mux.HandleFunc(workerapi.ProbePath, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc(workerapi.InventoryPath, worker.serveInventory)
 	mux.HandleFunc(workerapi.VersionPrefix+"{version}/{operation}", worker.serveRead)
 	worker.Address = pkitest.ServeConfigured(c.t, c.identities.Issue(pki.RoleWorker, name).ServerTLS(pki.RoleGateway), mux, func(server *http.Server) { frames.Register(server, nil) })
 	return worker
@@ -66,6 +71,16 @@ func (c *Cluster) SetFaults(choose func(worker *Worker, version uint64) Fault) {
 	for _, worker := range c.Workers {
 		worker.chooseFault.Store(new(func(version uint64) Fault { return choose(worker, version) }))
 	}
+}
+
+func (w *Worker) serveInventory(writer http.ResponseWriter, _ *http.Request) {
+	w.InventoryMutex.Lock()
+	defer w.InventoryMutex.Unlock()
+	var inventory []byte
+	for chunk := range w.cluster.Snapshot().Versions() {
+		inventory = binary.BigEndian.AppendUint64(inventory, chunk.Version)
+	}
+	_, _ = writer.Write(inventory) // The gateway reports the failure.
 }
 
 func (w *Worker) serveRead(writer http.ResponseWriter, request *http.Request) {

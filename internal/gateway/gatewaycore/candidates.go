@@ -167,6 +167,8 @@ func (r *Read) chooseCandidate(now time.Duration) (chosen *candidate, chosenTier
 // RankReplicas returns the replicas in the order in which a read would try them.
 func (s *Selector) RankReplicas(request ReadRequest, now time.Duration) (workers []*snapshot.Worker) {
 	r := s.newRead(request, nil)
+	r.refreshCandidates()
+	r.addAbsentHolders(now)
 	for {
 		next, _ := r.chooseCandidate(now)
 		if next == nil {
