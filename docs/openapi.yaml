@@ -7,6 +7,8 @@ info:
     first byte aborts the response. Unknown and repeated query parameters are refused.
     Accept-Encoding selects zstd or gzip for all answers but the bytes of a version, unless they
     are known to be under 16 KiB or the gateway is overloaded. That limits an answer to about 220 MB/s.
+    So a client on loopback that lists gzip gets no compression, unless it adds identity;q=0 or is a
+    proxy: a trusted one, or one that sends Via, Forwarded, X-Forwarded-For or X-Real-IP.
     A cache may keep the bytes of a version for a year, unless they are stale, and no other answer.
     gateway-api.md explains snapshots, errors and limits.
 servers:

@@ -22,4 +22,6 @@ An answer stays uncompressed if it is known to be under 16 KiB, if queries are q
 
 So compression wins below about 1.7 Gbit/s, and above that a client with default headers gets large answers at half the former speed. Package `client` asks for none on loopback. Switching to stored blocks while the client outruns the encoder would remove that cost. It was not built: it needs probing, and makes the metered bytes depend on timing.
 
+The gateway applies the same rule as package `client`: a peer on loopback that lists gzip, as libraries do by default, gets the first row of the table. A proxy on the same machine has remote clients, so a trusted proxy and any forwarding header restore compression. A TCP tunnel cannot be recognized; its client sends `zstd` alone, or adds `identity;q=0`. A remote client above 1.7 Gbit/s still has to ask for `identity`.
+
 Reads without `Accept-Encoding` are unchanged. `proxies cost` with seven rounds on a busy machine, against the parent of the commit that added filters and compression, gave a median of 15,047 against 14,080 queries of 4 KiB for each CPU second, and 878 against 851 MB at 8 MiB. Both differences are within the noise.

@@ -14,6 +14,8 @@ import (
 // maxLoggedLength limits each text of a request in the access log, in bytes.
 const maxLoggedLength = 2048
 
+var proxyHeaders = []string{"Forwarded", "Via", DefaultClientHeader, "X-Real-Ip"}
+
 func (c *Config) isTrustedProxy(address netip.Addr) bool {
 	address = address.Unmap().WithZone("")
 	return slices.ContainsFunc(c.TrustedProxies, func(network netip.Prefix) bool { return network.Contains(address) })
@@ -43,6 +45,13 @@ func (c *Config) findClientName(request *http.Request) string {
 		}
 	}
 	return name
+}
+
+// isLocalClient reports whether the request came over loopback, and not through a recognizable proxy.
+func (c *Config) isLocalClient(request *http.Request) bool {
+	peer := parseAddress(request.RemoteAddr)
+	isPresent := func(name string) bool { return request.Header[name] != nil }
+	return peer.IsLoopback() && !c.isTrustedProxy(peer) && !slices.ContainsFunc(proxyHeaders, isPresent)
 }
 
 // identifyClient returns the client whose share of each limit a request uses.

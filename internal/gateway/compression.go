@@ -71,7 +71,9 @@ func (c *compressor) compress(prefix, data []byte) ([]byte, error) {
 }
 
 // chooseCoding returns the coding with the highest weight in Accept-Encoding, or nil for none.
-func chooseCoding(headerLines []string) (chosen *coding) {
+// Loopback is faster than any coding, and HTTP libraries list gzip by default. So a local client
+// that lists gzip gets none, unless it also gives identity a weight.
+func chooseCoding(headerLines []string, isLocalClient bool) (chosen *coding) {
 	weights := map[string]float64{}
 	for _, line := range headerLines {
 		for item := range strings.SplitSeq(strings.ToLower(line), ",") {
@@ -82,6 +84,9 @@ func chooseCoding(headerLines []string) (chosen *coding) {
 			}
 			weights[strings.TrimSpace(name)] = weight
 		}
+	}
+	if _, hasIdentityWeight := weights["identity"]; isLocalClient && weights["gzip"] > 0 && !hasIdentityWeight {
+		return nil
 	}
 	highestWeight := 0.0
 	for _, candidate := range codings {
@@ -106,7 +111,7 @@ func (e *exchange) startCompression() {
 	if length, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64); err == nil && length < minCompressedSize || e.server.gate.QueueLength() > 0 {
 		return
 	}
-	chosen := chooseCoding(accepted)
+	chosen := chooseCoding(accepted, e.server.config.isLocalClient(e.request))
 	if chosen == nil || e.server.memory.AddBytes(listScopes(compressionScope, e.client), compressorMemory) != nil {
 		return
 	}

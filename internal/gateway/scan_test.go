@@ -84,7 +84,7 @@ func TestLateRefusalEndsTheAbortedAnswer(t *testing.T) {
 	assert.Contains(t, requireProblem(t, g.getRows(0, 1), http.StatusUnprocessableEntity, "not_rows"), "parameter table")
 	for _, encoding := range []string{"", "gzip"} {
 		g.client.Transport = &http.Transport{DisableCompression: encoding == "", DisableKeepAlives: true}
-		aborted := g.get(datasetPath + "/rows?table=logs")
+		aborted := g.get(datasetPath+"/rows?table=logs", "Via", proxyName)
 		require.ErrorIs(t, aborted.err, io.ErrUnexpectedEOF)
 		rows, document, _ := bytes.Cut(aborted.body, []byte("\x1e"))
 		assert.True(t, len(rows) > 0 && bytes.HasPrefix(fakecluster.FormatRows(1, 0, 5000), rows) && !bytes.HasSuffix(rows, []byte("\n")))
