@@ -181,7 +181,7 @@ func findVersionWithEarlierGeneration(replaced replacedChunks, chunk *pb.ChunkSp
 }
 
 // refuseCompressedRerun repeats the dry run of chunk with the hash of the compressed object.
-// b376605 published such an object unchanged, and its deletion left only that hash.
+// v0.1.0 published such an object unchanged, and its deletion left only that hash.
 func (c *Client) refuseCompressedRerun(ctx context.Context, dataset string, object Object, chunk *pb.ChunkSpec, validation ChangeOptions) (err error) {
 	compressed := proto.CloneOf(chunk)
 	if compressed.Sha256, err = computeSHA256(ctx, io.NewSectionReader(object.Content, 0, object.Size)); err != nil {

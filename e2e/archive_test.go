@@ -77,7 +77,7 @@ func TestQueriesRepairsAndDrainsContinueWithoutTheArchive(t *testing.T) {
 	assert.Empty(t, w.getArchiveStatus().Problem)
 }
 
-// A leader cannot tell this history from a revert of its machine; see journal/witness-committee.md.
+// A leader cannot tell this history from a rewind of its machine; see journal/witness-committee.md.
 func TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive(t *testing.T) {
 	t.Parallel()
 	for name, endOutage := range map[string]func(w workspace, store *node){

@@ -269,22 +269,22 @@ func TestUnusableArchiveIsRefusedAndChangesNothing(t *testing.T) {
 	}
 }
 
-// startRevertibleCluster publishes revision 1 on two schedulers. revertMachines returns their
+// startRewindableCluster publishes revision 1 on two schedulers. rewindMachines returns their
 // disks and marks to revision 0, as a snapshot of their memory would.
-func (w workspace) startRevertibleCluster() (dev *devCluster, revertMachines func()) {
+func (w workspace) startRewindableCluster() (dev *devCluster, rewindMachines func()) {
 	t := w.t
 	marks := w.getPath("marks")
 	w.environment = []string{"RUNTIME_DIRECTORY=" + marks}
 	dev = w.startWithRows(2, 2, "heartbeat_interval=1s")
-	reverted := dev.getSchedulers()[:2]
+	rewound := dev.getSchedulers()[:2]
 	restartMachines := func(changeDirectory func(directory string) error) {
-		killNode(t, *reverted[0])
-		killNode(t, *reverted[1])
-		for _, directory := range []string{marks, reverted[0].DataDirectory, reverted[1].DataDirectory} {
+		killNode(t, *rewound[0])
+		killNode(t, *rewound[1])
+		for _, directory := range []string{marks, rewound[0].DataDirectory, rewound[1].DataDirectory} {
 			require.NoError(t, changeDirectory(directory))
 		}
-		w.startNode(reverted[0])
-		w.startNode(reverted[1])
+		w.startNode(rewound[0])
+		w.startNode(rewound[1])
 	}
 	killNode(t, dev.getNode("scheduler-3"))
 	restartMachines(copyDisk)
@@ -292,7 +292,7 @@ func (w workspace) startRevertibleCluster() (dev *devCluster, revertMachines fun
 	return dev, func() { restartMachines(rollBackDisk) }
 }
 
-func TestRevertWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
+func TestRewindWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 	t.Parallel()
 	for name, changeDisk := range map[string]func(directory string) error{
 		"workers lose their state file":          func(directory string) error { return os.RemoveAll(filepath.Join(directory, "worker.json")) },
@@ -300,8 +300,8 @@ func TestRevertWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
-			dev, revertMachines := w.startRevertibleCluster()
-			gateway := w.revertWithoutArchive(dev, revertMachines, changeDisk)
+			dev, rewindMachines := w.startRewindableCluster()
+			gateway := w.rewindWithoutArchive(dev, rewindMachines, changeDisk)
 			w.getStatus()
 			assert.Contains(t, w.runFailingCommand("chunk list events"), "cannot prove that its catalog is current")
 			_, _, err := fetchRows(gateway, 100)
@@ -314,11 +314,11 @@ func TestRevertWithoutAnyWitnessServesNoOldVersion(t *testing.T) {
 	}
 }
 
-func TestRevertedMachinesLoseNoChange(t *testing.T) {
+func TestRewoundMachinesLoseNoChange(t *testing.T) {
 	w := newWorkspace(t)
-	dev, revertMachines := w.startRevertibleCluster()
+	dev, rewindMachines := w.startRewindableCluster()
 	stopReaders, version := startReaders(t, dev), w.listChunks()[0].Version
-	revertMachines()
+	rewindMachines()
 	w.waitForEpoch(1)
 	assert.Equal(t, version, w.listChunks()[0].Version)
 	w.putRows(100, 2)
@@ -413,7 +413,7 @@ func TestNodesRestartWithoutTheArchive(t *testing.T) {
 	waitUntilNodeIsReady(t, gateway)
 	requireRevision(t, gateway, 0)
 
-	// Now no node can tell these schedulers from reverted ones.
+	// Now no node can tell these schedulers from rewound ones.
 	restartNodes(&workers[0], &workers[1], &gateway)
 	w.waitUntilStatusNames("run 'chunksched recover'")
 	_, _, err := fetchRows(gateway, 100)
@@ -423,15 +423,15 @@ func TestNodesRestartWithoutTheArchive(t *testing.T) {
 	requireRevision(t, gateway, 0)
 }
 
-// revertWithoutArchive restarts every worker after changeDisk, and the gateway, which it returns.
-func (w workspace) revertWithoutArchive(dev *devCluster, revertMachines func(), changeDisk func(directory string) error) node {
+// rewindWithoutArchive restarts every worker after changeDisk, and the gateway, which it returns.
+func (w workspace) rewindWithoutArchive(dev *devCluster, rewindMachines func(), changeDisk func(directory string) error) node {
 	killNode(w.t, dev.getNode("origin"))
 	nodes := slices.Concat(dev.listNodes("gateway"), dev.listNodes("worker"))
 	for _, witness := range nodes {
 		killNode(w.t, witness)
 		require.NoError(w.t, changeDisk(witness.DataDirectory))
 	}
-	revertMachines()
+	rewindMachines()
 	for index := range nodes {
 		w.startNode(&nodes[index])
 	}

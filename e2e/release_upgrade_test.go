@@ -49,7 +49,7 @@ func (w workspace) withRelease(commit string) workspace {
 	return w
 }
 
-// rerunImportOfMovedObject leaves a log entry that b376605 skips and 673dc45 accepts.
+// rerunImportOfMovedObject leaves a log entry that v0.1.0 skips and v0.2.0 accepts.
 func (w workspace) rerunImportOfMovedObject(dev *devCluster) {
 	w.runCommand("dataset create moved")
 	origin, rows := dev.listNodes("origin")[0], buildRows(0, 10, 0)
@@ -122,7 +122,7 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	requireWhole()
 }
 
-// 673dc45 replays the log of b376605 with other results, on which its own entries then build.
+// v0.2.0 replays the log of v0.1.0 with other results, on which its own entries then build.
 func TestLogThatBothReleasesWroteKeepsItsLastResult(t *testing.T) {
 	w := newWorkspace(t)
 	first, second := w.withRelease("b376605"), w.withRelease("673dc45")
@@ -142,7 +142,7 @@ func TestLogThatBothReleasesWroteKeepsItsLastResult(t *testing.T) {
 	require.Equal(t, buildRows(0, 1000, 0), w.runCommand("query events"))
 }
 
-// 43b8777 writes a checkpoint when it opens an older directory, and restores a backup through its log.
+// v0.3.0 writes a checkpoint when it opens an older directory, and restores a backup through its log.
 func TestDirectoryWithACheckpointAndAnUnfinishedRestoreOpens(t *testing.T) {
 	for _, hasWorkers := range []bool{false, true} {
 		t.Run(fmt.Sprint("workers ran during the restore: ", hasWorkers), func(t *testing.T) {

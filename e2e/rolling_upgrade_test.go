@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// releasedCluster is a running cluster of 43b8777, with rows in "events" and a chain of changes in "pending".
+// releasedCluster is a running cluster of v0.3.0, with rows in "events" and a chain of changes in "pending".
 type releasedCluster struct {
 	workspace
 	release  workspace

@@ -13,7 +13,7 @@ Rows are numbered in the order of that release's README. Quoted names are cases 
 | 9, 11, 17, 21 | corrections, cancellations, revocations and retention after all disks are lost | the archive keeps them | `TestRecoveryLosesNothingThatWasAcknowledged` |
 | 10 | repetition after a restore | a restore discards nothing, and a repetition needs a new base | `TestRestoreIsAnOrdinaryChangeOfEachDataset` |
 | 12, 20, 22 | numbers after restores | epochs come from seals | `TestRecoveriesThatShareNoNodeRepeatNoNumber` |
-| 13 | reverted machines | no acknowledged change is lost, and [no earlier version is served](witness-committee.md) | `TestRevertedMachinesLoseNoChange`, `TestRevertWithoutAnyWitnessServesNoOldVersion` |
+| 13 | reverted machines | no acknowledged change is lost, and [no earlier version is served](witness-committee.md) | `TestRewoundMachinesLoseNoChange`, `TestRewindWithoutAnyWitnessServesNoOldVersion` |
 | 14 | colluding holders | workers set no root | `TestOnlyTheOriginSuppliesAMissingRoot` |
 | 15 | change IDs after all disks are lost | the archive keeps them | `TestChangeIDKeepsItsMeaningAfterTheLossOfEveryDisk` |
 | 16, 33 | gateway without schedulers | the lease; with `allow_stale=true`, no worker refuses | `TestGatewayThatMissesACorrectionAnswersOnlyWithAllowStale` |

@@ -23,7 +23,7 @@
 
 If a random third of a large fleet fails, a committee of 15 loses its majority with a probability of 9%, one of 31 with 2.7%, and one of 63 with 0.3%.
 
-**Rule.** [The recovery rule](../docs/recovery-rule.md#reverted-machines) states it. Nothing is stored on a worker, so its disk is irrelevant. The lease also bounds the wait for absent members, and covers changes of the roster.
+**Rule.** [The recovery rule](../docs/recovery-rule.md#rewound-machines) states it. Nothing is stored on a worker, so its disk is irrelevant. The lease also bounds the wait for absent members, and covers changes of the roster.
 
 The first version let the leader infer the end of a lease from its last report. That is unsound: a barrier acknowledges every batch up to a number, lost ones included, so a worker can have a lease for a report that the leader never saw. Now only a worker that is alive in the committed state gets one, which every scheduler can compute.
 
@@ -67,4 +67,4 @@ So the leader acts alike in both, and whatever it does in the first must be safe
 
 A rolling restart is no such history, because each worker catches up from a leader that the others prove. Repairs and drains resume by themselves when the archive returns, or after `recover`: `TestRepairsAndDrainsResumeAfterAllWorkersRestartedWithoutTheArchive`.
 
-**Checks.** `archivemodel` has a counterexample for each of eight omitted parts. `committee_test.go` in `schedulercore` and `TestRevertWithoutAnyWitnessServesNoOldVersion` run the histories.
+**Checks.** `archivemodel` has a counterexample for each of eight omitted parts. `committee_test.go` in `schedulercore` and `TestRewindWithoutAnyWitnessServesNoOldVersion` run the histories.

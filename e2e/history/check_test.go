@@ -118,7 +118,7 @@ func (c *checker) checkAnswers() {
 // No fault of a worker or of the archive excuses a failed query.
 func (c *checker) isUnavoidable(r read) bool {
 	if r.IsReleased && r.IsStale && c.mayPreventRenewal(r) {
-		// Workers of 43b8777 refuse a replaced version to a stale gateway of that release.
+		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
 		return true
 	}
 	if r.Failure == "stale_snapshot" {

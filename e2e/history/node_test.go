@@ -36,7 +36,7 @@ type node struct {
 	isRelayed bool
 	// isForging makes the proxy alter a worker's answers on new connections.
 	isForging atomic.Bool
-	// isReleased holds until the first restart of a gateway of 43b8777.
+	// isReleased holds until the first restart of a gateway of v0.3.0.
 	isReleased atomic.Bool
 	// connections has a net.Conn key for each connection that the proxy has accepted.
 	connections sync.Map

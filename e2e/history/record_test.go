@@ -173,7 +173,7 @@ type read struct {
 	Slots                          slotRange
 	IsListing, AllowStale, IsStale bool
 	Snapshot                       uint64
-	// IsReleased means that the gateway ran 43b8777.
+	// IsReleased means that the gateway ran v0.3.0.
 	IsReleased bool `json:",omitempty"`
 	// Failure is the problem code or the transport's error, and empty for a complete answer.
 	Failure, Detail string

@@ -67,7 +67,7 @@ func (c *cluster) upgradeSchedulers(random *rand.Rand) {
 	c.program, c.hasPreconditions = c.upgradeProgram, true
 }
 
-// removeAllowStale adapts a query to a gateway of 43b8777, which has no such parameter, and always allows stale answers.
+// removeAllowStale adapts a query to a gateway of v0.3.0, which has no such parameter, and always allows stale answers.
 func removeAllowStale(r *read, path string) string {
 	r.AllowStale, r.IsReleased = true, true
 	return strings.NewReplacer("&allow_stale=true", "", "&allow_stale=false", "", "?allow_stale=true", "").Replace(path)

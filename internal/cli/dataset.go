@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
-	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -53,17 +53,17 @@ func newDatasetSetCommand() *cobra.Command {
 		Args:    requireArguments("NAME"),
 	}
 	replicas := command.Flags().Uint32("replicas", 0, "new replica floor `N`")
-	format := addDatasetFormatFlag(command)
+	chunkFormat := addDatasetFormatFlag(command)
 	parts := command.Flags().Bool("parts", false, "serve large new chunks in parts until their whole copies exist. If never set, it is on unless most workers have an engine")
 	command.MarkFlagsOneRequired("replicas", "format", "parts")
 	return bindClientCommand(command, func(call invocation) error {
 		if call.Flags().Changed("replicas") && *replicas == 0 {
 			return errZeroReplicas
 		}
-		if call.Flags().Changed("format") && *format == chunkformat.Unspecified {
+		if call.Flags().Changed("format") && *chunkFormat == format.Unspecified {
 			return errors.New("--format is auto, but a dataset's format cannot be unset: expected jsonl, parquet, zip or opaque")
 		}
-		update := &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *format}
+		update := &pb.Dataset{Name: call.arguments[0], Replicas: *replicas, Format: *chunkFormat}
 		if call.Flags().Changed("parts") {
 			update.Parts = parts
 		}
@@ -132,7 +132,7 @@ func newDatasetListCommand() *cobra.Command {
 			output.addRow("NAME", "REPLICAS", "KEY FIELD", "CHUNKS", "SIZE", "FORMAT")
 			for _, info := range datasets {
 				output.addRow(info.Dataset.GetName(), info.Dataset.GetReplicas(), info.Dataset.GetKeyField(), info.VisibleChunks, units.FormatSize(info.VisibleBytes),
-					chunkformat.GetName(info.Dataset.GetFormat()))
+					format.GetName(info.Dataset.GetFormat()))
 			}
 		})
 	})

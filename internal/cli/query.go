@@ -16,8 +16,8 @@ import (
 
 const (
 	rowBufferSize = 64 << 10
-	// incompleteMarker is a line that is not valid JSON.
-	incompleteMarker = "!incomplete answer\n"
+	// incompleteLine is a line that is not valid JSON.
+	incompleteLine = "!incomplete answer\n"
 )
 
 func newQueryCommand() *cobra.Command {
@@ -91,7 +91,7 @@ func newGatewayClient(command *cobra.Command, gateways []string) (*client.Client
 	return client.New(config)
 }
 
-// writeAnswer writes whole rows only. After an error, it ends with incompleteMarker, for
+// writeAnswer writes whole rows only. After an error, it ends with incompleteLine, for
 // a consumer in a pipeline that does not see the exit status.
 func writeAnswer(destination io.Writer, answer *client.Answer, asJSON bool) error {
 	output := bufio.NewWriterSize(destination, rowBufferSize)
@@ -116,7 +116,7 @@ func writeAnswer(destination io.Writer, answer *client.Answer, asJSON bool) erro
 	}
 	switch {
 	case scanner.Err() != nil:
-		fmt.Fprint(output, incompleteMarker)
+		fmt.Fprint(output, incompleteLine)
 	case asJSON:
 		fmt.Fprintln(output, "]}")
 	}

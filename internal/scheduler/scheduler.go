@@ -71,7 +71,7 @@ func Serve(ctx context.Context, openListener func() (net.Listener, error), confi
 		config.foundedHistoryID = ""
 		if sealed, isSealed := errors.AsType[*consensus.SealedError](err); isSealed {
 			config.foundedHistoryID = sealed.FoundedHistoryID
-		} else if !errors.Is(err, consensus.ErrReverted) {
+		} else if !errors.Is(err, consensus.ErrRewound) {
 			return err
 		}
 		cmp.Or(config.Logger, slog.Default()).Warn("starting again", "cause", err)

@@ -33,7 +33,7 @@ type storedState struct {
 	Leaving        bool     `json:"leaving"`
 	RevokedNodes   []string `json:"revoked_nodes"`
 	SchedulerNames []string `json:"scheduler_names,omitempty"`
-	// ArchivedSequence keeps this worker from supporting a leader whose machines were reverted.
+	// ArchivedSequence keeps this worker from supporting a leader whose machines were rewound.
 	ArchivedSequence uint64 `json:"archived_sequence,omitempty"`
 	// Route names the relays through which other nodes dial this worker.
 	Route *pb.WorkerRoute `json:"route,omitempty"`

@@ -10,4 +10,4 @@
 
 **Cost.** If the clock is set back to before an earlier such start, a second one still waits for both peers.
 
-**Tests.** `TestMarkWithoutAnUpdateCountIsNoRevert`.
+**Tests.** `TestMarkWithoutAnUpdateCountIsNoRewind`.

@@ -14,4 +14,4 @@ Comparing files with memory shows nothing, because the page cache is reverted to
 
 **What no rule can fix.** Let G have heard nothing from F since the snapshot, and let the revert preserve F's clocks. Take the same history without the correction, with F's machine merely suspended since the snapshot. F and G have the same memory, disks and clocks, and receive the same messages, in both. In that one they must elect a leader, because two intact schedulers suffice. A reverted leader whose term G still shares needs no election, so the clock does not stop it either. It could give up leadership at a step, but it sees the same after a mere step with one scheduler down, where it must continue (`TestClockStepBeforeALaterCommitBlocksNoElection`). Only a third party notices the loss afterwards: a gateway with a lost snapshot, or the former leader with its other state.
 
-**Tests.** `TestRevertThatAPeerCanObserveLosesNoEntry`, `TestRevertToAnEndedIncarnationIsObserved`, `TestClockStepExcludesANodeFromElectionsUntilBothPeersAnswer`. `TestRevertedMachineLosesNoEntry` and `TestRevertedLeaderLosesNoEntry` are the remaining cases, and are expected to fail.
+**Tests.** `TestRewindThatAPeerCanObserveLosesNoEntry`, `TestRewindToAnEndedIncarnationIsObserved`, `TestClockStepExcludesANodeFromElectionsUntilBothPeersAnswer`. `TestRewoundMachineLosesNoEntry` and `TestRewoundLeaderLosesNoEntry` are the remaining cases, and are expected to fail.

@@ -31,7 +31,7 @@ func Detect(prefix []byte) pb.ChunkFormat {
 	if bytes.HasPrefix(prefix, []byte(parquetMagic)) {
 		return Parquet
 	}
-	if hasTablesMarker(prefix) {
+	if hasTablesSignature(prefix) {
 		return Zip
 	}
 	return rows.DetectFormat(prefix)

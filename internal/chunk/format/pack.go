@@ -15,19 +15,19 @@ import (
 )
 
 const (
-	// tablesMarker is an empty extra field. Detect requires it, so that other ZIP files stay opaque.
-	tablesMarker = "CT\x00\x00"
+	// tablesSignature is an empty extra field. Detect requires it, so that other ZIP files stay opaque.
+	tablesSignature = "CT\x00\x00"
 	// A local file header has the length of the name at zipNameLengthOffset, and is followed by the name and the extra fields.
 	zipNameLengthOffset, zipHeaderSize = 26, 30
 	packBufferSize                     = 256 << 10
 )
 
-func hasTablesMarker(prefix []byte) bool {
+func hasTablesSignature(prefix []byte) bool {
 	if !IsZipFile(prefix) || len(prefix) < zipHeaderSize {
 		return false
 	}
 	nameLength := binary.LittleEndian.Uint16(prefix[zipNameLengthOffset:])
-	return bytes.HasPrefix(skipBytes(prefix[zipHeaderSize:], uint32(nameLength)), []byte(tablesMarker))
+	return bytes.HasPrefix(skipBytes(prefix[zipHeaderSize:], uint32(nameLength)), []byte(tablesSignature))
 }
 
 // PackTables writes the tables of a directory as a chunk in the format Zip. The bytes depend only on the
@@ -85,7 +85,7 @@ func packTable(archive *zip.Writer, table Table, directory fs.FS, fileName strin
 		defer content.Close()
 	}
 	member, err := archive.CreateHeader(&zip.FileHeader{
-		Name: table.GetFileName(), Method: zip.Store, Extra: []byte(tablesMarker), Modified: time.Date(1980, time.January, 1, 0, 0, 0, 0, time.UTC),
+		Name: table.GetFileName(), Method: zip.Store, Extra: []byte(tablesSignature), Modified: time.Date(1980, time.January, 1, 0, 0, 0, 0, time.UTC),
 	})
 	if err != nil {
 		return err

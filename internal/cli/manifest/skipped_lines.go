@@ -37,8 +37,8 @@ func countNumbers(line string, separator rune) (count int) {
 // isSkipped recognizes a blank line or a comment, where no valid record starts with #. A
 // record whose first cell is a spreadsheet error is neither: skipping it would lose a chunk.
 func isSkipped(trimmedLine string) bool {
-	text, hasMarker := strings.CutPrefix(trimmedLine, "#")
-	return trimmedLine == "" || hasMarker && (!resemblesRecord(trimmedLine) || strings.ContainsAny(text[:1], " -{0123456789"))
+	text, hasCommentSign := strings.CutPrefix(trimmedLine, "#")
+	return trimmedLine == "" || hasCommentSign && (!resemblesRecord(trimmedLine) || strings.ContainsAny(text[:1], " -{0123456789"))
 }
 
 // checkTitle examines the first lines of a manifest that has no header to end its title.
@@ -59,9 +59,9 @@ func newAmbiguousTitleError(line int, required requiredFields) error {
 // detectComment classifies the text of one CSV row, which starts at the line firstLine. It
 // returns an error if either result could lose or add a chunk.
 func (l *layout) detectComment(row string, firstLine int) (bool, error) {
-	hasMarker := strings.HasPrefix(row, "#")
+	hasCommentSign := strings.HasPrefix(row, "#")
 	if first, rest, _ := strings.Cut(row, "\n"); rest != "" {
-		number, expectsRecord := firstLine, !hasMarker && !resemblesRecord(first)
+		number, expectsRecord := firstLine, !hasCommentSign && !resemblesRecord(first)
 		for line := range strings.Lines(rest) {
 			number++
 			if !resemblesRecord(line) {
@@ -73,7 +73,7 @@ func (l *layout) detectComment(row string, firstLine int) (bool, error) {
 			expectsRecord = false
 		}
 	}
-	if !hasMarker {
+	if !hasCommentSign {
 		return false, nil
 	}
 	isFirstColumnText := slices.Contains([]int{-1, urlField, formatField, patchURLField}, l.columns[0])

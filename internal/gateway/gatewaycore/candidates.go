@@ -42,8 +42,8 @@ type candidate struct {
 	failure Outcome
 	// wasBusy means that the failure ended a transfer while the worker was completing others.
 	wasBusy bool
-	// wasReadmitted means that readmitFailedEngines has given it its last attempt.
-	wasReadmitted bool
+	// wasReinstated means that readmitFailedEngines has given it its last attempt.
+	wasReinstated bool
 	// isUnlisted means that the newest snapshot does not list the worker for the version.
 	isUnlisted bool
 	// isDetour describes the last attempt.

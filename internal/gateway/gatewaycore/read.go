@@ -117,10 +117,10 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	case (awaitsInventory || r.hasCandidate(candidateFailed)) && mayRetry:
 		r.scheduleRound(now)
 	case isWaiting:
-		if r.readmitDuringSilence(now) {
+		if r.reinstateDuringSilence(now) {
 			r.continueRead(kind, now)
 		}
-	case r.readmitFailedEngines():
+	case r.reinstateFailedEngines():
 		r.restartRetryPeriod()
 		r.continueRead(kind, now)
 	case slices.ContainsFunc(r.candidates, func(entry candidate) bool { return entry.failure == Rejected }):
@@ -243,31 +243,31 @@ func (r *Read) recordFailedComputation(failed *candidate, elapsed time.Duration)
 	failed.computeTime = max(failed.computeTime, elapsed)
 }
 
-// readmitFailedEngines gives each failed engine one more attempt before the read fails, and reports whether any
+// reinstateFailedEngines gives each failed engine one more attempt before the read fails, and reports whether any
 // gets one: restarts at equal intervals look like a query that crashes them. Agreement has its own retries.
-func (r *Read) readmitFailedEngines() (hasReadmitted bool) {
+func (r *Read) reinstateFailedEngines() (hasReinstated bool) {
 	if !r.request.Engine || r.request.Operator != "" {
 		return false
 	}
 	for index := range r.candidates {
 		entry := &r.candidates[index]
-		if !entry.wasReadmitted && r.hasEngineFailed(entry) {
-			entry.state, entry.wasReadmitted, hasReadmitted = candidateReady, true, true
+		if !entry.wasReinstated && r.hasEngineFailed(entry) {
+			entry.state, entry.wasReinstated, hasReinstated = candidateReady, true, true
 			// Exclude it again if it is revoked.
 			r.refreshedFrom = nil
 		}
 	}
-	return hasReadmitted
+	return hasReinstated
 }
 
 func (r *Read) hasEngineFailed(entry *candidate) bool {
 	return entry.state == candidateExcluded && entry.failure == Missing && (r.request.HasRefused == nil || !r.request.HasRefused(entry.worker))
 }
 
-// readmitDuringSilence retries the failed replicas of an engine read, whose pending attempts may never end, and
+// reinstateDuringSilence retries the failed replicas of an engine read, whose pending attempts may never end, and
 // reports whether one is due now. The oldest pending attempt must have outlasted the failed one, so that
 // a query that crashes every engine is not repeated, and its age must double between two retries.
-func (r *Read) readmitDuringSilence(now time.Duration) (hasReadmitted bool) {
+func (r *Read) reinstateDuringSilence(now time.Duration) (hasReinstated bool) {
 	if !r.request.Engine || r.request.Operator != "" {
 		return false
 	}
@@ -286,10 +286,10 @@ func (r *Read) readmitDuringSilence(now time.Duration) (hasReadmitted bool) {
 			r.bypassAt = min(r.bypassAt, dueAt)
 		} else {
 			// A revoked worker is excluded again without an attempt, and must not be due again at once.
-			entry.state, entry.startedAt, r.refreshedFrom, hasReadmitted = candidateReady, now, nil, true
+			entry.state, entry.startedAt, r.refreshedFrom, hasReinstated = candidateReady, now, nil, true
 		}
 	}
-	return hasReadmitted
+	return hasReinstated
 }
 
 func (r *Read) acceptWinner(index int, now time.Duration) {

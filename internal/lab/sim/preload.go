@@ -154,7 +154,7 @@ func (p *preloader) applyCycle(operations []*pb.Operation) error {
 
 // registerWorkers starts the workers, and registers the sessions that they chose.
 func (p *preloader) registerWorkers() error {
-	var registrations, admissions []*pb.Operation
+	var registrations, activations []*pb.Operation
 	for _, host := range p.s.workers {
 		p.s.checker.checkDiskUse(host)
 		versions := slices.Clone(p.versions[host.Index])
@@ -173,10 +173,10 @@ func (p *preloader) registerWorkers() error {
 		record := p.state.WorkerByName(host.Name)
 		p.workerIDs = append(p.workerIDs, record.ID())
 		for _, kind := range []pb.OperationKind{placement.OpRecordProbe, placement.OpReconcileWorker} {
-			admissions = append(admissions, &pb.Operation{Kind: kind, Worker: record.ID(), Incarnation: record.Incarnation()})
+			activations = append(activations, &pb.Operation{Kind: kind, Worker: record.ID(), Incarnation: record.Incarnation()})
 		}
 	}
-	return p.applyCycle(admissions)
+	return p.applyCycle(activations)
 }
 
 func (p *preloader) publishBatch(batch preloadBatch) error {

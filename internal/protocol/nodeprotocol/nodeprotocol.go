@@ -16,7 +16,7 @@ const (
 	ProtocolVersion = 1
 	// MinProtocolVersion is the oldest version that this build accepts from a peer.
 	MinProtocolVersion = 1
-	// FeatureLevel identifies a release within ProtocolVersion: b376605 sends 0, 673dc45 1, and 43b8777 2.
+	// FeatureLevel identifies a release within ProtocolVersion: v0.1.0 sends 0, v0.2.0 1, and v0.3.0 2.
 	FeatureLevel = 3
 	// MinFeatureLevel is the oldest level that a scheduler accepts from a worker or gateway.
 	MinFeatureLevel = 2

@@ -5,7 +5,7 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// relaySet keeps a Worker comparable. No checksum covers it, because gateways of 43b8777 could not compute one.
+// relaySet keeps a Worker comparable. No checksum covers it, because gateways of v0.3.0 could not compute one.
 type relaySet [nodeprotocol.TunnelCount]struct{ name, address, site string }
 
 func newRelaySet(relays []*pb.Relay) (set relaySet) {

@@ -69,7 +69,7 @@ func (s Service) NewServer(budget *memorybudget.Budget) *connect.Server {
 	return server
 }
 
-// AcceptWorker implements pki.WorkerAdmission.
+// AcceptWorker implements pki.AcceptWorkerFunc.
 func (s Service) AcceptWorker(ctx context.Context, identity pki.Identity, invitationID string, response *pb.JoinResponse) error {
 	return s.handler.acceptWorker(ctx, identity, invitationID, response)
 }

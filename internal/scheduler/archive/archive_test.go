@@ -63,12 +63,12 @@ func TestDamagedOrForeignArchiveIsRefusedAndUnchanged(t *testing.T) {
 	} {
 		t.Run(test.expectedText, func(t *testing.T) {
 			f := newDirectoryFixture(t)
-			require.NoError(t, f.writeRecords(records[:4]).MarkHead(t.Context()))
+			require.NoError(t, f.writeRecords(records[:4]).RecordHeadNumber(t.Context()))
 			test.damage(f)
 			keys := f.listKeys("log", "checkpoints", "heads")
 			_, loadErr := f.Load(t.Context())
 			state := newState(records, 1)
-			for _, err := range []error{loadErr, f.NewWriter().Append(t.Context(), state), f.NewWriter().Adopt(t.Context(), state, listSnapshot(records))} {
+			for _, err := range []error{loadErr, f.NewWriter().Append(t.Context(), state), f.NewWriter().Adopt(t.Context(), state, listSource(records))} {
 				assert.ErrorIs(t, err, test.expectedErr)
 				assert.ErrorContains(t, err, test.expectedText)
 				assert.ErrorContains(t, err, f.URL())
@@ -83,7 +83,7 @@ func TestLeaderRefusesAnArchiveThatLacksConfirmedRecordsOrHasAnotherID(t *testin
 	writer, foreignState := f.writeRecords(records[:3]), newState(records, 3)
 	foreignState.ClusterID = "other"
 	assert.ErrorIs(t, f.NewWriter().Append(t.Context(), foreignState), archive.ErrForeign)
-	assert.ErrorIs(t, f.NewWriter().Adopt(t.Context(), foreignState, listSnapshot(records)), archive.ErrForeign)
+	assert.ErrorIs(t, f.NewWriter().Adopt(t.Context(), foreignState, listSource(records)), archive.ErrForeign)
 	f.deleteObjects(getSegmentKey(3))
 	assert.ErrorIs(t, f.NewWriter().Append(t.Context(), newState(records, 3)), archive.ErrDamaged)
 	assert.ErrorIs(t, writer.Append(t.Context(), newState(records, 3)), archive.ErrDamaged)
@@ -114,7 +114,7 @@ func TestRecordsShareOneWriteUntilACheckpointIsDue(t *testing.T) {
 	require.NoError(t, writer.Append(t.Context(), newState(records, 1)))
 	assert.Equal(t, 2, requestCount, "one write and one listing")
 	require.True(t, writer.IsCheckpointDue())
-	require.NoError(t, writer.AddCheckpoint(t.Context(), func() archive.Snapshot { return listSnapshot(records) }))
+	require.NoError(t, writer.AddCheckpoint(t.Context(), func() archive.CheckpointSource { return listSource(records) }))
 	assert.False(t, writer.IsCheckpointDue())
 	require.NoError(t, writer.Append(t.Context(), newState(records, len(records))))
 	require.NoError(t, writer.Collect(t.Context(), 1))
@@ -159,7 +159,7 @@ func TestLocatorSelectsAndFollowsTheArchive(t *testing.T) {
 	assert.Equal(t, original.URL(), findArchive(moved, original.URL()).URL(), "the move has not begun")
 	target, err := moved.SelectTarget(t.Context(), original.URL())
 	require.NoError(t, err)
-	require.NoError(t, moved.MoveArchive(t.Context(), original.URL(), target.NewWriter(), newState(records, 2), listSnapshot(records)))
+	require.NoError(t, moved.MoveArchive(t.Context(), original.URL(), target.NewWriter(), newState(records, 2), listSource(records)))
 	assert.Equal(t, target.URL(), findArchive(reordered, "").URL())
 	assert.Equal(t, records, findArchive(reordered, original.URL()).loadRecords())
 
@@ -201,11 +201,11 @@ func TestInterruptedOrForgottenMoveLosesNothing(t *testing.T) {
 		sourceLocator, source := createArchive()
 		targetLocator, target := createArchive()
 		source.writeRecords(records[:2])
-		require.NoError(t, targetLocator.MoveArchive(t.Context(), source.URL(), target.NewWriter(), newState(records[:2], 2), listSnapshot(records[:2])))
+		require.NoError(t, targetLocator.MoveArchive(t.Context(), source.URL(), target.NewWriter(), newState(records[:2], 2), listSource(records[:2])))
 		if isCommitted {
 			require.NoError(t, target.NewWriter().Append(t.Context(), newState(records, 2)))
-			reverted := newState(recordList{records[0], records[1], "other"}, 2)
-			assert.ErrorIs(t, source.NewWriter().Append(t.Context(), reverted), archive.ErrDiverged)
+			rewound := newState(recordList{records[0], records[1], "other"}, 2)
+			assert.ErrorIs(t, source.NewWriter().Append(t.Context(), rewound), archive.ErrDiverged)
 		} else {
 			require.NoError(t, source.NewWriter().Append(t.Context(), newState(records, 2)))
 		}

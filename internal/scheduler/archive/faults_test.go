@@ -27,7 +27,7 @@ func newWorkload() *workload { return &workload{records: generateRecords(5), com
 func (w *workload) runSteps(t *testing.T, writer *archive.Writer) error {
 	ctx := t.Context()
 	getState := func() archive.State { return newState(w.records[:w.committedCount], w.acknowledgedCount) }
-	takeSnapshot := func() archive.Snapshot { return listSnapshot(w.records[:w.committedCount]) }
+	openSource := func() archive.CheckpointSource { return listSource(w.records[:w.committedCount]) }
 	acknowledgeRecords := func(err error) error {
 		if err == nil {
 			w.acknowledgedCount = w.committedCount
@@ -36,15 +36,15 @@ func (w *workload) runSteps(t *testing.T, writer *archive.Writer) error {
 		return err
 	}
 	if w.acknowledgedCount == 0 {
-		if err := acknowledgeRecords(writer.Adopt(ctx, getState(), takeSnapshot())); err != nil {
+		if err := acknowledgeRecords(writer.Adopt(ctx, getState(), openSource())); err != nil {
 			return err
 		}
 	}
 	appendRecord := func() error { return acknowledgeRecords(writer.Append(ctx, getState())) }
-	markHead := func() error { return writer.MarkHead(ctx) }
+	markHead := func() error { return writer.RecordHeadNumber(ctx) }
 	for _, step := range []func() error{
 		appendRecord, markHead,
-		func() error { return writer.AddCheckpoint(ctx, takeSnapshot) },
+		func() error { return writer.AddCheckpoint(ctx, openSource) },
 		appendRecord, appendRecord,
 		func() error { return writer.Collect(ctx, uint64(w.acknowledgedCount)) },
 		appendRecord, markHead,
@@ -192,9 +192,9 @@ func TestLeaderThatLostCommitsIsRefused(t *testing.T) {
 	f, records := newDirectoryFixture(t), generateRecords(4)
 	writer := f.writeRecords(records)
 	for range 2 {
-		for _, reverted := range []recordList{records[:3], {records[0], "other", records[2], records[3], "record-5"}} {
-			assert.ErrorIs(t, f.NewWriter().Append(t.Context(), newState(reverted, 1)), archive.ErrDiverged)
-			assert.ErrorIs(t, f.NewWriter().Adopt(t.Context(), newState(reverted, 1), listSnapshot(reverted)), archive.ErrDiverged)
+		for _, rewound := range []recordList{records[:3], {records[0], "other", records[2], records[3], "record-5"}} {
+			assert.ErrorIs(t, f.NewWriter().Append(t.Context(), newState(rewound, 1)), archive.ErrDiverged)
+			assert.ErrorIs(t, f.NewWriter().Adopt(t.Context(), newState(rewound, 1), listSource(rewound)), archive.ErrDiverged)
 		}
 		f.compactLog(writer, records, 0)
 	}

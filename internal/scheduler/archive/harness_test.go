@@ -27,11 +27,11 @@ func (r recordList) Len() int                               { return len(r) }
 func (r recordList) Encode(index int) ([]byte, error)       { return []byte(r[index]), nil }
 func (r recordList) IsEqual(index int, encoded []byte) bool { return r[index] == string(encoded) }
 
-type listSnapshot recordList
+type listSource recordList
 
-func (s listSnapshot) Sequence() uint64 { return uint64(len(s)) }
+func (s listSource) Sequence() uint64 { return uint64(len(s)) }
 
-func (s listSnapshot) Encode(writer io.Writer) error {
+func (s listSource) Encode(writer io.Writer) error {
 	_, err := io.WriteString(writer, strings.Join(s, " "))
 	return err
 }
@@ -92,7 +92,7 @@ func runOnServers(t *testing.T, test func(t *testing.T, createFixture func(*test
 // writeRecords creates the archive with one segment for each record.
 func (f fixture) writeRecords(records recordList) *archive.Writer {
 	writer := f.NewWriter()
-	require.NoError(f.t, writer.Adopt(f.t.Context(), newState(records[:1], 0), listSnapshot(records[:1])))
+	require.NoError(f.t, writer.Adopt(f.t.Context(), newState(records[:1], 0), listSource(records[:1])))
 	for count := 2; count <= len(records); count++ {
 		require.NoError(f.t, writer.Append(f.t.Context(), newState(records[:count], count-1)))
 	}
@@ -103,7 +103,7 @@ func (f fixture) writeRecords(records recordList) *archive.Writer {
 func (f fixture) compactLog(writer *archive.Writer, records recordList, epoch uint64) {
 	state := newState(records, len(records))
 	state.Epoch = epoch
-	require.NoError(f.t, writer.AddCheckpoint(f.t.Context(), func() archive.Snapshot { return listSnapshot(records) }))
+	require.NoError(f.t, writer.AddCheckpoint(f.t.Context(), func() archive.CheckpointSource { return listSource(records) }))
 	require.NoError(f.t, writer.Append(f.t.Context(), state))
 	require.NoError(f.t, writer.Collect(f.t.Context(), state.ArchivedSequence))
 }

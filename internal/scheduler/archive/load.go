@@ -53,8 +53,8 @@ func (a *Archive) Load(ctx context.Context) (*Contents, error) {
 // inspectHead passes the head to inspect. A concurrent collection looks like damage,
 // but follows a new segment, so damage counts only if the head has not changed.
 func (a *Archive) inspectHead(ctx context.Context, inspect func(*Head) error) (*Head, error) {
-	// A marker is written after its segment, so the markers are listed first.
-	markers, err := a.listNumbers(ctx, headDirectory, 1)
+	// A head number is recorded after its segment, so those are listed first.
+	recordedNumbers, err := a.listNumbers(ctx, headDirectory, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +64,8 @@ func (a *Archive) inspectHead(ctx context.Context, inspect func(*Head) error) (*
 		switch last := getLast(numbers); {
 		case err != nil:
 			return nil, err
-		case last < getLast(markers):
-			return nil, fmt.Errorf("%w: it is truncated: it had %d segments, and ends at segment %d", ErrDamaged, getLast(markers), last)
+		case last < getLast(recordedNumbers):
+			return nil, fmt.Errorf("%w: it is truncated: it had %d segments, and ends at segment %d", ErrDamaged, getLast(recordedNumbers), last)
 		case damage != nil && last <= damagedNumber:
 			return nil, damage
 		case last == 0:

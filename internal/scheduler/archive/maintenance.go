@@ -35,33 +35,33 @@ func (w *Writer) IsCheckpointDue() bool {
 	return head.Number-head.Checkpoint.GetFirstSegment() >= checkpointSegmentCount || head.LastSequence-head.Checkpoint.GetSequence() >= checkpointRecordCount
 }
 
-// AddCheckpoint writes the result of takeSnapshot, which a later Append makes the archive's
+// AddCheckpoint writes the result of openSource, which a later Append makes the archive's
 // checkpoint. An Append or Adopt must have succeeded.
-func (w *Writer) AddCheckpoint(ctx context.Context, takeSnapshot func() Snapshot) error {
-	// In this order, the snapshot has every record of the head.
+func (w *Writer) AddCheckpoint(ctx context.Context, openSource func() CheckpointSource) error {
+	// In this order, the source has every record of the head.
 	head := w.head.Load()
-	snapshot := takeSnapshot()
-	if snapshot.Sequence() < head.LastSequence {
-		return w.addURL(newBehindError(head, snapshot.Sequence()))
+	content := openSource()
+	if content.Sequence() < head.LastSequence {
+		return w.addURL(newBehindError(head, content.Sequence()))
 	}
-	checkpoint, err := w.WriteCheckpoint(ctx, head, snapshot.Sequence(), snapshot.Encode)
+	checkpoint, err := w.WriteCheckpoint(ctx, head, content.Sequence(), content.Encode)
 	if err == nil {
 		w.pendingCheckpoint.Store(checkpoint)
 	}
 	return err
 }
 
-// MarkHead records the number of the head outside the log, if it has changed.
-func (w *Writer) MarkHead(ctx context.Context) error {
+// RecordHeadNumber records the number of the head outside the log, if it has changed.
+func (w *Writer) RecordHeadNumber(ctx context.Context) error {
 	head := w.head.Load()
-	if head == nil || head.Number == w.markedNumber {
+	if head == nil || head.Number == w.recordedNumber {
 		return nil
 	}
 	err := w.createObject(ctx, headDirectory, formatNumber(head.Number), head.Hash[:])
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return w.addURL(fmt.Errorf("mark segment %d: %w", head.Number, err))
 	}
-	w.markedNumber = head.Number
+	w.recordedNumber = head.Number
 	return w.addURL(w.deleteBelow(ctx, headDirectory, head.Number, nil))
 }
 

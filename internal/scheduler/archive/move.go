@@ -12,12 +12,12 @@ import (
 
 // This file begins an archive, and moves one to another store.
 
-// MoveArchive makes target adopt snapshot. The archive of formerURL, if there is one and it
+// MoveArchive makes target adopt content. The archive of formerURL, if there is one and it
 // answers, can fence state, and afterwards points to target.
-func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Writer, state State, snapshot Snapshot) error {
+func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Writer, state State, content CheckpointSource) error {
 	former, err := l.OpenURL(formerURL)
 	if err != nil || former.URL() == target.URL() {
-		return target.Adopt(ctx, state, snapshot)
+		return target.Adopt(ctx, state, content)
 	}
 	source := former.NewWriter()
 	sourceErr := source.Append(ctx, state)
@@ -25,7 +25,7 @@ func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Wri
 		return sourceErr
 	}
 	// A move is also the remedy for an archive that is lost or damaged.
-	if err := target.adoptFrom(ctx, formerURL, state, snapshot); err != nil || sourceErr != nil {
+	if err := target.adoptFrom(ctx, formerURL, state, content); err != nil || sourceErr != nil {
 		return err
 	}
 	if err := source.recordMove(ctx, state, target.URL()); errors.Is(err, ErrFenced) || errors.Is(err, ErrDiverged) || errors.Is(err, ErrConflict) {
@@ -34,14 +34,14 @@ func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Wri
 	return nil
 }
 
-// Adopt makes snapshot the content of an archive that state does not record as its own. The
+// Adopt makes content that of an archive that state does not record as its own. The
 // store must be empty, or hold an earlier part of state's history or an interrupted adoption.
-// snapshot has at least the records of state.
-func (w *Writer) Adopt(ctx context.Context, state State, snapshot Snapshot) error {
-	return w.adoptFrom(ctx, "", state, snapshot)
+// content has at least the records of state.
+func (w *Writer) Adopt(ctx context.Context, state State, content CheckpointSource) error {
+	return w.adoptFrom(ctx, "", state, content)
 }
 
-func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, snapshot Snapshot) error {
+func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, content CheckpointSource) error {
 	head, err := w.inspectHead(ctx, func(head *Head) error { return w.checkAdoptable(ctx, head, state) })
 	if errors.Is(err, ErrNotFound) {
 		head = &Head{ArchiveSegment: &pb.ArchiveSegment{ClusterId: state.ClusterID}}
@@ -51,7 +51,7 @@ func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, s
 	if err := w.Probe(ctx); err != nil {
 		return err
 	}
-	checkpoint, err := w.WriteCheckpoint(ctx, head, snapshot.Sequence(), snapshot.Encode)
+	checkpoint, err := w.WriteCheckpoint(ctx, head, content.Sequence(), content.Encode)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func newBehindError(head *Head, sequence uint64) error {
 }
 
 // reconcileHead checks that the archive is a prefix of state. Two leaders of one history write
-// equal records, whereas machines that were reverted reuse sequences for others.
+// equal records, whereas machines that were rewound reuse sequences for others.
 func (a *Archive) reconcileHead(ctx context.Context, head *Head, state State) error {
 	if err := checkOwner(head, state); err != nil {
 		return err

@@ -19,8 +19,8 @@ const (
 	maxConflictCount = 8
 )
 
-// Snapshot is a catalog at one sequence.
-type Snapshot interface {
+// CheckpointSource is a catalog at one sequence.
+type CheckpointSource interface {
 	Sequence() uint64
 	Encode(writer io.Writer) error
 }
@@ -36,8 +36,8 @@ type Writer struct {
 	// pendingCheckpoint is complete, and is not yet named by a segment.
 	pendingCheckpoint atomic.Pointer[pb.ArchiveCheckpoint]
 	// These belong to the maintenance.
-	markedNumber, collectedNumber uint64
-	scrub                         scrubProgress
+	recordedNumber, collectedNumber uint64
+	scrub                           scrubProgress
 }
 
 // NewWriter does not contact the store.

@@ -13,12 +13,12 @@ const (
 	omitChallenge
 )
 
-const revertedLeaderAcknowledges violation = "a reverted leader acknowledges a gateway although it lacks a published change"
+const rewoundLeaderAcknowledges violation = "a rewound leader acknowledges a gateway although it lacks a published change"
 
 // leaseTicks is the length of a witness lease.
 const leaseTicks = 2
 
-// The catalog has a roster record and then a decision. A reverted log can have another record at the decision's sequence.
+// The catalog has a roster record and then a decision. A rewound log can have another record at the decision's sequence.
 const (
 	rosterPosition uint8 = 1 + iota
 	decisionPosition
@@ -41,17 +41,17 @@ type committeeState struct {
 	// position is the leader's, and positionAge the time since its commit.
 	position, positionAge, witnessedPosition uint8
 
-	isReverted, isForked bool
-	voters               workerSet
+	isRewound, isForked bool
+	voters              workerSet
 }
 
-// committeeModel has one publication, and then a revert during an outage of the archive.
+// committeeModel has one publication, and then a rewind during an outage of the archive.
 type committeeModel struct{ omission omission }
 
 func (m committeeModel) checkStates() result {
 	return searchStates(committeeState{}, m.visitSuccessors, func(s committeeState) violation {
-		if s.isReverted && s.voters.isHalfOf(s.committees[s.position]) {
-			return revertedLeaderAcknowledges
+		if s.isRewound && s.voters.isHalfOf(s.committees[s.position]) {
+			return rewoundLeaderAcknowledges
 		}
 		return ""
 	})
@@ -92,8 +92,8 @@ func (m committeeModel) visitSuccessors(current committeeState, visit func(strin
 	hasQuorum := hasPrevious && current.hasQuorum(current.committees[1]) || m.omission == omitWitnessQuorum
 	step("the leader publishes its record", isRunning && hasQuorum, func(s *committeeState) { s.witnessedPosition = s.position })
 	for position := range decisionPosition {
-		step("the leader is reverted", !isRunning && !current.isReverted, func(s *committeeState) {
-			if s.isReverted, s.position, s.positionAge = true, position, leaseTicks; m.omission == omitChallenge {
+		step("the leader is rewound", !isRunning && !current.isRewound, func(s *committeeState) {
+			if s.isRewound, s.position, s.positionAge = true, position, leaseTicks; m.omission == omitChallenge {
 				s.voters = s.committees[position]
 			}
 			for index, worker := range s.workers {
@@ -112,11 +112,11 @@ func (m committeeModel) visitSuccessors(current committeeState, visit func(strin
 
 func (m committeeModel) visitWorkerSteps(current committeeState, index int, step func(string, bool, func(*committeeState, *witnessState))) {
 	worker := current.workers[index]
-	step("gets a lease", !current.isReverted && !worker.isInTransit, func(s *committeeState, w *witnessState) {
+	step("gets a lease", !current.isRewound && !worker.isInTransit, func(s *committeeState, w *witnessState) {
 		w.position, w.leaseTicks, w.grantedTicks = s.position, leaseTicks, leaseTicks
 	})
 	// One slow stream suffices for a counterexample, and keeps the search small.
-	step("is sent a lease", !current.isReverted && index == 0, func(s *committeeState, w *witnessState) {
+	step("is sent a lease", !current.isRewound && index == 0, func(s *committeeState, w *witnessState) {
 		w.isInTransit, w.sentPosition, w.sentTicks, w.grantedTicks = true, s.position, leaseTicks, leaseTicks
 	})
 	step("receives that lease", worker.isInTransit, func(_ *committeeState, w *witnessState) {
@@ -125,7 +125,7 @@ func (m committeeModel) visitWorkerSteps(current committeeState, index int, step
 		}
 		w.isInTransit, w.sentPosition, w.sentTicks = false, 0, 0
 	})
-	step("confirms the position", !current.isReverted && !worker.isInTransit, func(s *committeeState, w *witnessState) {
+	step("confirms the position", !current.isRewound && !worker.isInTransit, func(s *committeeState, w *witnessState) {
 		w.position, w.confirmedPosition = s.position, s.position
 	})
 	step("restarts", true, func(_ *committeeState, w *witnessState) {
@@ -134,12 +134,12 @@ func (m committeeModel) visitWorkerSteps(current committeeState, index int, step
 		}
 	})
 	isContained := worker.position <= current.position || current.isForked && (worker.position == forkPosition || m.omission == omitDigest)
-	step("is sent a record of the reverted log", current.isReverted, func(s *committeeState, w *witnessState) {
+	step("is sent a record of the rewound log", current.isRewound, func(s *committeeState, w *witnessState) {
 		if s.isForked = true; isContained || w.leaseTicks == 0 || m.omission == omitPositionGuard {
 			w.position = forkPosition
 		}
 	})
-	step("votes", current.isReverted && worker.leaseTicks > 0 && isContained, func(s *committeeState, _ *witnessState) { s.voters |= 1 << index })
+	step("votes", current.isRewound && worker.leaseTicks > 0 && isContained, func(s *committeeState, _ *witnessState) { s.voters |= 1 << index })
 }
 
 func (m committeeModel) advanceTime(s *committeeState) {

@@ -71,14 +71,14 @@ func TestEachPartOfTheProtocolIsNecessary(t *testing.T) {
 		{"count the unarchived roster", checkFence, omitUnarchivedRoster, formerLeaderPublishes},
 		{"archive one roster before the next", checkFence, omitSingleRosterUpdate, formerLeaderPublishes},
 		{"date a read by its start", checkFence, omitRequestStartTime, formerLeaderPublishes},
-		{"publish after a majority of the committee", checkCommittee, omitWitnessQuorum, revertedLeaderAcknowledges},
-		{"catch up before a vote", checkCommittee, omitCatchUp, revertedLeaderAcknowledges},
-		{"let a lease expire", checkCommittee, omitLeaseExpiry, revertedLeaderAcknowledges},
-		{"date a lease by its report", checkCommittee, omitReportTime, revertedLeaderAcknowledges},
-		{"count the previous committee", checkCommittee, omitPreviousCommittee, revertedLeaderAcknowledges},
-		{"compare the record's digest", checkCommittee, omitDigest, revertedLeaderAcknowledges},
-		{"keep a position during its lease", checkCommittee, omitPositionGuard, revertedLeaderAcknowledges},
-		{"count only votes that follow the report", checkCommittee, omitChallenge, revertedLeaderAcknowledges},
+		{"publish after a majority of the committee", checkCommittee, omitWitnessQuorum, rewoundLeaderAcknowledges},
+		{"catch up before a vote", checkCommittee, omitCatchUp, rewoundLeaderAcknowledges},
+		{"let a lease expire", checkCommittee, omitLeaseExpiry, rewoundLeaderAcknowledges},
+		{"date a lease by its report", checkCommittee, omitReportTime, rewoundLeaderAcknowledges},
+		{"count the previous committee", checkCommittee, omitPreviousCommittee, rewoundLeaderAcknowledges},
+		{"compare the record's digest", checkCommittee, omitDigest, rewoundLeaderAcknowledges},
+		{"keep a position during its lease", checkCommittee, omitPositionGuard, rewoundLeaderAcknowledges},
+		{"count only votes that follow the report", checkCommittee, omitChallenge, rewoundLeaderAcknowledges},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

@@ -81,7 +81,7 @@ type segmentState struct {
 	slots     [maxSlotCount]segment
 	histories [historyCount]history
 	delayed   delayedWrite
-	// faultCount counts timeouts and reverted machines.
+	// faultCount counts timeouts and rewound machines.
 	faultCount uint8
 
 	acknowledged records
@@ -231,7 +231,7 @@ func (m segmentModel) visitWrites(current *segmentState, index uint8, step stepF
 			*h = history{phase: stopped}
 		}
 	})
-	step("is reverted with its memory", own.isServing && index == 0 && current.faultCount < m.maxFaultCount, func(s *segmentState, h *history) {
+	step("is rewound with its memory", own.isServing && index == 0 && current.faultCount < m.maxFaultCount, func(s *segmentState, h *history) {
 		s.faultCount, *h = s.faultCount+1, m.buildInitialState().histories[0]
 	})
 }

@@ -176,7 +176,7 @@ func (s *archiveSession) maintainArchive(ctx context.Context) error {
 	if writer == nil || failure != nil {
 		return nil
 	}
-	err := writer.MarkHead(ctx)
+	err := writer.RecordHeadNumber(ctx)
 	isDue := writer.IsCheckpointDue()
 	if s.maintenanceCount++; s.maintenanceCount%archiveCheckPeriod == 0 {
 		if damage := writer.FindDamage(ctx); errors.Is(damage, archive.ErrDamaged) || errors.Is(damage, archive.ErrForeign) {
@@ -186,7 +186,7 @@ func (s *archiveSession) maintainArchive(ctx context.Context) error {
 	}
 	if isDue {
 		var checkpoint driver.Checkpoint
-		err = errors.Join(err, writer.AddCheckpoint(ctx, func() archive.Snapshot {
+		err = errors.Join(err, writer.AddCheckpoint(ctx, func() archive.CheckpointSource {
 			checkpoint = s.driver.BeginCheckpoint()
 			return checkpoint
 		}))

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -83,9 +83,9 @@ func (d Dataset) repeatDefinition(definition *pb.Dataset) error {
 	if definition.Parts != nil && (d.allowsParts == nil || *d.allowsParts != definition.GetParts()) {
 		return Errorf(AlreadyExists, "dataset %q already exists, and does not have parts=%t: use `dataset set --parts`", d.name, definition.GetParts())
 	}
-	if format := definition.GetFormat(); format != formatUnknown {
-		if format != d.format {
-			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", d.name, chunkformat.GetName(format))
+	if chunkFormat := definition.GetFormat(); chunkFormat != formatUnknown {
+		if chunkFormat != d.format {
+			return Errorf(AlreadyExists, "dataset %q already exists, and does not have the format %s: use `dataset set --format`", d.name, format.GetName(chunkFormat))
 		}
 		d.hasExplicitFormat = true
 	}

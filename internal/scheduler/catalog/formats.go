@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -65,7 +65,7 @@ func (c *Catalog) setDatasetFormat(dataset Dataset, format pb.ChunkFormat) {
 
 func (v Version) getFormatByExtension() pb.ChunkFormat {
 	name, _, _ := strings.Cut(v.URL(), "?")
-	return chunkformat.GetByExtension(name)
+	return format.GetByExtension(name)
 }
 
 // resolveFormats sets the format that workers check each addition against. areDetected
@@ -96,5 +96,5 @@ func (d Dataset) resolveFormats(adds []Version, areDetected bool) error {
 
 func (v Version) describeFormatMismatch(expected pb.ChunkFormat) string {
 	return fmt.Sprintf("chunk %d:%d has the format %s, and dataset %q has %s",
-		v.start, v.end, chunkformat.GetName(v.Format()), v.dataset.name, chunkformat.GetName(expected))
+		v.start, v.end, format.GetName(v.Format()), v.dataset.name, format.GetName(expected))
 }

@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 
-	chunkpatch "github.com/fathom-archive/chunksched/internal/chunk/patch"
+	"github.com/fathom-archive/chunksched/internal/chunk/patch"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -77,21 +77,21 @@ func parsePatch(message *pb.Patch) (*Patch, error) {
 	if message == nil {
 		return nil, nil
 	}
-	patch := &Patch{URL: message.GetUrl(), Size: message.GetSize(), Bases: make([][sha256.Size]byte, len(message.GetBaseSha256()))}
+	parsed := &Patch{URL: message.GetUrl(), Size: message.GetSize(), Bases: make([][sha256.Size]byte, len(message.GetBaseSha256()))}
 	switch {
-	case len(patch.Bases) == 0 || len(patch.Bases) > chunkpatch.MaxBaseCount:
-		return nil, Errorf(Invalid, "the patch has %d bases, expected 1 to %d", len(patch.Bases), chunkpatch.MaxBaseCount)
-	case patch.URL == "" || len(patch.URL) > maxURLLength:
+	case len(parsed.Bases) == 0 || len(parsed.Bases) > patch.MaxBaseCount:
+		return nil, Errorf(Invalid, "the patch has %d bases, expected 1 to %d", len(parsed.Bases), patch.MaxBaseCount)
+	case parsed.URL == "" || len(parsed.URL) > maxURLLength:
 		return nil, Errorf(Invalid, "the patch's url must have 1 to %d characters", maxURLLength)
-	case patch.Size <= 0 || patch.Size > MaxChunkSize:
-		return nil, Errorf(Invalid, "the patch's size %d must be from 1 to %d bytes", patch.Size, MaxChunkSize)
+	case parsed.Size <= 0 || parsed.Size > MaxChunkSize:
+		return nil, Errorf(Invalid, "the patch's size %d must be from 1 to %d bytes", parsed.Size, MaxChunkSize)
 	}
 	for i, text := range message.GetBaseSha256() {
-		if err := parseDigest(&patch.Bases[i], "base_sha256", text); err != nil {
+		if err := parseDigest(&parsed.Bases[i], "base_sha256", text); err != nil {
 			return nil, err
 		}
 	}
-	return patch, nil
+	return parsed, nil
 }
 
 func parseDigest(target *[32]byte, fieldName, text string) error {

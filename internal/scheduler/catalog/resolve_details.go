@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	chunkparts "github.com/fathom-archive/chunksched/internal/chunk/parts"
+	"github.com/fathom-archive/chunksched/internal/chunk/parts"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -35,7 +35,7 @@ func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkS
 		return nil
 	}
 	selected := map[Version][]*pb.CatalogVersion{}
-	remainingCount := (chunkparts.MaxPendingCount - r.catalog.partSpecCount) / 2
+	remainingCount := (parts.MaxPendingCount - r.catalog.partSpecCount) / 2
 	for _, version := range change.adds {
 		parts := parseParts(version, requested[version.Start()])
 		if reverted := r.catalog.Version(r.revertedIDs[version.Start()]); !reverted.IsZero() {
@@ -56,20 +56,20 @@ func (r *resolver) selectPartSpecs(change Change, requested map[int64]*pb.ChunkS
 
 // parseParts returns nil unless the parts of requested are valid for version, whose format is resolved.
 // If that is still unknown, applySetRoot keeps them only for an opaque object.
-func parseParts(version Version, requested *pb.ChunkSpec) (parts []Version) {
+func parseParts(version Version, requested *pb.ChunkSpec) (versions []Version) {
 	if len(requested.GetParts()) == 0 {
 		return nil
 	}
 	chunk := version.ToSpec()
-	if chunk.Parts, chunk.PartsDigest = requested.GetParts(), requested.GetPartsDigest(); !version.HasRoot() || chunkparts.Validate(chunk) != nil {
+	if chunk.Parts, chunk.PartsDigest = requested.GetParts(), requested.GetPartsDigest(); !version.HasRoot() || parts.Validate(chunk) != nil {
 		return nil
 	}
 	for index := range chunk.GetParts() {
-		part, err := parseChunk(version.Dataset(), chunkparts.ToSpec(chunk, index))
+		part, err := parseChunk(version.Dataset(), parts.ToSpec(chunk, index))
 		if err != nil || !part.HasRoot() {
 			return nil
 		}
-		parts = append(parts, part)
+		versions = append(versions, part)
 	}
-	return parts
+	return versions
 }

@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -15,11 +15,11 @@ func (v Version) AwaitsSchemaCheck() bool { return v.AwaitsColumnCheck() || v.Aw
 
 // AwaitsColumnCheck reports whether that check includes a comparison with ListSchemaReferences.
 func (v Version) AwaitsColumnCheck() bool {
-	return v.phase == Pending && v.needsSchemaCheck && chunkformat.HasSchema(v.Format())
+	return v.phase == Pending && v.needsSchemaCheck && format.HasSchema(v.Format())
 }
 
 func (v Version) mayHaveSchema() bool {
-	return chunkformat.HasSchema(v.Format()) || v.Format() == formatUnknown
+	return format.HasSchema(v.Format()) || v.Format() == formatUnknown
 }
 
 // ListSchemaReferences returns the chunks of which an addition of [start, end) must match one: of the visible

@@ -3,7 +3,7 @@ package catalog
 import (
 	"slices"
 
-	chunkformat "github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 )
 
 // A truncated table hardly changes the size of its chunk, and only the objects have the sizes of
@@ -11,7 +11,7 @@ import (
 
 // AwaitsTableCheck reports whether the version's pb.AcceptSchema needs a comparison of ListConnectedVersions.
 func (v Version) AwaitsTableCheck() bool {
-	return v.phase == Pending && v.needsTableCheck && v.Format() == chunkformat.Zip
+	return v.phase == Pending && v.needsTableCheck && v.Format() == format.Zip
 }
 
 // ListConnectedVersions returns the additions and removals of a pending version's change that a chain of
@@ -32,7 +32,7 @@ func (c Change) listConnected(addition Version) (adds, removes []Version) {
 // requireTableChecks marks one of each set of connected additions that replaces tables by other bytes.
 func (c Change) requireTableChecks() {
 	mayBeZip := func(version Version) bool {
-		return version.Format() == chunkformat.Zip || version.Format() == formatUnknown
+		return version.Format() == format.Zip || version.Format() == formatUnknown
 	}
 	for index := 0; index < len(c.adds); index++ {
 		first := c.adds[index]
@@ -40,7 +40,7 @@ func (c Change) requireTableChecks() {
 			continue
 		}
 		adds, removes := c.listConnected(first)
-		first.needsTableCheck = slices.ContainsFunc(removes, func(version Version) bool { return version.Format() == chunkformat.Zip }) &&
+		first.needsTableCheck = slices.ContainsFunc(removes, func(version Version) bool { return version.Format() == format.Zip }) &&
 			!slices.EqualFunc(adds, removes, Version.hasContentsOf)
 		index += len(adds) - 1 - slices.Index(adds, first)
 	}

@@ -99,7 +99,7 @@ func (n *Node) hasIncomparableLeader() bool {
 	return false
 }
 
-// recordOwnDigest runs on the applier's goroutine, after the entry or snapshot of index.
+// recordOwnDigest runs on the applier's goroutine, after the entry or checkpoint of index.
 func (n *Node) recordOwnDigest(index uint64) {
 	machine, isComparable := n.config.StateMachine.(Comparable)
 	if !isComparable {

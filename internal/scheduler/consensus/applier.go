@@ -93,29 +93,29 @@ func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
 	if len(a.restoreParts) > 0 || a.hasFailed.Load() {
 		return nil, errRestoreInProgress
 	}
-	snapshot, err := a.machine.Snapshot()
+	checkpoint, err := a.machine.BeginCheckpoint()
 	if err != nil {
 		return nil, err
 	}
-	return framedSnapshot{Snapshot: snapshot, historyID: a.getHistoryID()}, nil
+	return framedCheckpoint{Checkpoint: checkpoint, historyID: a.getHistoryID()}, nil
 }
 
-// Restore stops the node on failure, because the stored snapshot has already replaced the log.
+// Restore stops the node on failure, because the stored checkpoint has already replaced the log.
 func (a *applier) Restore(source io.ReadCloser) error {
 	defer a.node.calls.beginCall()()
 	a.restoreParts = nil
-	if err := a.readSnapshot(bufio.NewReader(source)); err != nil {
-		a.node.fail(describeCorruption(fmt.Errorf("load snapshot: %w", err)))
+	if err := a.readCheckpoint(bufio.NewReader(source)); err != nil {
+		a.node.fail(describeCorruption(fmt.Errorf("load checkpoint: %w", err)))
 		return err
 	}
-	snapshot, _ := a.node.store.getSnapshot()
-	a.node.recordOwnDigest(snapshot.Index)
-	a.node.recordApplied(snapshot)
+	checkpoint, _ := a.node.store.getCheckpoint()
+	a.node.recordOwnDigest(checkpoint.Index)
+	a.node.recordApplied(checkpoint)
 	return nil
 }
 
-func (a *applier) readSnapshot(reader *bufio.Reader) error {
-	historyID, err := readSnapshotHeader(reader)
+func (a *applier) readCheckpoint(reader *bufio.Reader) error {
+	historyID, err := readCheckpointHeader(reader)
 	if err != nil {
 		return err
 	}
@@ -123,31 +123,31 @@ func (a *applier) readSnapshot(reader *bufio.Reader) error {
 	return a.machine.Restore(reader)
 }
 
-func readSnapshotHeader(reader *bufio.Reader) (historyID string, err error) {
+func readCheckpointHeader(reader *bufio.Reader) (historyID string, err error) {
 	line, err := reader.ReadString('\n')
 	if err != nil {
 		return "", err
 	}
-	historyID, isKnownFormat := strings.CutPrefix(strings.TrimSuffix(line, "\n"), snapshotHeaderPrefix)
+	historyID, isKnownFormat := strings.CutPrefix(strings.TrimSuffix(line, "\n"), checkpointHeaderPrefix)
 	if !isKnownFormat {
-		return "", fmt.Errorf("header is %.40q, expected the prefix %q", line, snapshotHeaderPrefix)
+		return "", fmt.Errorf("header is %.40q, expected the prefix %q", line, checkpointHeaderPrefix)
 	}
 	return historyID, nil
 }
 
-var snapshotHeaderPrefix = fmt.Sprintf("chunksched-consensus %d ", formatVersion)
+var checkpointHeaderPrefix = fmt.Sprintf("chunksched-consensus %d ", formatVersion)
 
-// framedSnapshot writes a header line before the StateMachine's bytes.
-type framedSnapshot struct {
-	Snapshot
+// framedCheckpoint writes a header line before the StateMachine's bytes.
+type framedCheckpoint struct {
+	Checkpoint
 	historyID string
 }
 
 // Persist closes or cancels sink, as raft.FSMSnapshot requires.
-func (s framedSnapshot) Persist(sink raft.SnapshotSink) error {
-	_, err := io.WriteString(sink, snapshotHeaderPrefix+s.historyID+"\n")
+func (s framedCheckpoint) Persist(sink raft.SnapshotSink) error {
+	_, err := io.WriteString(sink, checkpointHeaderPrefix+s.historyID+"\n")
 	if err == nil {
-		err = s.Snapshot.Persist(sink)
+		err = s.Checkpoint.Persist(sink)
 	}
 	if err != nil {
 		return errors.Join(err, sink.Cancel())

@@ -9,7 +9,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
-// A compaction keeps this fraction of its threshold, so that a follower that lags a little needs no snapshot.
+// A compaction keeps this fraction of its threshold, so that a follower that lags a little needs no checkpoint.
 const trailingDivisor = 4
 
 // compactor bounds the log in entries and in bytes; Raft's own trigger counts only entries.
@@ -27,15 +27,15 @@ type compactor struct {
 func newCompactor(store *store, config *Config) *compactor {
 	return &compactor{
 		store:         store,
-		maxEntryCount: int64(cmp.Or(config.SnapshotEntryCount, defaultSnapshotEntryCount)),
-		maxByteCount:  cmp.Or(config.SnapshotByteCount, defaultSnapshotByteCount),
+		maxEntryCount: int64(cmp.Or(config.CheckpointEntryCount, defaultCheckpointEntryCount)),
+		maxByteCount:  cmp.Or(config.CheckpointByteCount, defaultCheckpointByteCount),
 		isDue:         newSignal(),
 	}
 }
 
 func (c *compactor) getMaxByteCount() int64 {
-	_, snapshotSize := c.store.getSnapshot()
-	return max(c.maxByteCount, snapshotSize)
+	_, checkpointSize := c.store.getCheckpoint()
+	return max(c.maxByteCount, checkpointSize)
 }
 
 func (c *compactor) exceedsThreshold() bool {
@@ -85,12 +85,12 @@ func (n *Node) runCompaction(instance *raft.Raft) {
 		case <-n.ctx.Done():
 			return
 		case <-n.compactor.isDue:
-		case <-n.store.snapshotDamaged:
+		case <-n.store.checkpointDamaged:
 		}
 		// Raft logs the cause of a failure.
-		for n.compactor.exceedsThreshold() || n.compactor.discardCount.Load() > 0 || n.store.needsNewSnapshot() {
+		for n.compactor.exceedsThreshold() || n.compactor.discardCount.Load() > 0 || n.store.needsNewCheckpoint() {
 			err := n.compactLog(instance)
-			if err != nil && n.store.needsNewSnapshot() {
+			if err != nil && n.store.needsNewCheckpoint() {
 				// A follower waits for a checkpoint, which another leader may have. A failure is repeated.
 				_ = n.TransferLeadership(n.ctx, "")
 			}

@@ -62,12 +62,12 @@ const (
 	// MaxCommandSize is the largest command, in bytes, that Propose accepts.
 	MaxCommandSize = 8 << 20
 
-	memberCount               = 3
-	defaultSnapshotEntryCount = 8192
-	defaultSnapshotByteCount  = 32 << 20
-	minElectionTimeout        = 250 * time.Millisecond
-	maxElectionTimeout        = 5 * time.Second
-	minLeaseTimeout           = time.Second
+	memberCount                 = 3
+	defaultCheckpointEntryCount = 8192
+	defaultCheckpointByteCount  = 32 << 20
+	minElectionTimeout          = 250 * time.Millisecond
+	maxElectionTimeout          = 5 * time.Second
+	minLeaseTimeout             = time.Second
 )
 
 var (
@@ -86,16 +86,16 @@ type StateMachine interface {
 	// Apply executes a committed command that was proposed in the given term. It
 	// must be deterministic and must not modify data.
 	Apply(term uint64, data []byte) any
-	// Snapshot captures the state. It delays Apply, so it must be cheap.
-	Snapshot() (Snapshot, error)
-	// Restore replaces the state with what Snapshot.Persist wrote, or with the
+	// BeginCheckpoint captures the state. It delays Apply, so it must be cheap.
+	BeginCheckpoint() (Checkpoint, error)
+	// Restore replaces the state with what Checkpoint.Persist wrote, or with the
 	// backup in an earlier release's log. After an error the state must be unchanged. An error
 	// stops the node, unless it wraps ErrRestoreRefused and the input is such a backup.
 	Restore(reader io.Reader) error
 }
 
-// Snapshot is a point-in-time view of a StateMachine.
-type Snapshot interface {
+// Checkpoint is a point-in-time view of a StateMachine.
+type Checkpoint interface {
 	// Persist runs concurrently with StateMachine.Apply and StateMachine.Restore.
 	Persist(writer io.Writer) error
 	// Release is called once, with or without an earlier Persist.
@@ -117,7 +117,7 @@ type Config struct {
 	AdvertiseAddress string
 	// Peers maps the names of the other two members to their addresses.
 	Peers map[string]string
-	// Directory holds the log and the snapshots. Open creates and locks it.
+	// Directory holds the log and the checkpoints. Open creates and locks it.
 	Directory string
 	// MarkDirectory holds the mark that lets a restarted node continue with one peer. It must
 	// never be restored together with Directory. If it is empty, every start needs both peers.
@@ -157,11 +157,11 @@ type Config struct {
 	// HeartbeatInterval is the cluster's heartbeat_interval, from which all timeouts derive.
 	// A stored value of Node.SetHeartbeatInterval replaces it.
 	HeartbeatInterval time.Duration
-	// SnapshotEntryCount is the number of entries after which the log is compacted. The default is 8192.
-	SnapshotEntryCount int
-	// SnapshotByteCount is the log growth that has the same effect. The default is 32 MiB.
-	// A larger state raises it to the snapshot's size, which limits write amplification.
-	SnapshotByteCount int64
+	// CheckpointEntryCount is the number of entries after which the log is compacted. The default is 8192.
+	CheckpointEntryCount int
+	// CheckpointByteCount is the log growth that has the same effect. The default is 32 MiB.
+	// A larger state raises it to the checkpoint's size, which limits write amplification.
+	CheckpointByteCount int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -174,8 +174,8 @@ func (c *Config) validate() error {
 		return errors.New("consensus needs StateMachine, Dial and GetPeerName")
 	case c.HeartbeatInterval <= 0:
 		return fmt.Errorf("invalid HeartbeatInterval %s: expected a positive duration", c.HeartbeatInterval)
-	case c.SnapshotEntryCount < 0 || c.SnapshotByteCount < 0:
-		return fmt.Errorf("invalid SnapshotEntryCount %d or SnapshotByteCount %d: expected no negative count", c.SnapshotEntryCount, c.SnapshotByteCount)
+	case c.CheckpointEntryCount < 0 || c.CheckpointByteCount < 0:
+		return fmt.Errorf("invalid CheckpointEntryCount %d or CheckpointByteCount %d: expected no negative count", c.CheckpointEntryCount, c.CheckpointByteCount)
 	}
 	if _, hasSelf := c.Peers[c.Name]; hasSelf || len(c.Peers) != memberCount-1 {
 		return fmt.Errorf("invalid peers %v: expected exactly two schedulers other than %q", c.Peers, c.Name)

@@ -25,7 +25,7 @@ func TestRepeatedTimeoutNowStartsNoElection(t *testing.T) {
 	})
 }
 
-// recordingSink records the calls that end a snapshot.
+// recordingSink records the calls that end a checkpoint.
 type recordingSink struct {
 	raft.DiscardSnapshotSink
 	calls []string
@@ -34,15 +34,15 @@ type recordingSink struct {
 func (s *recordingSink) Close() error  { s.calls = append(s.calls, "Close"); return nil }
 func (s *recordingSink) Cancel() error { s.calls = append(s.calls, "Cancel"); return nil }
 
-type scriptedSnapshot struct{ err error }
+type scriptedCheckpoint struct{ err error }
 
-func (s scriptedSnapshot) Persist(io.Writer) error { return s.err }
-func (scriptedSnapshot) Release()                  {}
+func (s scriptedCheckpoint) Persist(io.Writer) error { return s.err }
+func (scriptedCheckpoint) Release()                  {}
 
 func TestPersistClosesOrCancelsItsSink(t *testing.T) {
 	for expectedCall, failure := range map[string]error{"Close": nil, "Cancel": errors.New("the disk is full")} {
 		sink := &recordingSink{}
-		require.ErrorIs(t, framedSnapshot{Snapshot: scriptedSnapshot{failure}}.Persist(sink), failure)
+		require.ErrorIs(t, framedCheckpoint{Checkpoint: scriptedCheckpoint{failure}}.Persist(sink), failure)
 		require.Equal(t, []string{expectedCall}, sink.calls)
 	}
 }

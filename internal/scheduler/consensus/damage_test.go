@@ -39,8 +39,8 @@ func (c *testCluster) readContent(name string) (content storedContent, isDistrus
 	}
 	defer func() { require.NoError(c.t, node.Close()) }()
 	content.HistoryID, content.Term = node.applier.getHistoryID(), node.store.getTerm()
-	snapshot, _ := node.store.getSnapshot()
-	for index := snapshot.Index + 1; index <= node.store.getLastPosition().Index; index++ {
+	checkpoint, _ := node.store.getCheckpoint()
+	for index := checkpoint.Index + 1; index <= node.store.getLastPosition().Index; index++ {
 		var entry raft.Log
 		if node.store.readEntry(index, &entry) == nil {
 			entry.AppendedAt = time.Time{}
@@ -48,15 +48,15 @@ func (c *testCluster) readContent(name string) (content storedContent, isDistrus
 			content.Entries = append(content.Entries, entry)
 		}
 	}
-	snapshots, err := node.store.List()
+	checkpoints, err := node.store.List()
 	require.NoError(c.t, err)
-	if len(snapshots) > 0 {
-		meta, reader, err := node.store.Open(snapshots[0].ID)
+	if len(checkpoints) > 0 {
+		meta, reader, err := node.store.Open(checkpoints[0].ID)
 		if err != nil {
 			return content, false, describeCorruption(err)
 		}
 		content.Meta = *meta
-		content.Meta.Peers = nil // Raft reads it only at snapshot version 0.
+		content.Meta.Peers = nil // Raft reads it only at checkpoint version 0.
 		content.State, err = io.ReadAll(reader)
 		require.NoError(c.t, errors.Join(err, reader.Close()))
 	}
@@ -189,7 +189,7 @@ func TestReplacementCatchesUpWhileTheLeadersCheckpointIsDamaged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
-				c.configure = func(config *Config) { config.SnapshotEntryCount = 100 }
+				c.configure = func(config *Config) { config.CheckpointEntryCount = 100 }
 				leader, replaced, _ := c.startAll()
 				commands := buildCommands("command", 110)
 				c.commit(leader, commands...)

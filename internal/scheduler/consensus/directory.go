@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// formatVersion covers the directory layout, entry headers and snapshot headers.
+	// formatVersion covers the directory layout, entry headers and checkpoint headers.
 	formatVersion = 1
 
 	manifestFileName = "consensus.json"

@@ -63,7 +63,7 @@ func TestVanishedFilesFailTheDiskUntilTheyReturn(t *testing.T) {
 	for _, name := range []string{logFileName, "snapshots"} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
-				c.configure = func(config *Config) { config.SnapshotEntryCount = 10 }
+				c.configure = func(config *Config) { config.CheckpointEntryCount = 10 }
 				leader, first, second := c.startAll()
 				path := filepath.Join(c.directories[leader.name], name)
 				require.NoError(t, os.Rename(path, path+".moved"))
@@ -87,7 +87,7 @@ func TestDamagedCheckpointNamesTheRecoveryStep(t *testing.T) {
 		for _, content := range []string{"", "garbage", "{}"} {
 			t.Run(fileName+"="+content, func(t *testing.T) {
 				runCluster(t, func(t *testing.T, c *testCluster) {
-					c.configure = func(config *Config) { config.SnapshotEntryCount = 8 }
+					c.configure = func(config *Config) { config.CheckpointEntryCount = 8 }
 					leader, _, _ := c.startAll()
 					c.commit(leader, buildCommands("command", 20)...)
 					synctest.Wait() // The compaction has ended.

@@ -124,7 +124,7 @@ func (n *Node) requestPreVotes(instance *raft.Raft, voter *peer) {
 // RequestPreVote starts the election itself, because one grant is a majority. From its own requests, Raft only learns newer terms.
 func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
 	sentAt := time.Now()
-	// A status query shows whether either node was reverted, which the next poll could show too late.
+	// A status query shows whether either node was rewound, which the next poll could show too late.
 	queryResult := make(chan error, 1)
 	go func() {
 		_, err := t.node.queryPeer(t.node.ctx, t.node.peers[string(id)], t.node.getAddress(string(id)))

@@ -54,11 +54,11 @@ func (s *store) removeStagedHistories() error {
 	return err
 }
 
-func (s *store) stageHistory(historyID string, first Snapshot) error {
+func (s *store) stageHistory(historyID string, first Checkpoint) error {
 	if err := s.removeStagedHistories(); err != nil {
 		return err
 	}
-	return writeSnapshot(s.getStagedDirectory(historyID), s.members, sealPosition, framedSnapshot{Snapshot: first, historyID: historyID})
+	return writeCheckpoint(s.getStagedDirectory(historyID), s.members, sealPosition, framedCheckpoint{Checkpoint: first, historyID: historyID})
 }
 
 // commitHistory makes the next Open start historyID, from its staged checkpoint or else empty.
@@ -74,7 +74,7 @@ func (s *store) commitHistory(historyID string) (err error) {
 	}
 	content, err := json.Marshal(next)
 	staged := s.getStagedDirectory(historyID)
-	err = errors.Join(err, os.MkdirAll(filepath.Join(staged, snapshotDirectoryName), 0o700), fsync.SyncPath(staged), fsync.SyncPath(s.directory))
+	err = errors.Join(err, os.MkdirAll(filepath.Join(staged, checkpointDirectoryName), 0o700), fsync.SyncPath(staged), fsync.SyncPath(s.directory))
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (s *store) moveHistoryFiles() (*nextHistory, error) {
 	if err := errors.Join(err, json.Unmarshal(content, &next)); err != nil {
 		return nil, fmt.Errorf("%s: %w", nextHistoryFileName, err)
 	}
-	staged, superseded := filepath.Join(s.getStagedDirectory(next.ID), snapshotDirectoryName), filepath.Join(s.directory, supersededDirectoryName)
+	staged, superseded := filepath.Join(s.getStagedDirectory(next.ID), checkpointDirectoryName), filepath.Join(s.directory, supersededDirectoryName)
 	if _, err := os.Stat(staged); errors.Is(err, fs.ErrNotExist) {
 		return &next, nil
 	}
@@ -100,7 +100,7 @@ func (s *store) moveHistoryFiles() (*nextHistory, error) {
 			return nil, err
 		}
 	}
-	for _, name := range []string{logFileName, snapshotDirectoryName} {
+	for _, name := range []string{logFileName, checkpointDirectoryName} {
 		if err := os.Rename(filepath.Join(s.directory, name), filepath.Join(superseded, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -108,7 +108,7 @@ func (s *store) moveHistoryFiles() (*nextHistory, error) {
 	if err := errors.Join(fsync.SyncPath(superseded), s.recordDataLoss()); err != nil {
 		return nil, err
 	}
-	return &next, errors.Join(os.Rename(staged, filepath.Join(s.directory, snapshotDirectoryName)), fsync.SyncPath(s.directory))
+	return &next, errors.Join(os.Rename(staged, filepath.Join(s.directory, checkpointDirectoryName)), fsync.SyncPath(s.directory))
 }
 
 // finishHistoryChange fills the new log.

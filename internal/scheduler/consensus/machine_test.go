@@ -64,7 +64,9 @@ func (m *testMachine) Apply(_ uint64, data []byte) any {
 	return len(m.commands) - 1
 }
 
-func (m *testMachine) Snapshot() (Snapshot, error) { return testSnapshot(m.getCommands()), nil }
+func (m *testMachine) BeginCheckpoint() (Checkpoint, error) {
+	return testCheckpoint(m.getCommands()), nil
+}
 
 func (m *testMachine) Restore(reader io.Reader) error {
 	if m.restoreError != nil {
@@ -93,7 +95,7 @@ func (m *testMachine) getRestoreCount() int {
 	return m.restoreCount
 }
 
-type testSnapshot []string
+type testCheckpoint []string
 
-func (s testSnapshot) Persist(writer io.Writer) error { return json.NewEncoder(writer).Encode(s) }
-func (s testSnapshot) Release()                       {}
+func (s testCheckpoint) Persist(writer io.Writer) error { return json.NewEncoder(writer).Encode(s) }
+func (s testCheckpoint) Release()                       {}

@@ -45,7 +45,7 @@ type mark struct {
 	PeerIncarnations map[string]string `json:"peer_incarnations"`
 	Term             uint64            `json:"term"`
 	Last             position          `json:"last"`
-	// UpdateCount is the number of updates of Term and Last, and Observations has each peer's; see revert.go.
+	// UpdateCount is the number of updates of Term and Last, and Observations has each peer's; see rewind.go.
 	UpdateCount  uint64                 `json:"update_count"`
 	Observations map[string]observation `json:"observations"`
 }
@@ -147,7 +147,7 @@ func (f *markFile) load(historyID string) *mark {
 // inheritContent continues what an earlier process stored.
 func (f *markFile) inheritContent(stored *mark) error {
 	return f.update(func(content *mark) {
-		// 673dc45 drops the count, even at a start that it refuses. The time exceeds every count that a peer has observed.
+		// v0.2.0 drops the count, even at a start that it refuses. The time exceeds every count that a peer has observed.
 		content.UpdateCount = cmp.Or(stored.UpdateCount, uint64(time.Now().UnixMicro()))
 		maps.Copy(content.PeerIncarnations, stored.PeerIncarnations)
 		maps.Copy(f.observations, stored.Observations)

@@ -192,7 +192,7 @@ func (n *Node) buildRaftConfig() *raft.Config {
 	config.CommitTimeout = n.getTimeouts().election
 	config.BatchApplyCh = true
 	config.NoLegacyTelemetry = true
-	// The compactor takes the snapshots.
+	// The compactor takes the checkpoints.
 	config.SnapshotInterval = math.MaxInt64 / 4
 	return config
 }
@@ -217,7 +217,7 @@ func (n *Node) fail(err error) {
 	}
 }
 
-// Failed delivers the error that stopped the node, such as a corrupt snapshot. The caller must still call Close.
+// Failed delivers the error that stopped the node, such as a corrupt checkpoint. The caller must still call Close.
 func (n *Node) Failed() <-chan error { return n.failed }
 
 // IsReady reports whether this node has applied an entry that was committed after Open, its disk works, and it has not diverged.

@@ -86,7 +86,7 @@ func (n *Node) compareWithLeader(leader *peer) error {
 	a := n.agreement
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	snapshot, _ := n.store.getSnapshot()
+	checkpoint, _ := n.store.getCheckpoint()
 	var match stateDigest
 	for _, own := range a.digests {
 		if own.Index >= max(firstIndex, match.Index) && own.Value == digest {
@@ -97,7 +97,7 @@ func (n *Node) compareWithLeader(leader *peer) error {
 	case match.Index != 0:
 		a.differingLeader = ""
 		n.compareDigest(a.peers[leader.name], match)
-	case snapshot.Index > firstIndex || a.newest.Index-firstIndex >= digestCount:
+	case checkpoint.Index > firstIndex || a.newest.Index-firstIndex >= digestCount:
 		return errors.New("some digests since the request are unknown")
 	default:
 		a.differingLeader, a.differingIndex = leader.name, a.newest.Index

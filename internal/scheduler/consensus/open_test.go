@@ -68,7 +68,7 @@ func TestCorruptLogIsRefusedAndAnEmptiedDirectoryRecovers(t *testing.T) {
 	})
 }
 
-func TestCorruptSnapshotStopsTheNode(t *testing.T) {
+func TestCorruptCheckpointStopsTheNode(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, _, _ := c.startAll()
 		c.commit(leader, "payload")
@@ -83,7 +83,7 @@ func TestCorruptSnapshotStopsTheNode(t *testing.T) {
 	})
 }
 
-func TestOpenRemovesPartialSnapshots(t *testing.T) {
+func TestOpenRemovesPartialCheckpoints(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		partial := filepath.Join(c.directories["a"], "snapshots", "2-10-1.tmp")
 		require.NoError(t, os.MkdirAll(partial, 0o700))

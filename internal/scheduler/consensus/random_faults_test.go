@@ -23,7 +23,7 @@ func runRandomFaults(t *testing.T, hasMarks bool) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runCluster(t, func(_ *testing.T, c *testCluster) {
 				run := &faultRun{testCluster: c, random: rand.New(rand.NewPCG(uint64(seed), 0)), oldDisks: map[string][]string{}}
-				c.configure = func(config *Config) { config.SnapshotEntryCount = 8 + 16*(seed%3) }
+				c.configure = func(config *Config) { config.CheckpointEntryCount = 8 + 16*(seed%3) }
 				if hasMarks {
 					c.markDirectory = c.t.TempDir()
 				}

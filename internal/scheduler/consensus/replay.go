@@ -12,7 +12,7 @@ import (
 // rest of the log, committed or not.
 func (r *Recovery) ReplayDisk(machine StateMachine) error {
 	s := r.node.store
-	meta, last, term := s.getSnapshotMeta(), s.getLastPosition(), s.getTerm()
+	meta, last, term := s.getCheckpointMeta(), s.getLastPosition(), s.getTerm()
 	replayer := &applier{machine: machine}
 	// With an ID, the applier stores none.
 	replayer.historyID.Store(new("replay"))
@@ -22,7 +22,7 @@ func (r *Recovery) ReplayDisk(machine StateMachine) error {
 			return err
 		}
 		defer content.Close()
-		if err := replayer.readSnapshot(bufio.NewReader(content)); err != nil {
+		if err := replayer.readCheckpoint(bufio.NewReader(content)); err != nil {
 			return err
 		}
 	}

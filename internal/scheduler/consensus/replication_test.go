@@ -9,7 +9,7 @@ import (
 )
 
 // After a lost response, the leader repeats entries that the follower may have compacted. A rejection
-// would make it send its older snapshot, which the follower does not install, and then the same entries.
+// would make it send its older checkpoint, which the follower does not install, and then the same entries.
 func TestFollowerAcceptsARepetitionOfCompactedEntries(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, name, _ := c.startAll()
@@ -17,11 +17,11 @@ func TestFollowerAcceptsARepetitionOfCompactedEntries(t *testing.T) {
 		c.requireCommands("first", "second", "third")
 		c.processes[name].DiscardAppliedEntries()
 		time.Sleep(settleTime)
-		snapshot, _ := c.processes[name].store.getSnapshot()
+		checkpoint, _ := c.processes[name].store.getCheckpoint()
 		c.commit(leader, "fourth")
 
 		sendEntries := func(firstIndex, lastIndex, entryTerm uint64) bool {
-			request := &raft.AppendEntriesRequest{RPCHeader: leader.buildRPCHeader(), Term: snapshot.Term, PrevLogEntry: firstIndex - 1, PrevLogTerm: snapshot.Term}
+			request := &raft.AppendEntriesRequest{RPCHeader: leader.buildRPCHeader(), Term: checkpoint.Term, PrevLogEntry: firstIndex - 1, PrevLogTerm: checkpoint.Term}
 			for index := firstIndex; index <= lastIndex; index++ {
 				entry := &raft.Log{}
 				require.NoError(t, leader.store.GetLog(index, entry))
@@ -32,11 +32,11 @@ func TestFollowerAcceptsARepetitionOfCompactedEntries(t *testing.T) {
 			require.NoError(t, leader.transport.sendAppendRequest(raft.ServerID(name), request, &response))
 			return response.Success
 		}
-		for lastIndex := snapshot.Index - 1; lastIndex <= snapshot.Index+1; lastIndex++ {
-			require.True(t, sendEntries(snapshot.Index-1, lastIndex, snapshot.Term), "last index %d, snapshot index %d", lastIndex, snapshot.Index)
+		for lastIndex := checkpoint.Index - 1; lastIndex <= checkpoint.Index+1; lastIndex++ {
+			require.True(t, sendEntries(checkpoint.Index-1, lastIndex, checkpoint.Term), "last index %d, checkpoint index %d", lastIndex, checkpoint.Index)
 		}
-		require.False(t, sendEntries(snapshot.Index, snapshot.Index, snapshot.Term-1), "another entry at the snapshot's index")
-		require.False(t, sendEntries(snapshot.Index-1, snapshot.Index-1, snapshot.Term+1), "an entry that is newer than the snapshot")
+		require.False(t, sendEntries(checkpoint.Index, checkpoint.Index, checkpoint.Term-1), "another entry at the checkpoint's index")
+		require.False(t, sendEntries(checkpoint.Index-1, checkpoint.Index-1, checkpoint.Term+1), "an entry that is newer than the checkpoint")
 		c.requireCommands("first", "second", "third", "fourth")
 	})
 }

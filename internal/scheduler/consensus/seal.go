@@ -59,7 +59,7 @@ type Recovery struct {
 func (r *Recovery) IsSuperseded(historyID string) bool { return r.node.isSuperseded(historyID) }
 
 // StageHistory stores the first state of a new history, which this node adopts once the archive has its seal.
-func (r *Recovery) StageHistory(epoch uint64, first Snapshot) (historyID string, err error) {
+func (r *Recovery) StageHistory(epoch uint64, first Checkpoint) (historyID string, err error) {
 	historyID = fmt.Sprintf(sealedHistoryFormat, epoch, rand.Text())
 	return historyID, r.node.store.stageHistory(historyID, first)
 }

@@ -61,7 +61,7 @@ func (c *archivedCluster) recoverFromArchive(_ context.Context, recovery *Recove
 	if len(disk.getCommands()) > len(c.archived) {
 		c.archived = disk.getCommands()
 	}
-	historyID, err := recovery.StageHistory(getHistoryEpoch(c.seal.HistoryID)+1, testSnapshot(c.archived))
+	historyID, err := recovery.StageHistory(getHistoryEpoch(c.seal.HistoryID)+1, testCheckpoint(c.archived))
 	c.seal = &Seal{HistoryID: historyID, FounderIDs: recovery.FounderIDs}
 	return errors.Join(err, c.sealError)
 }

@@ -225,7 +225,7 @@ func (n *Node) queryPeer(ctx context.Context, p *peer, address string) (*nodeSta
 	if err := n.checkPeerVersion(p, status.CommandVersion); err != nil {
 		return nil, err
 	}
-	if err := n.checkReverts(sent, observed, &status); err != nil {
+	if err := n.checkRewinds(sent, observed, &status); err != nil {
 		return nil, err
 	}
 	p.commandVersion.Store(status.CommandVersion)

@@ -26,19 +26,19 @@ type store struct {
 	mark       *markFile
 	// onCommand is Config.OnStoredCommand.
 	onCommand func(term uint64, data []byte)
-	// snapshotDamaged wakes the compactor.
-	snapshotDamaged signal
+	// checkpointDamaged wakes the compactor.
+	checkpointDamaged signal
 
-	// writeMutex serializes changes to the log and the set of snapshots.
+	// writeMutex serializes changes to the log and the set of checkpoints.
 	writeMutex sync.Mutex
 	// mutex guards the fields below, and is never held during I/O.
 	mutex     sync.Mutex
 	term      uint64
 	lastEntry position
 	vote      vote
-	// snapshot is the zero value if there is none.
-	snapshot          raft.SnapshotMeta
-	isSnapshotDamaged bool
+	// checkpoint is the zero value if there is none.
+	checkpoint          raft.SnapshotMeta
+	isCheckpointDamaged bool
 }
 
 func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.Logger) (*store, error) {
@@ -47,7 +47,7 @@ func openStore(config *Config, disk *diskMonitor, mark *markFile, logger hclog.L
 	if err != nil {
 		return nil, err
 	}
-	s := &store{directory: config.Directory, members: members, lock: lock, disk: disk, mark: mark, snapshotDamaged: newSignal(), onCommand: config.OnStoredCommand}
+	s := &store{directory: config.Directory, members: members, lock: lock, disk: disk, mark: mark, checkpointDamaged: newSignal(), onCommand: config.OnStoredCommand}
 	next, err := s.moveHistoryFiles()
 	if err == nil {
 		err = convertPanic(func() error { return s.openDatabase(filepath.Join(config.Directory, logFileName)) })
@@ -84,7 +84,7 @@ func (s *store) load(next *nextHistory, logger hclog.Logger) error {
 	if err := s.loadTerm(); err != nil {
 		return err
 	}
-	if err := s.openSnapshots(logger); err != nil {
+	if err := s.openCheckpoints(logger); err != nil {
 		return err
 	}
 	if err := s.verifyLog(); err != nil {
@@ -201,5 +201,5 @@ func (s *store) setLastEntry(last position) error {
 func (s *store) getLastPosition() position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return maxPosition(s.lastEntry, getSnapshotPosition(&s.snapshot))
+	return maxPosition(s.lastEntry, getCheckpointPosition(&s.checkpoint))
 }

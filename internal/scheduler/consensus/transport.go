@@ -180,7 +180,7 @@ func (t *transport) filterRequest(rpc raft.RPC) bool {
 		}
 		t.correctAppendRequest(request)
 	case *raft.InstallSnapshotRequest:
-		// Raft would install a delayed snapshot over newer state.
+		// Raft would install a delayed checkpoint over newer state.
 		if request.LastLogIndex <= instance.AppliedIndex() {
 			t.node.goroutines.Go(func() {
 				_, err := io.Copy(io.Discard, rpc.Reader)
@@ -197,16 +197,16 @@ func (t *transport) correctAppendRequest(request *raft.AppendEntriesRequest) {
 	// Raft commits up to the end of the local log, but the request vouches only for the entries up to its own last one.
 	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
 
-	// When a deposed leader's entries reach beyond an installed snapshot, Raft
-	// compares with those, rejects the request and gets the same snapshot forever.
+	// When a deposed leader's entries reach beyond an installed checkpoint, Raft
+	// compares with those, rejects the request and gets the same checkpoint forever.
 	// It also rejects a request whose previous entry this node has compacted.
-	// The snapshot proves the match, and index 0 disables the comparison.
-	snapshot, _ := t.node.store.getSnapshot()
+	// The checkpoint proves the match, and index 0 disables the comparison.
+	checkpoint, _ := t.node.store.getCheckpoint()
 	last, compactedCount := position{Term: request.PrevLogTerm, Index: request.PrevLogEntry}, 0
-	for ; compactedCount < len(request.Entries) && last.Index < snapshot.Index; compactedCount++ {
+	for ; compactedCount < len(request.Entries) && last.Index < checkpoint.Index; compactedCount++ {
 		last = getPosition(request.Entries[compactedCount])
 	}
-	if last == snapshot || last.Index < snapshot.Index && last.Term <= snapshot.Term {
+	if last == checkpoint || last.Index < checkpoint.Index && last.Term <= checkpoint.Term {
 		request.PrevLogEntry, request.PrevLogTerm, request.Entries = 0, 0, request.Entries[compactedCount:]
 	}
 }

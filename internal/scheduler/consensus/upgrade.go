@@ -26,7 +26,7 @@ func (n *Node) ListFollowers(ctx context.Context) (followers []Follower) {
 	return followers
 }
 
-// GetAppliedIndex returns the index of the last entry or snapshot that a Comparable has applied.
+// GetAppliedIndex returns the index of the last entry or checkpoint that a Comparable has applied.
 func (n *Node) GetAppliedIndex() uint64 { return n.agreement.getNewestDigest().Index }
 
 func (n *Node) checkPeerVersion(p *peer, version uint32) error {

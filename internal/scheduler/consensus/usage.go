@@ -11,17 +11,17 @@ import (
 type StorageUsage struct {
 	LogEntryCount int
 	// LogBytes is the size of the entries' commands.
-	LogBytes      int64
-	SnapshotBytes int64
+	LogBytes        int64
+	CheckpointBytes int64
 }
 
 // GetStorageUsage does no I/O.
 func (n *Node) GetStorageUsage() StorageUsage {
-	_, snapshotBytes := n.store.getSnapshot()
+	_, checkpointBytes := n.store.getCheckpoint()
 	sizes := &n.store.entrySizes
 	sizes.mutex.Lock()
 	defer sizes.mutex.Unlock()
-	return StorageUsage{LogEntryCount: len(sizes.byIndex), LogBytes: sizes.totalBytes, SnapshotBytes: snapshotBytes}
+	return StorageUsage{LogEntryCount: len(sizes.byIndex), LogBytes: sizes.totalBytes, CheckpointBytes: checkpointBytes}
 }
 
 // entrySizes holds the size of each stored entry. The zero value is empty.

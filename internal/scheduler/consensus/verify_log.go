@@ -15,13 +15,13 @@ func (s *store) verifyLog() error {
 	var storedHistoryID string
 	first, firstErr := s.FirstIndex()
 	last, lastErr := s.LastIndex()
-	historyID, historyErr := s.readSnapshotHistoryID()
+	historyID, historyErr := s.readCheckpointHistoryID()
 	if err := errors.Join(firstErr, lastErr, historyErr, s.loadJSON(keyHistoryID, &storedHistoryID)); err != nil {
 		return err
 	}
-	snapshot, _ := s.getSnapshot()
+	checkpoint, _ := s.getCheckpoint()
 	var previous position
-	for index := min(first, snapshot.Index+1); last > 0 && index <= last; index++ {
+	for index := min(first, checkpoint.Index+1); last > 0 && index <= last; index++ {
 		var entry raft.Log
 		if err := s.GetLog(index, &entry); err != nil {
 			return fmt.Errorf("read log entry %d: %w", index, err)
@@ -34,7 +34,7 @@ func (s *store) verifyLog() error {
 				historyID = string(entry.Data)
 			}
 		}
-		if s.onCommand != nil && entry.Type == raft.LogCommand && index > snapshot.Index {
+		if s.onCommand != nil && entry.Type == raft.LogCommand && index > checkpoint.Index {
 			if header := decodeEntryHeader(&entry); header.kind == kindCommand && header.term == entry.Term {
 				s.onCommand(entry.Term, entry.Data)
 			}
@@ -43,10 +43,10 @@ func (s *store) verifyLog() error {
 		s.entrySizes.addEntries(&entry)
 	}
 	// The membership entry has term 1 before any term is stored.
-	if lastTerm := max(previous.Term, snapshot.Term); lastTerm > max(s.term, 1) {
+	if lastTerm := max(previous.Term, checkpoint.Term); lastTerm > max(s.term, 1) {
 		return fmt.Errorf("the log ends in term %d, expected at most the stored term %d", lastTerm, s.term)
 	}
-	awaitsFirstCheckpoint := getHistoryEpoch(storedHistoryID) > 0 && max(last, snapshot.Index) < sealPosition.Index
+	awaitsFirstCheckpoint := getHistoryEpoch(storedHistoryID) > 0 && max(last, checkpoint.Index) < sealPosition.Index
 	if storedHistoryID != "" && !awaitsFirstCheckpoint && storedHistoryID != historyID {
 		return fmt.Errorf("the stored history ID is %q, but that of the checkpoint and the log is %q", storedHistoryID, historyID)
 	}
@@ -67,7 +67,7 @@ func (s *store) verifySuccessor(previous position, entry *raft.Log) error {
 		// Each term begins with its only no-op.
 		hasValidTerm = entry.Term > previous.Term
 	case previous == position{}:
-		hasValidTerm = entry.Term == s.snapshot.Term || entry.Term == decodeEntryHeader(entry).term || entry.Index < s.snapshot.Index || hasStoredChecksum(entry)
+		hasValidTerm = entry.Term == s.checkpoint.Term || entry.Term == decodeEntryHeader(entry).term || entry.Index < s.checkpoint.Index || hasStoredChecksum(entry)
 	default:
 		hasValidTerm = entry.Term == previous.Term
 	}
@@ -84,15 +84,15 @@ func (s *store) verifyConfiguration(configuration raft.Configuration) error {
 	return nil
 }
 
-// readSnapshotHistoryID returns "" if there is no snapshot.
-func (s *store) readSnapshotHistoryID() (string, error) {
-	if s.snapshot.ID == "" {
+// readCheckpointHistoryID returns "" if there is no checkpoint.
+func (s *store) readCheckpointHistoryID() (string, error) {
+	if s.checkpoint.ID == "" {
 		return "", nil
 	}
-	_, content, err := s.Open(s.snapshot.ID)
+	_, content, err := s.Open(s.checkpoint.ID)
 	if err != nil {
 		return "", err
 	}
 	defer content.Close()
-	return readSnapshotHeader(bufio.NewReader(content))
+	return readCheckpointHeader(bufio.NewReader(content))
 }

@@ -40,8 +40,8 @@ func (c *Converter) ContradictsLeader() bool {
 	return c.driver.ContradictsLeader()
 }
 
-// Snapshot implements consensus.StateMachine.
-func (c *Converter) Snapshot() (consensus.Snapshot, error) {
+// BeginCheckpoint implements consensus.StateMachine.
+func (c *Converter) BeginCheckpoint() (consensus.Checkpoint, error) {
 	c.checkpoints.Inc()
 	if earlier := c.beginEarlierCheckpoint(); earlier != nil {
 		return earlier, nil
@@ -87,7 +87,7 @@ func (c *Converter) runMigration(step func(*migrate.Machine) (*placement.State, 
 	return nil
 }
 
-// earlierCheckpoint implements consensus.Snapshot, in the format of the earlier release.
+// earlierCheckpoint implements consensus.BeginCheckpoint, in the format of the earlier release.
 type earlierCheckpoint struct {
 	checkpoint migrate.Checkpoint
 	lock       sync.Locker

@@ -9,7 +9,7 @@ import (
 )
 
 // Checkpoint is the state at one commit, which can be encoded while later ones are applied.
-// It implements consensus.Snapshot and archive.Snapshot.
+// It implements consensus.Checkpoint and archive.CheckpointSource.
 type Checkpoint struct {
 	state  *placement.Checkpoint
 	driver *Driver

@@ -87,7 +87,7 @@ func ReadLinearizable[Response any](ctx context.Context, d *Driver, read func(Vi
 	return ReadAsLeader(d, read)
 }
 
-// ReadProven is ReadLinearizable for what gateways serve, which a reverted leader must not answer either.
+// ReadProven is ReadLinearizable for what gateways serve, which a rewound leader must not answer either.
 func ReadProven[Response any](ctx context.Context, d *Driver, read func(View) (Response, error)) (Response, error) {
 	response, err := ReadLinearizable(ctx, d, read)
 	if errors.Is(err, consensus.ErrNotLeader) {

@@ -48,7 +48,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	usage := c.process.Node.GetStorageUsage()
 	emit("log_entries", "Entries in the Raft log.", float64(usage.LogEntryCount), nil)
 	emit("log_bytes", "Bytes of the commands in the Raft log, without the overhead and the free pages of its file.", float64(usage.LogBytes), nil)
-	emit("checkpoint_bytes", "Size of the newest checkpoint.", float64(usage.SnapshotBytes), nil)
+	emit("checkpoint_bytes", "Size of the newest checkpoint.", float64(usage.CheckpointBytes), nil)
 	liveHeap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(liveHeap)
 	emit("live_heap_bytes", "Heap that the last garbage collection found reachable.", float64(liveHeap[0].Value.Uint64()), nil)

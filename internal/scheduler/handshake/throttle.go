@@ -24,17 +24,17 @@ const (
 // they block here instead, and the next few proceed only after the goroutines that
 // are runnable have had a turn. With an idle core, that is at once.
 type throttle struct {
-	mutex    sync.Mutex
-	admitted time.Duration
+	mutex      sync.Mutex
+	passedCost time.Duration
 }
 
 // wait precedes work that takes about cost.
 func (t *throttle) wait(cost time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.admitted += cost
-	if t.admitted >= throttleQuantum {
-		t.admitted = 0
+	t.passedCost += cost
+	if t.passedCost >= throttleQuantum {
+		t.passedCost = 0
 		runtime.Gosched()
 	}
 }

@@ -36,7 +36,7 @@ func (c *converter) addCatalogHeader() {
 		}
 	}
 	if frozen.GetEpoch(c.number) > 0 {
-		// 43b8777 counts the retention of the history before a restore from this number.
+		// v0.3.0 counts the retention of the history before a restore from this number.
 		header.EpochStart = c.header.GetHistoryStart()
 	}
 	c.addCatalogRecord(&pb.CatalogCheckpointRecord{Record: &pb.CatalogCheckpointRecord_Header{Header: header}})

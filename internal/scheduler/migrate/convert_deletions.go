@@ -31,7 +31,7 @@ func (c *converter) collectDeletion(deletion *frozenpb.DeletionRecord) {
 	}
 }
 
-// collectRemovals covers the changes that have no DeletionRecord, such as the reverts of 673dc45.
+// collectRemovals covers the changes that have no DeletionRecord, such as the reverts of v0.2.0.
 func (c *converter) collectRemovals(status *pb.Change, contents *pb.RevertContents) {
 	if !c.isInEffect(status.GetId()) {
 		return

@@ -50,6 +50,6 @@ func (m *diskMachine) Restore(source io.Reader) (err error) {
 	return m.err
 }
 
-func (m *diskMachine) Snapshot() (consensus.Snapshot, error) {
+func (m *diskMachine) BeginCheckpoint() (consensus.Checkpoint, error) {
 	return driver.NewDetachedCheckpoint(m.state), nil
 }

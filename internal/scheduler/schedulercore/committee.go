@@ -113,7 +113,7 @@ func (c *Core) getPosition() *pb.CatalogPosition {
 	return &pb.CatalogPosition{Epoch: c.state.Catalog().Epoch(), Sequence: sequence, Digest: c.getRecordDigest(sequence)}
 }
 
-// containsPosition compares the digest because a reverted log issues its unarchived sequences again.
+// containsPosition compares the digest because a rewound log issues its unarchived sequences again.
 func (c *Core) containsPosition(position *pb.CatalogPosition) bool {
 	if order := cmp.Compare(position.GetEpoch(), c.state.Catalog().Epoch()); order != 0 {
 		return order < 0

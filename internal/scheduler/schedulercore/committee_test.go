@@ -14,7 +14,7 @@ import (
 
 func (w *scriptedWorker) loseMemory() { w.position, w.challenge, w.leaseExpiresAt = nil, 0, 0 }
 
-func TestRevertedLeaderRenewsNoLeaseWithoutTheArchive(t *testing.T) {
+func TestRewoundLeaderRenewsNoLeaseWithoutTheArchive(t *testing.T) {
 	for name, injectFault := range map[string]func(h *harness){
 		"workers keep running": func(*harness) {},
 		"workers restart": func(h *harness) {
@@ -22,7 +22,7 @@ func TestRevertedLeaderRenewsNoLeaseWithoutTheArchive(t *testing.T) {
 				worker.loseMemory()
 			}
 		},
-		"the reverted log grows past the lost one": func(h *harness) {
+		"the rewound log grows past the lost one": func(h *harness) {
 			for range 20 {
 				h.commitNumber()
 			}
@@ -36,7 +36,7 @@ func TestRevertedLeaderRenewsNoLeaseWithoutTheArchive(t *testing.T) {
 			require.Equal(t, catalog.Visible, h.getVersion().Phase())
 			h.archiveErr = errors.New("timeout")
 			for _, worker := range h.workers {
-				// The snapshot numbers must not reveal the revert.
+				// The snapshot numbers must not reveal the rewind.
 				worker.applied = 0
 			}
 			h.restartFromContent(content)

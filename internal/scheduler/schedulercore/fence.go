@@ -11,12 +11,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file stops a leader that a recovery may have superseded, or whose machine was reverted.
+// This file stops a leader that a recovery may have superseded, or whose machine was rewound.
 //
 // A cycle needs a recent read of the archive's head, or recent votes of half of the roster. A recovery seals the
 // archive, gets more than half of the roster to leave this epoch, and then waits until such evidence has expired.
 //
-// A revert restores that evidence together with the clock. So a report is acknowledged only after
+// A rewind restores that evidence together with the clock. So a report is acknowledged only after
 // a proof that began later: a read of the archive's head, or the votes of half of the committee.
 
 type fence struct {

@@ -121,7 +121,7 @@ func (c *Core) pushDelta(commit *Commit) {
 		case commit.encodedDelta != nil && len(commit.encodedDelta) <= MaxUpdateBytes:
 			c.output.SendToGateway(stream.id, update)
 		case commit.encodedDelta == nil || stream.lacksParts:
-			// A gateway of 43b8777 joins no fragments.
+			// A gateway of v0.3.0 joins no fragments.
 			c.output.SendSnapshot(stream.id, c.selectSharedSnapshot(c.state.Number()), 0)
 		default:
 			c.output.SendDeltas(stream.id, [][]byte{commit.encodedDelta})

@@ -2,7 +2,7 @@ package schedulercore
 
 import "time"
 
-// This file notices that a reverted machine has lost commits without catalog records, which the
+// This file notices that a rewound machine has lost commits without catalog records, which the
 // archive cannot show. The nodes that applied them would follow no commit below their numbers.
 
 // gatewayWitness stands for all gateways. It is no valid worker name.

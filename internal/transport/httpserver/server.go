@@ -162,19 +162,19 @@ func newServer(config Config) *http.Server {
 // accept queue, so that their clients fail over without waiting for a timeout.
 func limitConnections(limit int) func(net.Conn, http.ConnState) {
 	slots := NewClientLimit(limit)
-	var admitted sync.Map
+	var accepted sync.Map
 	return func(connection net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
 			client := ParseClient(connection.RemoteAddr().String())
-			isAdmitted := slots.Acquire(client)
-			if isAdmitted {
-				admitted.Store(connection, client)
+			isAccepted := slots.Acquire(client)
+			if isAccepted {
+				accepted.Store(connection, client)
 			} else {
 				connection.Close()
 			}
 		case http.StateClosed, http.StateHijacked:
-			if client, found := admitted.LoadAndDelete(connection); found {
+			if client, found := accepted.LoadAndDelete(connection); found {
 				slots.Release(client.(Client))
 			}
 		}

@@ -43,14 +43,14 @@ func (c *Credentials) NewJoinHandler(role Role) http.Handler {
 	return identityService{credentials: c, onlyRole: role}.newHandler()
 }
 
-// WorkerAdmission adds the replicated state's part to the response for a worker, or refuses its join.
+// AcceptWorkerFunc adds the replicated state's part to the response for a worker, or refuses its join.
 // invitationID may be empty.
-type WorkerAdmission func(ctx context.Context, identity Identity, invitationID string, response *pb.JoinResponse) error
+type AcceptWorkerFunc func(ctx context.Context, identity Identity, invitationID string, response *pb.JoinResponse) error
 
 // MountIdentityService registers IdentityService on a scheduler's mux, which must
-// be served with PublicServerTLS and must not itself be behind Require. A nil admitWorker refuses invitations.
-func (c *Credentials) MountIdentityService(mux *http.ServeMux, admitWorker WorkerAdmission) {
-	handler := identityService{credentials: c, admitWorker: admitWorker}.newHandler()
+// be served with PublicServerTLS and must not itself be behind Require. A nil acceptWorker refuses invitations.
+func (c *Credentials) MountIdentityService(mux *http.ServeMux, acceptWorker AcceptWorkerFunc) {
+	handler := identityService{credentials: c, acceptWorker: acceptWorker}.newHandler()
 	mux.Handle(chunkschedv1connect.IdentityServiceJoinProcedure, handler)
 	// Schedulers sign their own certificates.
 	mux.Handle(chunkschedv1connect.IdentityServiceRenewProcedure, c.Require(handler, RoleWorker, RoleGateway, RoleOrigin, RolePublisher, RoleAdmin))
@@ -60,8 +60,8 @@ func (c *Credentials) MountIdentityService(mux *http.ServeMux, admitWorker Worke
 type identityService struct {
 	credentials *Credentials
 	// onlyRole, if not empty, is the only role that may join.
-	onlyRole    Role
-	admitWorker WorkerAdmission
+	onlyRole     Role
+	acceptWorker AcceptWorkerFunc
 }
 
 func (s identityService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
@@ -72,7 +72,7 @@ func (s identityService) Join(ctx context.Context, request *pb.JoinRequest) (*pb
 	if s.onlyRole != "" && token.Identity.Role != s.onlyRole {
 		return nil, connect.Errorf(connect.CodeUnavailable, "scheduler %q is not ready: it is recovering, or waits for the initialization of the cluster", s.credentials.Identity().Name)
 	}
-	if token.InvitationID != "" && s.admitWorker == nil {
+	if token.InvitationID != "" && s.acceptWorker == nil {
 		return nil, connect.NewError(connect.CodeUnimplemented, "this server accepts no invitations")
 	}
 	if err := token.setInvitedName(request.Name); err != nil {
@@ -86,8 +86,8 @@ func (s identityService) Join(ctx context.Context, request *pb.JoinRequest) (*pb
 		return nil, err
 	}
 	response := &pb.JoinResponse{Certificate: certificate, CaCertificate: s.credentials.ca.Raw}
-	if token.Identity.Role == RoleWorker && s.admitWorker != nil {
-		if err := s.admitWorker(ctx, token.Identity, token.InvitationID, response); err != nil {
+	if token.Identity.Role == RoleWorker && s.acceptWorker != nil {
+		if err := s.acceptWorker(ctx, token.Identity, token.InvitationID, response); err != nil {
 			return nil, err
 		}
 	}

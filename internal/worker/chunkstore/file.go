@@ -41,7 +41,7 @@ func (f *trackedFile) writeDirect(data []byte, offset int64) (int, error) {
 }
 
 func (f *trackedFile) writeBytes(write func(*os.File, []byte, int64) (int, error), data []byte, offset int64) (int, error) {
-	if err := f.store.admitWrite(len(data)); err != nil {
+	if err := f.store.checkWriteSpace(len(data)); err != nil {
 		return 0, err
 	}
 	return f.transferBytes(write, data, offset)

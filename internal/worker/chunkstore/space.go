@@ -59,9 +59,9 @@ func computeSpace(status *syscall.Statfs_t) Space {
 	return space
 }
 
-// admitWrite refuses a write into the second half of the reserve. The worker's capacity protects
+// checkWriteSpace refuses a write into the second half of the reserve. The worker's capacity protects
 // the first half, but another program can take the space of a download that has started.
-func (s *Store) admitWrite(byteCount int) error {
+func (s *Store) checkWriteSpace(byteCount int) error {
 	if s.allowance.Add(-int64(byteCount)) >= 0 {
 		return nil
 	}

@@ -12,8 +12,8 @@ import (
 const (
 	// While there is other demand, the ranges of one slow source hold 1/slowShareDivisor of the budget.
 	slowShareDivisor = 4
-	// A source stays slow for slowMarkTimeouts times getSlowTimeout, unless it delivers a range in time.
-	slowMarkTimeouts = 8
+	// A source stays slow for slowPeriodTimeouts times getSlowTimeout, unless it delivers a range in time.
+	slowPeriodTimeouts = 8
 )
 
 // sourceKey identifies an origin, or all peers.
@@ -50,7 +50,7 @@ func (c *Core) markSlowSources(now time.Duration) {
 		switch {
 		case f.isCancelled():
 		case c.isOverdue(f, now):
-			c.slowUntil[f.sourceKey] = now + slowMarkTimeouts*c.getSlowTimeout()
+			c.slowUntil[f.sourceKey] = now + slowPeriodTimeouts*c.getSlowTimeout()
 		default:
 			c.scheduleAt = min(c.scheduleAt, f.requestedAt+c.getSlowTimeout())
 		}

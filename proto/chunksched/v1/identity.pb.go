@@ -301,7 +301,7 @@ type FindRevokedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the request's names that are revoked.
 	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// SHA-256 of all revoked names, if they were requested. b376605 and 673dc45 send none.
+	// SHA-256 of all revoked names, if they were requested. v0.1.0 and v0.2.0 send none.
 	ListDigest []byte `protobuf:"bytes,2,opt,name=list_digest,json=listDigest,proto3" json:"list_digest,omitempty"`
 	// Sorted, and empty at the end of the list.
 	ListPage []string `protobuf:"bytes,3,rep,name=list_page,json=listPage,proto3" json:"list_page,omitempty"`

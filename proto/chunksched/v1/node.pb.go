@@ -433,7 +433,7 @@ type Heartbeat struct {
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
 	// The catalog sequence that the archive has reached. Zero during a recovery.
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
-	// For workers of 43b8777: a recovery is in progress, so gateways get no heartbeats.
+	// For workers of v0.3.0: a recovery is in progress, so gateways get no heartbeats.
 	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
 	RequestsTestReads bool `protobuf:"varint,160,opt,name=requests_test_reads,json=requestsTestReads,proto3" json:"requests_test_reads,omitempty"`
@@ -954,7 +954,7 @@ type Assignment struct {
 	// The committed command version. A registration at a lower one has lost the newer
 	// fields of its spec, so the worker registers again when it rises.
 	CommandVersion uint32 `protobuf:"varint,11,opt,name=command_version,json=commandVersion,proto3" json:"command_version,omitempty"`
-	// For workers of 43b8777: a recovery is in progress, so no gateway gets this number.
+	// For workers of v0.3.0: a recovery is in progress, so no gateway gets this number.
 	Restoring bool `protobuf:"varint,12,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// This delta has no entries, and takes the place of a stream's full assignment: that of the worker's report is current.
 	Resumes       bool `protobuf:"varint,180,opt,name=resumes,proto3" json:"resumes,omitempty"`
@@ -1431,7 +1431,7 @@ type WorkerReport struct {
 	BuildRate int64 `protobuf:"varint,23,opt,name=build_rate,json=buildRate,proto3" json:"build_rate,omitempty"`
 	// If not zero, it replaces WorkerSpec.capacity within the session.
 	Capacity int64 `protobuf:"varint,200,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// Not set by workers of 43b8777, which never vote.
+	// Not set by workers of v0.3.0, which never vote.
 	Witness *WitnessReport `protobuf:"bytes,152,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The addresses of the relays to which the worker has tunnels, the preferred first.
 	Tunnels       []string `protobuf:"bytes,210,rep,name=tunnels,proto3" json:"tunnels,omitempty"`
@@ -2511,7 +2511,7 @@ type GatewayReport struct {
 	// The most read versions. Set, with the window, about every second heartbeat.
 	HotVersions []*VersionReads      `protobuf:"bytes,5,rep,name=hot_versions,json=hotVersions,proto3" json:"hot_versions,omitempty"`
 	HotWindow   *durationpb.Duration `protobuf:"bytes,6,opt,name=hot_window,json=hotWindow,proto3" json:"hot_window,omitempty"`
-	// Only from gateways of 43b8777. It counts like probe_requests.
+	// Only from gateways of v0.3.0. It counts like probe_requests.
 	UnreachableWorkers []uint32 `protobuf:"varint,7,rep,packed,name=unreachable_workers,json=unreachableWorkers,proto3" json:"unreachable_workers,omitempty"`
 	Site               string   `protobuf:"bytes,8,opt,name=site,proto3" json:"site,omitempty"`
 	// Workers that the gateway has ejected as faulty, repeated while they are.
@@ -2776,12 +2776,12 @@ type SnapshotDelta struct {
 	LastVersion uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// Further chunks of a page of a full snapshot.
 	ChunkColumns []*ChunkColumns `protobuf:"bytes,15,rep,name=chunk_columns,json=chunkColumns,proto3" json:"chunk_columns,omitempty"`
-	// Always set, because gateways of 43b8777 accept unproven reads without it.
+	// Always set, because gateways of v0.3.0 accept unproven reads without it.
 	ProofsRequired bool `protobuf:"varint,16,opt,name=proofs_required,json=proofsRequired,proto3" json:"proofs_required,omitempty"`
 	// Like checksum, for the fields of feature level 1. A scheduler of level 0 sends
 	// neither, so a snapshot that came from one fails this check and is replaced.
 	ExtendedChecksum *uint64 `protobuf:"fixed64,18,opt,name=extended_checksum,json=extendedChecksum,proto3,oneof" json:"extended_checksum,omitempty"`
-	// The index of a page of a full snapshot. Schedulers of 43b8777 send zero.
+	// The index of a page of a full snapshot. Schedulers of v0.3.0 send zero.
 	PageIndex     uint32 `protobuf:"varint,19,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

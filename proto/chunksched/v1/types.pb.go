@@ -1053,7 +1053,7 @@ type WorkerSpec struct {
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// The lower of offered_capacity and what its file system can hold.
 	Capacity int64 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// The capacity that its operator has set. Zero from workers of 43b8777.
+	// The capacity that its operator has set. Zero from workers of v0.3.0.
 	OfferedCapacity int64 `protobuf:"varint,200,opt,name=offered_capacity,json=offeredCapacity,proto3" json:"offered_capacity,omitempty"`
 	// Identifies the path of the mount point that holds its data directory. Zero means unknown.
 	MountPointHash uint64 `protobuf:"fixed64,201,opt,name=mount_point_hash,json=mountPointHash,proto3" json:"mount_point_hash,omitempty"`

@@ -2,7 +2,7 @@
 // rule of docs/recovery-rule.md. Its tests check safety and freedom from
 // deadlock in every reachable state, and that each part of the rule is necessary.
 //
-// The model leaves out pre-vote, which only prevents elections, and snapshots,
+// The model leaves out pre-vote, which only prevents elections, and checkpoints,
 // which stand for a log prefix. A crash and the next start are one step: a node
 // that is down behaves like a started one that takes no step.
 package recoverymodel

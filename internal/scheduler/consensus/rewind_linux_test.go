@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// takeMachineSnapshot returns a function that restores the mark together with the disk, and starts the node.
-func (c *testCluster) takeMachineSnapshot(name string) (revertMachine func()) {
+// takeMachineCheckpoint returns a function that restores the mark together with the disk, and starts the node.
+func (c *testCluster) takeMachineCheckpoint(name string) (rewindMachine func()) {
 	markPath := c.processes[name].store.mark.path
 	oldDisk, oldMark := c.copyDisk(name), readFiles(c.t, c.markDirectory)[markPath]
 	return func() {
@@ -20,29 +20,29 @@ func (c *testCluster) takeMachineSnapshot(name string) (revertMachine func()) {
 	}
 }
 
-func TestRevertThatAPeerCanObserveLosesNoEntry(t *testing.T) {
+func TestRewindThatAPeerCanObserveLosesNoEntry(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		holder, reverted, lagging := c.startAllWithMarks()
-		revertMachine := c.takeMachineSnapshot(reverted)
+		holder, rewound, lagging := c.startAllWithMarks()
+		rewindMachine := c.takeMachineCheckpoint(rewound)
 		for range 2 {
 			require.NoError(t, holder.Barrier(t.Context()))
 			time.Sleep(defaultHeartbeatInterval)
 		}
 		c.commitWithout(holder, lagging)
-		revertMachine()
-		c.requireNoLeader(reverted, lagging)
-		require.ErrorIs(t, <-c.processes[reverted].Failed(), ErrReverted)
+		rewindMachine()
+		c.requireNoLeader(rewound, lagging)
+		require.ErrorIs(t, <-c.processes[rewound].Failed(), ErrRewound)
 
-		c.stop(reverted)
-		c.start(reverted)
-		c.requireNoLeader(reverted, lagging)
-		require.ErrorContains(t, VouchForDisk(t.Context(), c.directories[reverted]), "empty or old")
+		c.stop(rewound)
+		c.start(rewound)
+		c.requireNoLeader(rewound, lagging)
+		require.ErrorContains(t, VouchForDisk(t.Context(), c.directories[rewound]), "empty or old")
 		c.start(holder.name)
 		c.requireCommands("first", "second")
 	})
 }
 
-func TestRevertToAnEndedIncarnationIsObserved(t *testing.T) {
+func TestRewindToAnEndedIncarnationIsObserved(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, rebooted, _ := c.startAllWithMarks()
 		time.Sleep(time.Second)
@@ -50,11 +50,11 @@ func TestRevertToAnEndedIncarnationIsObserved(t *testing.T) {
 		c.reboot(rebooted)
 		c.start(rebooted)
 		time.Sleep(settleTime)
-		require.ErrorIs(t, leader.checkReverts(leader.recovery.getIncarnation(), leader.store.mark.getObservation(rebooted), former), ErrReverted)
+		require.ErrorIs(t, leader.checkRewinds(leader.recovery.getIncarnation(), leader.store.mark.getObservation(rebooted), former), ErrRewound)
 	})
 }
 
-func TestMarkWithoutAnUpdateCountIsNoRevert(t *testing.T) {
+func TestMarkWithoutAnUpdateCountIsNoRewind(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, downgraded, absent := c.startAllWithMarks()
 		c.stop(absent)
@@ -62,7 +62,7 @@ func TestMarkWithoutAnUpdateCountIsNoRevert(t *testing.T) {
 			time.Sleep(settleTime)
 			markPath := c.processes[downgraded].store.mark.path
 			c.stop(downgraded)
-			// 673dc45 rewrites the mark without the last two fields before it refuses the disk.
+			// v0.2.0 rewrites the mark without the last two fields before it refuses the disk.
 			content, _, isFound := bytes.Cut(readFiles(t, c.markDirectory)[markPath], []byte(`,"update_count"`))
 			require.True(t, isFound)
 			require.NoError(t, os.WriteFile(markPath, append(content, '}'), 0o600))

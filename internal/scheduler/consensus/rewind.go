@@ -6,12 +6,12 @@ import (
 	"math"
 )
 
-// This file notices a machine that was reverted to a snapshot of its memory. That restores
+// This file notices a machine that was rewound to a snapshot of its memory. That restores
 // the process, the mark and the disk together, so only a peer can tell.
 // If none does, the next leader finds the forgotten records in the archive.
 
-// ErrReverted stops a node that has forgotten votes or entries. After the next Open, it recovers as from an old disk.
-var ErrReverted = errors.New("the machine was reverted to an earlier state")
+// ErrRewound stops a node that has forgotten votes or entries. After the next Open, it recovers as from an old disk.
+var ErrRewound = errors.New("the machine was rewound to an earlier state")
 
 // observation is the newest state in which a peer has answered.
 type observation struct {
@@ -31,7 +31,7 @@ func (f *markFile) getObservation(name string) observation {
 	return f.observations[name]
 }
 
-// getMinUpdateCount returns the count below which a peer that announces an incarnation after observed has been reverted.
+// getMinUpdateCount returns the count below which a peer that announces an incarnation after observed has been rewound.
 func (f *markFile) getMinUpdateCount(observed observation, announced incarnation) uint64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -57,16 +57,16 @@ func (f *markFile) recordObservation(previous observation, answer *nodeStatus) {
 	f.observations[answer.Name] = observation{answer.Incarnation.ID, answer.UpdateCount}
 }
 
-// checkReverts compares both nodes with what the other has observed. The query announced the incarnation sent.
-func (n *Node) checkReverts(sent incarnation, previous observation, answer *nodeStatus) error {
+// checkRewinds compares both nodes with what the other has observed. The query announced the incarnation sent.
+func (n *Node) checkRewinds(sent incarnation, previous observation, answer *nodeStatus) error {
 	mark := n.store.mark
 	if mark.getUpdateCount() < answer.MinUpdateCount && sent.ID == n.recovery.getIncarnation().ID {
-		n.fail(errors.Join(fmt.Errorf("%w, as %q has observed", ErrReverted, answer.Name), n.store.recordDataLoss()))
-		return ErrReverted
+		n.fail(errors.Join(fmt.Errorf("%w, as %q has observed", ErrRewound, answer.Name), n.store.recordDataLoss()))
+		return ErrRewound
 	}
 	// An earlier release sends no count.
 	if answer.UpdateCount != 0 && answer.UpdateCount < mark.getMinUpdateCount(previous, answer.Incarnation) {
-		return ErrReverted
+		return ErrRewound
 	}
 	mark.recordObservation(previous, answer)
 	return nil

@@ -25,9 +25,9 @@ func countLogEntries(t *testing.T, process *testProcess) int {
 	return int(last-first) + 1
 }
 
-func TestCompactionBoundsTheEntryCountAndAWipedNodeGetsASnapshot(t *testing.T) {
+func TestCompactionBoundsTheEntryCountAndAWipedNodeGetsACheckpoint(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		c.configure = func(config *Config) { config.SnapshotEntryCount = 20 }
+		c.configure = func(config *Config) { config.CheckpointEntryCount = 20 }
 		leader, follower, _ := c.startAll()
 		commands := buildCommands("command", 100)
 		for _, command := range commands {
@@ -51,7 +51,7 @@ func TestCompactionBoundsTheEntryCountAndAWipedNodeGetsASnapshot(t *testing.T) {
 
 func TestStorageUsageMatchesTheStoreAfterCompactionsAndRestarts(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		c.configure = func(config *Config) { config.SnapshotEntryCount = 20 }
+		c.configure = func(config *Config) { config.CheckpointEntryCount = 20 }
 		leader, wiped, restarted := c.startAll()
 		commands := buildCommands("command", 50)
 		c.commit(leader, commands...)
@@ -65,9 +65,9 @@ func TestStorageUsageMatchesTheStoreAfterCompactionsAndRestarts(t *testing.T) {
 		synctest.Wait()
 
 		for name, process := range c.processes {
-			snapshots, err := process.store.List()
+			checkpoints, err := process.store.List()
 			require.NoError(t, err)
-			expected := StorageUsage{SnapshotBytes: snapshots[0].Size}
+			expected := StorageUsage{CheckpointBytes: checkpoints[0].Size}
 			for index := range process.store.getLastPosition().Index + 1 {
 				if entry := new(raft.Log); process.store.GetLog(index, entry) == nil {
 					expected.LogEntryCount++
@@ -82,7 +82,7 @@ func TestStorageUsageMatchesTheStoreAfterCompactionsAndRestarts(t *testing.T) {
 func TestCompactionBoundsTheFileSize(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const threshold = 512 << 10
-		c.configure = func(config *Config) { config.SnapshotByteCount = threshold }
+		c.configure = func(config *Config) { config.CheckpointByteCount = threshold }
 		leader, follower, _ := c.startAll()
 		c.stop(follower)
 		command := strings.Repeat("x", threshold/16)
@@ -96,9 +96,9 @@ func TestCompactionBoundsTheFileSize(t *testing.T) {
 	})
 }
 
-// The leader has a snapshot and no older entry. The follower, a deposed leader,
-// has uncommitted entries that end before, at or after that snapshot's index.
-func TestDivergentFollowerCatchesUpFromASnapshot(t *testing.T) {
+// The leader has a checkpoint and no older entry. The follower, a deposed leader,
+// has uncommitted entries that end before, at or after that checkpoint's index.
+func TestDivergentFollowerCatchesUpFromACheckpoint(t *testing.T) {
 	const committedCount = 5
 	for name, excessCount := range map[string]int{"shorter": -2, "equal": 0, "longer": 30} {
 		t.Run(name, func(t *testing.T) {
@@ -119,7 +119,7 @@ func TestDivergentFollowerCatchesUpFromASnapshot(t *testing.T) {
 				time.Sleep(settleTime / 2)
 
 				c.network.healAll()
-				c.waitUntil("the snapshot is installed", func() bool { return deposed.machine.getRestoreCount() > 0 })
+				c.waitUntil("the checkpoint is installed", func() bool { return deposed.machine.getRestoreCount() > 0 })
 				c.commit(successor, "after")
 				c.requireCommands(slices.Concat([]string{"before"}, commands, []string{"after"})...)
 				require.Equal(t, 1, countLogEntries(t, deposed), "no divergent entry may remain to be replicated")
@@ -128,7 +128,7 @@ func TestDivergentFollowerCatchesUpFromASnapshot(t *testing.T) {
 	}
 }
 
-func TestDelayedSnapshotDoesNotRewindTheState(t *testing.T) {
+func TestDelayedCheckpointDoesNotRewindTheState(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader, follower, _ := c.startAll()
 		c.commit(leader, "first")
@@ -185,7 +185,7 @@ func buildBackup(t *testing.T) (commands []string, encoded string) {
 func TestRestoreReplacesTheStateOfEveryNode(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.history = nil
-		c.configure = func(config *Config) { config.SnapshotEntryCount = 2 } // Compaction is due during the restore.
+		c.configure = func(config *Config) { config.CheckpointEntryCount = 2 } // Compaction is due during the restore.
 		leader, absent, follower := c.startAll()
 		c.commit(leader, "replaced")
 		c.stop(absent)
@@ -252,7 +252,7 @@ func TestLibraryRestoreDivergesOnADeposedLeader(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.history = nil
 		deposed, successor := c.startWithDeposedLeader()
-		content := snapshotHeaderPrefix + "\n" + `["restored"]`
+		content := checkpointHeaderPrefix + "\n" + `["restored"]`
 		meta := &raft.SnapshotMeta{Version: raft.SnapshotVersionMax, Size: int64(len(content))}
 		require.Error(t, deposed.raft.Load().Restore(meta, strings.NewReader(content), 0))
 		c.network.healAll()
