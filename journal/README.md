@@ -128,6 +128,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 - [dashboard](dashboard.md): a loopback proxy holds the certificate, and a test crawls every link.
 - [manual](manual.md): the docs state one rule for each topic, and details go where they are looked up.
+- [release-versions](release-versions.md): the version is a constant, and the changelog maps versions to commits.
 - [local-cluster](local-cluster.md): ports are locked by listening, and children die with their parent.
 - [bench-and-checker](bench-and-checker.md): each row names its object, so the checker can judge every answer afterwards.
 - [simulator](simulator.md): the real cores run on one goroutine, in virtual time.
