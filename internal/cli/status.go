@@ -87,7 +87,9 @@ func writeStatus(output table, status *pb.GetStatusResponse) {
 	if status.ChunksBelowFloor > 0 {
 		output.addField("repair", "%s; see 'chunk below-floor'", describe.FormatRepair(status.RepairRemainingBytes, status.NextRepairSeconds))
 	}
-	output.addField("proofs", "required; %s without a root", formatCount(int(status.VersionsWithoutRoot), "version"))
+	if status.VersionsWithoutRoot > 0 {
+		output.addField("proofs", "%s without a root", formatCount(int(status.VersionsWithoutRoot), "version"))
+	}
 	if status.PendingChanges > 0 {
 		output.addField("changes", "%d pending, the oldest for %s", status.PendingChanges, describe.FormatSeconds(status.OldestChangeSeconds))
 	} else {
