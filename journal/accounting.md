@@ -25,8 +25,9 @@ Only listed replicas count. A worker can create retired records by reporting fil
 | **the leader sums batches, and commits the sum** | One commit of about 140 kB every 10 s. Chosen. |
 
 A gateway repeats a batch until it is committed. The state keeps the last sequence of each gateway process, and refuses a whole sum if one of its batches was counted, which happens only around a failover.
-A gateway pauses 1/32 s for each worker in its batch, so the leader gets about 32 entries a second from each gateway, whatever the fleet's size. The price is that a crashed gateway loses up to 10 minutes of counts.
-That is an undercount, spread over all workers. Writing the counts to the gateway's disk would not help those that have none.
+A gateway pauses 1/32 s for each worker in its batch, so the leader gets about 32 entries a second from each gateway, whatever the fleet's size. The price is that a crashed gateway loses its counts since the last batch: at most 63 s with 2,000 workers, and 10 minutes from 19,200 on.
+With 133 reads/s over 2,000 workers, a gateway sends 37 entries a second in virtual time (`TestServedBytesOf2000WorkersAreReportedAboutEachMinute`). A pause of 1/128 s would lose at most 16 s, for 112 entries a second, or nearly one for each read.
+That was not taken: with 300 gateways, a crash now loses 2.4 millionths of a day's served bytes. It is an undercount, spread over all workers. Writing the counts to the gateway's disk would not help those that have none.
 
 The read path gains one locked map update at the end of each transfer: 96 to 169 ns on one core with 20,000 workers (three runs on a loaded machine). In one CPU profile of `BenchmarkProxy` with reads of 4 KiB, it took 0.08 s of the 20.6 s in the gateway's handler. Old and new were not timed alternately.
 

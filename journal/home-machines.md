@@ -47,7 +47,7 @@ On exFAT (exfat-fuse 1.3), the worker served chunks, but `worker status`, `set` 
 
 - An abstract socket exists only on Linux, and has no access control. A socket in `/tmp` is hidden by systemd's `PrivateTmp`. The fallback is a loopback port, with a secret in the data directory. The socket stays the first choice, because it works across network namespaces.
 - Without symbolic links, adoption copies and verifies the file.
-- `EINVAL` from the fsync of a directory is ignored, as PostgreSQL does. No such file system was available to test that.
+- `EINVAL` from the fsync of a directory is ignored, as PostgreSQL does. `TestUnsupportedSyncIsAnErrorOnlyForAFile` gets that error from procfs. No such network file system was available.
 
 ## A worker that wakes
 

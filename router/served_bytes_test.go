@@ -50,6 +50,34 @@ func TestServedBytesCountOnceAlthoughRequestsAndResponsesAreLost(t *testing.T) {
 	})
 }
 
+// The interval is what a crash of the gateway can lose.
+func TestServedBytesOf2000WorkersAreReportedAboutEachMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, err := New(Config{})
+		require.NoError(t, err)
+		reportedAt, entryCount := time.Now(), 0
+		ctx, cancel := context.WithCancel(t.Context())
+		go router.reportServedBytes(ctx, func(ctx context.Context, request *pb.ReportServedBytesRequest) error {
+			assert.LessOrEqual(t, time.Since(reportedAt), 63*time.Second)
+			reportedAt, entryCount = time.Now(), entryCount+len(request.Workers)
+			return ctx.Err()
+		})
+		// One of 300 gateways has 133 of 40,000 reads a second.
+		const seconds, readsPerSecond = 1800, 133
+		for range seconds {
+			time.Sleep(time.Second)
+			for range readsPerSecond {
+				id := rand.Uint32N(2000)
+				router.served.addBytes(&Worker{ID: id, Name: fmt.Sprint("w", id)}, 1)
+			}
+		}
+		cancel()
+		synctest.Wait()
+		t.Logf("%d entries a second", entryCount/seconds)
+		assert.Less(t, entryCount/seconds, 45)
+	})
+}
+
 func BenchmarkCountServedBytes(b *testing.B) {
 	workers := make([]Worker, 20_000)
 	for index := range workers {

@@ -21,7 +21,8 @@ whole day; beyond 31 days, at a whole month; and beyond a year, at the beginning
 
 Uptime and byte-hours count while a worker is alive, reachable and not quarantined.
 Served bytes are those that gateways verified, without test reads, engine answers or
-uploads to peers. They appear within seconds, or 11 minutes in a large fleet.
+uploads to peers. They appear within about a minute for each 2,000 workers, and
+within 11 minutes in any fleet.
 
 A gateway that crashes loses the bytes that it has not reported, and a recovery from
 the archive alone loses the current hour. Above 100,000 workers, those that have been
