@@ -42,7 +42,7 @@ type candidate struct {
 	failure Outcome
 	// wasBusy means that the failure ended a transfer while the worker was completing others.
 	wasBusy bool
-	// wasReinstated means that readmitFailedEngines has given it its last attempt.
+	// wasReinstated means that reinstateFailedEngines has given it its last attempt.
 	wasReinstated bool
 	// isUnlisted means that the newest snapshot does not list the worker for the version.
 	isUnlisted bool
@@ -50,7 +50,7 @@ type candidate struct {
 	isDetour bool
 }
 
-// expireExclusion admits the candidate to the next round, unless it has sent an invalid proof.
+// expireExclusion returns the candidate to the next round, unless it has sent an invalid proof.
 func (c *candidate) expireExclusion() {
 	if c.state == candidateExcluded && c.failure != InvalidProof {
 		c.state = candidateFailed

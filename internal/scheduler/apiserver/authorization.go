@@ -12,7 +12,7 @@ import (
 )
 
 type apiRule struct {
-	// allowsPublisher admits publishers; the handler then checks the dataset.
+	// allowsPublisher allows publishers; the handler then checks the dataset.
 	allowsPublisher bool
 	// isReadOnly allows a repetition after an attempt with an unknown outcome.
 	isReadOnly bool

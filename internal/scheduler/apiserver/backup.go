@@ -70,7 +70,7 @@ func (s *apiService) Restore(ctx context.Context, stream api.SchedulerServiceRes
 	return s.recovery.RestoreBackup(ctx, catalog.Rollback{Backup: backup, Base: base, Author: apicall.GetCaller(ctx).Name}, upload.last.GetForce())
 }
 
-// claimRestore admits only the first attempt of a restore, and returns the base of its changes.
+// claimRestore allows only the first attempt of a restore, and returns the base of its changes.
 func (s *apiService) claimRestore(ctx context.Context, first *pb.RestoreRequest) (base uint64, err error) {
 	claim := rand.Text()
 	if firstClaim, err := s.claimCall(ctx, &pb.RestoreRequest{CallId: first.GetCallId()}, claim); err != nil {

@@ -14,12 +14,12 @@ import (
 
 // This file commits the effect of a call once, however many attempts arrive.
 
-// commitCall is commitEffect for the first attempt of a call. Any other gets the first one's outcome.
+// commitCall is Driver.CommitEffect for the first attempt of a call. Any other gets the first one's outcome.
 func (s *apiService) commitCall(ctx context.Context, request apicall.Request, effect *pb.CatalogEffect) (catalog.Outcome, error) {
 	return s.commitResolvedCall(ctx, request, func(driver.View) (*pb.CatalogEffect, error) { return effect, nil })
 }
 
-// commitResolvedCall is commitCall for an effect that depends on the state. It calls resolve under the mutex.
+// commitResolvedCall is commitCall for an effect that depends on the state. It calls resolve under the driver's mutex.
 func (s *apiService) commitResolvedCall(ctx context.Context, request apicall.Request, resolve func(driver.View) (*pb.CatalogEffect, error)) (catalog.Outcome, error) {
 	call, err := apicall.Identify(ctx, request)
 	if err != nil {
@@ -53,7 +53,7 @@ func (s *apiService) claimCall(ctx context.Context, request apicall.Request, cla
 	return outcome.Claim, err
 }
 
-// claimTransfer admits a transfer only in the term of the call's first attempt. isDone
+// claimTransfer allows a transfer only in the term of the call's first attempt. isDone
 // means that leadership has since moved to this scheduler, as the call asked.
 func (s *apiService) claimTransfer(ctx context.Context, request *pb.TransferLeaderRequest) (isDone bool, err error) {
 	prefix := s.process.Name + " in term "

@@ -113,7 +113,7 @@ func (s *apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLReq
 		if version.Object() == catalog.ObjectVerified {
 			return version.URL(), nil
 		}
-		// So may one that a patch or an adoption has made visible, if an earlier release admitted it.
+		// So may one that a patch or an adoption has made visible, if an earlier release accepted it.
 		err := s.authorizeURL(apicall.GetCaller(ctx), version.URL())
 		isUncheckedImport := version.Phase() == catalog.Visible && version.Object() == catalog.ObjectPresent && version.Patch() == nil
 		if isUncheckedImport && connect.CodeOf(err) == connect.CodePermissionDenied {

@@ -55,7 +55,7 @@ type archiveSession struct {
 	// termContext ends soon after period.
 	termContext context.Context
 	cancel      context.CancelFunc
-	// writer is nil until the archive is located. It is set under the mutex.
+	// writer is nil until the archive is located. It is set under the driver's mutex.
 	writer    *archive.Writer
 	isFailing bool
 	// maintenanceCount belongs to runMaintenance.

@@ -12,7 +12,7 @@ import (
 // Limits on the estimated memory of the messages in progress on one scheduler. Each
 // role has its own total, so no role can exclude another.
 const (
-	// maxClientMemory admits a submission of maxSubmitBytes.
+	// maxClientMemory allows a submission of maxSubmitBytes.
 	maxClientMemory     = 400 << 20
 	maxClientRoleMemory = 640 << 20
 	maxNodeMemory       = 32 << 20

@@ -81,9 +81,6 @@ func (c Change) State() pb.ChangeState { return c.state }
 // HasNewObjects means that no worker can have its additions before it downloads them.
 func (c Change) HasNewObjects() bool { return c.newObjects }
 
-// DeletesDataset means that it removes whatever is visible at its publication.
-func (c Change) DeletesDataset() bool { return c.deletesDataset }
-
 // Adds is in key order, and empty once the change has ended. The slice is never modified.
 func (c Change) Adds() []Version { return c.adds }
 

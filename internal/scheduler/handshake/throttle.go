@@ -15,7 +15,7 @@ import (
 const (
 	messageCost   = 60 * time.Microsecond
 	handshakeCost = time.Millisecond
-	// throttleQuantum is the work that a throttle admits between two yields.
+	// throttleQuantum is the work that a throttle passes between two yields.
 	throttleQuantum = 2 * time.Millisecond
 )
 

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// scanBatchSize is the number of versions examined under one hold of the mutex.
+	// scanBatchSize is the number of versions examined under one hold of the driver's mutex.
 	scanBatchSize = 1024
 	// maxFoundBytes keeps an answer within the message limit. A version that is
 	// left out is downloaded, or adopted when it is assigned.
@@ -131,7 +131,7 @@ func findVersionsByID(current *placement.State, ids []uint64) (*pb.FindVersionsR
 	return response, nil
 }
 
-// findVersionIDs scans the catalog without the mutex.
+// findVersionIDs scans the catalog without the driver's mutex.
 func (s *Service) findVersionIDs(hashes map[[sha256.Size]byte]bool) (ids []uint64) {
 	view := s.driver.Lock()
 	versionView := view.Catalog().TakeVersionView()

@@ -76,7 +76,7 @@ func (c *Checker) probeOrigin(ctx context.Context, probe *pb.ProbeOriginRequest)
 	}
 	err := c.CheckObjectSize(probe.GetObject())
 	if origin.GetKind(err) == origin.KindObject {
-		// An answer about the object shows that the origin admits this scheduler.
+		// An answer about the object shows that the origin allows this scheduler.
 		return nil
 	}
 	return err

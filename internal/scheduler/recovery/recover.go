@@ -176,7 +176,7 @@ func (m *Manager) replaceClusterByBackup(ctx context.Context, backup *catalog.Ca
 	return number, err
 }
 
-// HandleArchiveConflict follows the proof that the leader's log lacks commits, or is superseded. It may be called with the mutex.
+// HandleArchiveConflict follows the proof that the leader's log lacks commits, or is superseded. It may be called with the driver's mutex.
 func (m *Manager) HandleArchiveConflict(cause error) {
 	if m.hasConflict.Swap(true) {
 		return

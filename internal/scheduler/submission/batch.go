@@ -10,10 +10,10 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// This file bounds the time for which change requests hold the mutex. Their size does
+// This file bounds the time for which change requests hold the driver's mutex. Their size does
 // not, because a range of a few bytes can cover a whole dataset.
 
-// maxBatchRequests is the number of requests that are resolved under one hold of the mutex.
+// maxBatchRequests is the number of requests that are resolved under one hold of the driver's mutex.
 const maxBatchRequests = 1024
 
 // authorLocks holds a *semaphore.Weighted for each name that has submitted an expensive batch.

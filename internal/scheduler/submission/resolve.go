@@ -171,7 +171,7 @@ func (c *submissionCall) resolveBatch(batch []*submission) (proposed []*submissi
 	return proposed, effects, nil
 }
 
-// resolveParsedBatch is the part of resolveBatch that holds the mutex.
+// resolveParsedBatch is the part of resolveBatch that holds the driver's mutex.
 func (c *submissionCall) resolveParsedBatch(batch []*submission, parsed []catalog.ParsedChange) ([]catalog.Resolution, error) {
 	resolutions := make([]catalog.Resolution, len(batch))
 	view := c.driver.Lock()

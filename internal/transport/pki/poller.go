@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// namesPerRequest keeps a request below maxIdentityRequestBytes.
+	// namesPerRequest keeps a request below MaxIdentityRequestBytes.
 	namesPerRequest = 400
 	// The first timeout skips a paused scheduler; the second suits an overloaded one.
 	shortPollTimeout = 2 * time.Second

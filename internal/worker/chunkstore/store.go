@@ -80,7 +80,7 @@ type manifest struct {
 // Store is an open worker directory.
 type Store struct {
 	flushRate atomic.Int64
-	// allowance is the number of bytes that admitWrite passes before its next measurement.
+	// allowance is the number of bytes that checkWriteSpace passes before its next measurement.
 	allowance atomic.Int64
 	directory string
 	lock      *flock.Flock
