@@ -46,3 +46,12 @@ The design asks for the deltas of the retention. They are now kept for that long
 - **The leader's 3 GB at `tenfold.yaml`:** it has 3.2 GB, against 3.8 before. The state is 1.5 GB. A node's stream takes about 95 kB, half of it the stacks of five goroutines, and a scheduler has 5,000 to 11,000. Delivering reports on the receiving goroutine would save one, but a busy core would then get every outdated report. Not tried.
 - **A gateway's empty start in 3 s:** 3.6 s, as before. Applying the pages takes about 2.3 s on one core. The overlap of decoding gained nothing that one run shows, or only made up for the slower source. All 1,000 gateways took 92 s against 78 s, in one run each, and the first of those runs waited for its host's CPUs.
 - **The leader's CPU time at Fathom's size:** in three pairs of simultaneous runs of `soak.yaml` on a busy machine, 0.47, 0.40 and 0.47 cores against 0.42, 0.36 and 0.38 at 673dc45. The core's mutex has 15% of the profile, of which the committee is a third. The rest is the goroutines and system calls of HTTP/2. `GOMAXPROCS=1` used 0.24 cores against 0.30, but its slowest commit took 2.3 s to reach the gateways. Rejected.
+
+## A second look at those targets
+
+All of this ran on a busy machine.
+
+- **The leader's CPU time.** The nodes' side of a control stream already used raw system calls, and the scheduler's did not. With them, three pairs of simultaneous runs of `soak.yaml` had 0.35, 0.32 and 0.31 cores against 0.38, 0.36 and 0.35. Kept.
+- **The gateway's start.** The scheduler builds the pages on one goroutine: 1.5 s to read 5 million rows, 1.0 s to write the columns, 0.8 s to marshal them. I guessed that reading the next batch meanwhile would save a third. Encoding 2 million chunks then took 353, 489 and 349 ms against 403, 370 and 506. Real starts took 3.2 to 3.8 s against 2.4 to 3.5 s, at twice the load. Rejected. A start from the gateway's own file takes 2.2 s, so the source can save little.
+- **The leader's memory.** With 5,900 streams it was 2.76 GB: 1.8 GB of live heap, 0.3 GB of stacks, and the collector's headroom. A follower with 7,300 had 2.96 GB. So the target depends on the share of the workers that chose the leader. Nothing large is left but the state and the goroutines of each stream.
+- **The import.** Of the three schedulers' 46 CPU-seconds, the collector had 11, `Apply` 6, decoding 4, and the URL checks and a checkpoint 3 each. No simple cause was found.

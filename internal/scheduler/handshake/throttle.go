@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/fathom-archive/chunksched/internal/base/rawio"
 )
 
 // Estimates of CPU time, for throttle.wait.
@@ -77,7 +79,7 @@ func (l *throttledListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &throttledConn{Conn: connection}, nil
+	return &throttledConn{Conn: rawio.WrapConn(connection)}, nil
 }
 
 // throttledConn throttles all work that its input causes, the teardown included, once throttle is set.
