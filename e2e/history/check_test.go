@@ -9,34 +9,36 @@ import (
 )
 
 const (
-	ruleLostUpdate       = "P12: no change alters a key that was written after its base"
-	ruleLostDecision     = "P12: no change overrides a later cancellation or an empty deletion"
-	ruleFalseConflict    = "no refusal without a conflict"
-	ruleFalseSuccess     = "a command that succeeds without a change finds its content visible"
-	ruleRefusedChange    = "a refused command changes nothing"
-	ruleLostChange       = "P8: an acknowledged change survives"
-	ruleLostCancellation = "P8: an acknowledged cancellation survives"
-	ruleLostSetting      = "P8: an acknowledged setting survives"
-	ruleLostRevocation   = "P8: an acknowledged revocation survives"
-	ruleRepeatedID       = "no change ID or version ID repeats"
-	ruleWrongAnswer      = "P6: an answer is complete, and shows its snapshot"
-	ruleRegression       = "P2: a gateway never goes backward"
-	ruleFailedQuery      = "P1: no query fails avoidably"
-	ruleLostVersion      = "P1: a listed version stays readable for max_query_duration"
-	ruleStaleAnswer      = "P13: a query starts on a recent snapshot"
-	ruleRepeatedDownload = "no worker downloads a copy that it has"
-	ruleWrongRange       = "P1, P6: a range of bytes or keys has the submitted content"
-	ruleWrongParquet     = "P1, P6: a Parquet reader gets the submitted rows"
-	ruleWrongSnapshot    = "an answer to snapshot=N shows that snapshot"
-	ruleLostSnapshot     = "snapshot=N works for max_query_duration, unless a recovery intervenes"
-	ruleMixedTables      = "the tables of one snapshot, and filters of them, show one revision"
-	ruleForgedAnswer     = "P10: a forging worker neither falsifies nor fails a read"
-	ruleFloor            = "P3: a version becomes visible only at its floor"
-	ruleBudget           = "P5: a worker stays within its budget"
-	ruleCapacity         = "P7: a worker stays within its capacity"
-	ruleWrongFeed        = "the change feed lists exactly the changed keys"
-	ruleStalledChange    = "P11: no change waits on an idle fleet"
-	rulePermanentPart    = "no part outlives its retention"
+	ruleLostUpdate        = "P12: no change alters a key that was written after its base"
+	ruleLostDecision      = "P12: no change overrides a later cancellation or an empty deletion"
+	ruleFalseConflict     = "no refusal without a conflict"
+	ruleFalseSuccess      = "a command that succeeds without a change finds its content visible"
+	ruleRefusedChange     = "a refused command changes nothing"
+	ruleLostChange        = "P8: an acknowledged change survives"
+	ruleLostCancellation  = "P8: an acknowledged cancellation survives"
+	ruleLostSetting       = "P8: an acknowledged setting survives"
+	ruleLostRevocation    = "P8: an acknowledged revocation survives"
+	ruleRepeatedID        = "no change ID or version ID repeats"
+	ruleWrongAnswer       = "P6: an answer is complete, and shows its snapshot"
+	ruleRegression        = "P2: a gateway never goes backward"
+	ruleFailedQuery       = "P1: no query fails avoidably"
+	ruleLostVersion       = "P1: a listed version stays readable for max_query_duration"
+	ruleStaleAnswer       = "P13: a query starts on a recent snapshot"
+	ruleRepeatedDownload  = "no worker downloads a copy that it has"
+	ruleWrongRange        = "P1, P6: a range of bytes or keys has the submitted content"
+	ruleWrongParquet      = "P1, P6: a Parquet reader gets the submitted rows"
+	ruleWrongSnapshot     = "an answer to snapshot=N shows that snapshot"
+	ruleLostSnapshot      = "snapshot=N works for max_query_duration, unless a recovery intervenes"
+	ruleMixedTables       = "the tables of one snapshot, and filters of them, show one revision"
+	ruleForgedAnswer      = "P10: a forging worker neither falsifies nor fails a read"
+	ruleWrongEngineAnswer = "P6, P10: an engine query shows its snapshot, unless it has trusted a lying worker"
+	ruleFailedEngineQuery = "P1, P10: no engine query fails while two holders work"
+	ruleFloor             = "P3: a version becomes visible only at its floor"
+	ruleBudget            = "P5: a worker stays within its budget"
+	ruleCapacity          = "P7: a worker stays within its capacity"
+	ruleWrongFeed         = "the change feed lists exactly the changed keys"
+	ruleStalledChange     = "P11: no change waits on an idle fleet"
+	rulePermanentPart     = "no part outlives its retention"
 )
 
 type checker struct {
@@ -68,6 +70,7 @@ func checkHistory(h *history) *checker {
 	c.checkSnapshotOrder()
 	c.checkDownloads()
 	c.checkRangeReads()
+	c.checkEngineReads()
 	c.checkRevisionReads()
 	c.checkSnapshotReads()
 	c.checkFiles()
@@ -107,10 +110,14 @@ func (c *checker) checkAnswers() {
 			versions[listed.Version] = cmp.Or(versions[listed.Version], listed)
 			c.checkRule(ruleRepeatedID, versions[listed.Version] == listed, "one version is %+v and %+v", versions[listed.Version], listed)
 		}
-		if !r.AllowStale || !r.IsStale {
-			newest := c.findSnapshotBefore(r.Start - graceWindow)
-			c.checkRule(ruleStaleAnswer, r.Snapshot >= newest && !r.IsStale, "snapshot %d was known at %s, before %+v", newest, c.publishedAt[newest], r)
-		}
+		c.checkLease(r)
+	}
+}
+
+func (c *checker) checkLease(r read) {
+	if !r.AllowStale || !r.IsStale {
+		newest := c.findSnapshotBefore(r.Start - graceWindow)
+		c.checkRule(ruleStaleAnswer, r.Snapshot >= newest && !r.IsStale, "snapshot %d was known at %s, before %+v", newest, c.publishedAt[newest], r)
 	}
 }
 
@@ -125,14 +132,22 @@ func (c *checker) isUnavoidable(r read) bool {
 		return !r.AllowStale && c.mayPreventRenewal(r)
 	}
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
+		if f.Name == faultWithoutWorkers && !r.IsReleased && !c.hasSchedulerFault(r.interval) {
+			// A scheduler forwards the reads.
+			return false
+		}
 		return f.Target == r.Gateway && f.Name != faultWithoutSchedulers && f.overlaps(r.interval)
 	})
+}
+
+func (c *checker) hasSchedulerFault(period interval) bool {
+	return slices.ContainsFunc(c.Faults, func(f fault) bool { return f.Target == roleScheduler && f.overlaps(period) })
 }
 
 // mayPreventRenewal reports whether a fault may have kept new snapshots from the gateway of r.
 func (c *checker) mayPreventRenewal(r read) bool {
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
-		preventsRenewal := f.Target == r.Gateway || f.Target == roleScheduler && f.Name != "archive-outage"
+		preventsRenewal := f.Target == r.Gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && f.Name != "archive-outage"
 		return preventsRenewal && f.overlaps(interval{r.Start - graceWindow, r.End})
 	})
 }
@@ -142,7 +157,7 @@ func (c *checker) checkVersionReads() {
 		hasIntactReplica := slices.ContainsFunc(r.Replicas, func(worker string) bool {
 			return !slices.ContainsFunc(c.Faults, func(f fault) bool {
 				// A listing can name a worker whose loss the schedulers have not yet recorded.
-				return f.Target == worker && (f.overlaps(r.Read.interval) || f.losesFiles() && f.overlaps(interval{r.ListedAt - graceWindow, r.Read.End}))
+				return f.Target == worker && f.hindersReads() && (f.overlaps(r.Read.interval) || f.losesFiles() && f.overlaps(interval{r.ListedAt - graceWindow, r.Read.End}))
 			})
 		})
 		isExcused := !hasIntactReplica || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)

@@ -56,14 +56,16 @@ type cluster struct {
 	revokedNames   []string
 	// hasRewrites selects a larger fleet, and publishers of chunks that are placed in parts.
 	hasRewrites bool
-	// hasRelays means that half of the workers accept no connection.
-	hasRelays bool
+	// relayedPercent of the workers accept no connection: 0, 50 or 100.
+	relayedPercent int
 	// contents maps the SHA-256 of each submitted file to its bytes.
 	contents sync.Map
 	// revisions maps the SHA-256 of each file of fileDatasets to its revision.
 	revisions sync.Map
-	// forgeryCount includes forgedFrameCount.
-	forgeryCount, forgedFrameCount atomic.Int64
+	// forgeryCount includes forgedFrameCount and forgedTunnelCount.
+	forgeryCount, forgedFrameCount, forgedTunnelCount atomic.Int64
+	// relayedUploadBytes counts what workers have received from relayed peers.
+	relayedUploadBytes, brokenEngineAnswerCount atomic.Int64
 	// ctx ends with the test, or at the first failure of the harness.
 	ctx   context.Context
 	abort context.CancelFunc
@@ -71,6 +73,10 @@ type cluster struct {
 
 func (c *cluster) listNodes() []*node {
 	return slices.Concat(c.schedulers, c.origins, c.workers, c.gateways)
+}
+
+func (c *cluster) findWorker(name string) *node {
+	return c.workers[slices.IndexFunc(c.workers, func(n *node) bool { return n.name == name })]
 }
 
 func (c *cluster) createNodes(role string, count int) (nodes []*node) {
@@ -151,20 +157,28 @@ func startCluster(t *testing.T, program, store string, options ...func(*cluster)
 	c.requireCommand("init --dir pki --schedulers %s", strings.Join(peers, ","))
 	for _, n := range c.schedulers {
 		n.arguments = fmt.Sprintf("--credentials credentials --advertise-address %s --peers %s --origin %s --set cycle=%s --set heartbeat_interval=500ms "+
-			"--set repair_delay=10s --set grace_window=%s --set max_query_duration=%s", n.proxyAddress, strings.Join(peers, ","), c.originURL, cycle, graceWindow, maxQueryDuration)
+			"--set repair_delay=%s --set grace_window=%s --set max_query_duration=%s", n.proxyAddress, strings.Join(peers, ","), c.originURL, cycle, repairDelay, graceWindow, maxQueryDuration)
 	}
 	for _, n := range slices.Concat(c.origins, c.workers, c.gateways) {
 		n.arguments = "--join " + string(c.requireCommand("token create --dir pki --role %s --name %s", n.role, n.name).stdout)
 		if n.role == roleWorker {
 			n.arguments += fmt.Sprintf(" --capacity %dB --download-budget %dB/s --advertise-address %s", n.capacityBytes, budgetBytesPerSecond, n.proxyAddress)
+			n.arguments += " --engine-url " + c.startEngine(n)
 		}
 	}
-	if c.hasRelays = c.hasRelays && c.upgradeProgram == ""; c.hasRelays {
+	if c.upgradeProgram != "" {
+		c.relayedPercent = 0
+	}
+	if c.relayedPercent > 0 {
 		c.configureRelays()
 	}
 	c.hasPreconditions = bytes.Contains(c.requireCommand("chunk put --help").stdout, []byte("--based-on"))
 	c.startNodes(c.listNodes()...)
 	c.requireCommand("dataset create events --format jsonl")
+	if c.hasRewrites {
+		// Parts are off by default in a fleet with engines.
+		c.requireCommand("dataset set events --parts=true")
+	}
 	c.waitUntilReady(c.listNodes()...)
 	return c
 }
@@ -231,11 +245,16 @@ type responseHead struct {
 }
 
 func (c *cluster) fetchURL(url string) (responseHead, []byte, error) {
-	return c.fetchRange(url, "")
+	return c.sendRequest(url, "", "")
 }
 
-func (c *cluster) fetchRange(url, byteRange string) (responseHead, []byte, error) {
-	request, _ := http.NewRequestWithContext(c.ctx, http.MethodGet, url, nil)
+// sendRequest sends a GET, or a POST if requestBody is not empty.
+func (c *cluster) sendRequest(url, byteRange, requestBody string) (responseHead, []byte, error) {
+	method := http.MethodGet
+	if requestBody != "" {
+		method = http.MethodPost
+	}
+	request, _ := http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(requestBody))
 	if byteRange != "" {
 		request.Header.Set("Range", byteRange)
 	}

@@ -227,12 +227,20 @@ const faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack = "
 // faultWithoutSchedulers leaves a node its connections to all other roles.
 const faultWithoutSchedulers = "without-schedulers"
 
+// faultWithoutWorkers leaves a gateway only detours.
+const faultWithoutWorkers = "without-workers"
+
+// faultDead outlasts repair_delay. faultDrained is cancelled before the retention ends, and excuses no failure.
+const faultDead, faultDrained, faultBrokenEngine = "dead", "drained", "broken-engine"
+
 // faultForging alters a worker's answers, and faultDamaged the stored snapshot of a gateway.
 const faultForging, faultDamaged = "forging", "damaged"
 
 // runNodeFaults breaks one of nodes at a time, or -holders, so that each chunk keeps a reachable replica.
 func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []*node) {
-	names := append([]string{faultWithoutSchedulers}, shuffleElements(random, []string{faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack})...)
+	roleFaults := map[string][]string{roleWorker: {faultDead, faultDrained, faultBrokenEngine}, roleGateway: {faultWithoutWorkers}}[nodes[0].role]
+	names := shuffleElements(random, append(roleFaults, faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack))
+	names = slices.Insert(names, 0, faultWithoutSchedulers)
 	if c.hasRewrites {
 		names = slices.Insert(names, 0, map[string]string{roleWorker: faultForging, roleGateway: faultDamaged}[nodes[0].role])
 		copy(names[1:], shuffleElements(random, names[1:]))
@@ -240,7 +248,7 @@ func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []
 	for index := 0; sleepFor(ctx, 2*time.Second); index++ {
 		targets, name := []*node{chooseElement(random, nodes)}, names[index%len(names)]
 		if c.hasRewrites && nodes[0].role == roleWorker {
-			targets = findNewestHolders(slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.isRelayed && name == faultForging }), *holderCount)
+			targets = findNewestHolders(nodes, *holderCount)
 		}
 		var group sync.WaitGroup
 		for _, n := range targets {
@@ -276,7 +284,21 @@ func (c *cluster) injectNodeFault(n *node, name string) {
 		c.killNodes(n)
 		sleepFor(c.ctx, time.Second)
 		c.startNodes(n)
+	case faultDead:
+		c.killNodes(n)
+		sleepFor(c.ctx, repairDelay+2*time.Second)
+		c.startNodes(n)
+	case faultDrained:
+		c.requireCommand("node drain %s", n.name)
+		sleepFor(c.ctx, 3*time.Second)
+		c.requireCommand("node undrain %s", n.name)
+	case faultWithoutWorkers:
+		c.holdPartition(isolateFromRole(n.name, roleWorker), 2*graceWindow)
+	case faultBrokenEngine:
+		defer n.breakEngine()()
+		sleepFor(c.ctx, graceWindow)
 	case faultForging:
+		defer n.breakEngine()()
 		c.forgeAnswers(n, graceWindow)
 	case faultDamaged:
 		c.killNodes(n)

@@ -64,7 +64,7 @@ func TestHistoryOfPartsKeepsPromises(t *testing.T) {
 	runHistories(t, []string{storeFile, storeS3, storeFile, storeFile}, enableRewrites)
 }
 
-// runHistories distributes each seed's faults among one cluster for each of stores. Every other one has relays.
+// runHistories distributes each seed's faults among one cluster for each of stores. Every other one has relays, for half or all of its workers.
 // A seed fixes the faults and their order, but not the timing.
 func runHistories(t *testing.T, stores []string, options ...func(*cluster)) {
 	t.Parallel()
@@ -78,7 +78,7 @@ func runHistories(t *testing.T, stores []string, options ...func(*cluster)) {
 			share := faults[index*len(faults)/clusterCount : (index+1)*len(faults)/clusterCount]
 			t.Run(fmt.Sprintf("seed-%d-%d-%s", seed, index, stores[index]), func(t *testing.T) {
 				t.Parallel()
-				c := startCluster(t, program, stores[index], append(slices.Clip(options), func(c *cluster) { c.hasRelays = (seed+uint64(index))%2 == 0 })...)
+				c := startCluster(t, program, stores[index], append(slices.Clip(options), func(c *cluster) { c.relayedPercent = []int{50, 0, 100, 0}[(seed+uint64(index))%4] })...)
 				c.recordRun(rand.New(rand.NewPCG(seed, uint64(index+1))), share)
 				c.requireValidHistory()
 			})
@@ -97,11 +97,15 @@ func (c *cluster) requireValidHistory() {
 	for rule, messages := range verdict.violations {
 		c.t.Errorf("%d violations of %q:\n%.3000s", len(messages), rule, strings.Join(messages[:min(3, len(messages))], "\n"))
 	}
-	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed, ruleWrongSnapshot}
+	rules := []string{ruleLostUpdate, ruleLostChange, ruleWrongAnswer, ruleStaleAnswer, ruleRepeatedDownload, ruleWrongFeed, ruleWrongSnapshot, ruleWrongEngineAnswer}
 	if c.hasRewrites {
 		rules = append(rules, ruleWrongRange, ruleWrongParquet, ruleMixedTables, ruleForgedAnswer, ruleFloor, ruleBudget, ruleCapacity, splitVersionCount)
 		assert.Positive(c.t, c.forgeryCount.Load(), "forged responses")
-		c.t.Logf("forged %d responses, %d of them in frames", c.forgeryCount.Load(), c.forgedFrameCount.Load())
+		c.t.Logf("forged %d responses, %d of them in frames and %d in tunnels; broke %d engine answers; relayed %d bytes to peers",
+			c.forgeryCount.Load(), c.forgedFrameCount.Load(), c.forgedTunnelCount.Load(), c.brokenEngineAnswerCount.Load(), c.relayedUploadBytes.Load())
+		if c.relayedPercent == 100 {
+			assert.Positive(c.t, c.relayedUploadBytes.Load(), "bytes from relayed peers")
+		}
 	}
 	for _, rule := range rules {
 		assert.Positive(c.t, verdict.counts[rule], "cases of %q", rule)
@@ -126,6 +130,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	for _, gateway := range c.gateways {
 		for _, allowStale := range []bool{false, true} {
 			startTask(&readers, func(random *rand.Rand) { c.runReader(readContext, random, gateway, allowStale) })
+			startTask(&readers, func(random *rand.Rand) { c.runEngineReader(readContext, random, gateway, allowStale) })
 		}
 	}
 	startTask(&readers, func(random *rand.Rand) { c.runVersionReader(readContext, random) })
@@ -171,7 +176,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 		c.recordRemainingParts()
 		c.logPatchedCopies()
 	}
-	if c.hasRelays {
+	if c.relayedPercent > 0 {
 		c.requireRelayedBytes()
 	}
 	stopReaders()

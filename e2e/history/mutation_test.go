@@ -57,7 +57,7 @@ func buildValidHistory() *history {
 	h.addJob(30, 10, "")
 	h.addJob(40, 20, "cancelled")
 	h.addRead(60, 40, 2).Failure = "stale_snapshot"
-	h.KeyRangeReads = []keyRangeRead{{h.Reads[0], 1, 3, hashBytes(h.Jobs[0].Chunks[0].buildKeyRows(1, 3))}}
+	h.KeyRangeReads = []keyRangeRead{{Read: h.Reads[0], FromKey: 1, ToKey: 3, Hash: hashBytes(h.Jobs[0].Chunks[0].buildKeyRows(1, 3))}}
 	h.SnapshotReads = []snapshotRead{{h.Reads[0], 10, 10 * time.Second}}
 	h.FloorScans = []floorScan{{buildInterval(70), 1, floor, 0}}
 	h.FeedReads = []feedRead{{10, 20, []listedChunk{{End: slotKeys}}}}

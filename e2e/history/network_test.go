@@ -39,11 +39,13 @@ func separateNodes(first, second string) partition {
 	}
 }
 
-func isolateFromSchedulers(name string) partition {
+func isolateFromRole(name, role string) partition {
 	return func(sender, receiver string) bool {
-		return sender == name && strings.HasPrefix(receiver, roleScheduler) || receiver == name && strings.HasPrefix(sender, roleScheduler)
+		return sender == name && strings.HasPrefix(receiver, role) || receiver == name && strings.HasPrefix(sender, role)
 	}
 }
+
+func isolateFromSchedulers(name string) partition { return isolateFromRole(name, roleScheduler) }
 
 func (c *cluster) startPartition(rule partition) (endPartition func()) {
 	c.partitions.Store(&rule, nil)
@@ -92,10 +94,19 @@ func (c *cluster) forwardConnection(inbound net.Conn, target *node, delayedReadI
 	target.connections.Store(inbound, nil)
 	defer target.connections.Delete(inbound)
 	if target.isForging.Load() {
-		if inbound, outbound, err = c.interceptConnection(inbound, outbound, getSource(), target); err != nil {
-			return
-		}
+		inbound, outbound, err = c.interceptAnswers(inbound, outbound, target)
+	} else if target.isRelay && c.hasRewrites && strings.HasPrefix(getSource(), roleWorker) {
+		worker := c.findWorker(getSource())
+		worker.connections.Store(inbound, nil)
+		defer worker.connections.Delete(inbound)
+		inbound, outbound, err = c.interceptSession(inbound, outbound, worker, target)
 	}
+	if err != nil {
+		return
+	}
+	// The arguments of the earlier calls were the connections below the interception.
+	defer inbound.Close()
+	defer outbound.Close()
 	go func() {
 		c.copyBytes(inbound, outbound, getTarget, getSource, -1, c.newResponseMeter(getSource, target.name))
 		inbound.Close()

@@ -34,11 +34,15 @@ type node struct {
 	capacityBytes int64
 	// isRelayed means that no node dials proxyAddress.
 	isRelayed bool
+	// isRelay marks the target of the proxy before a gateway's --relay-listen.
+	isRelay bool
+	// hasBrokenEngine makes a worker's engine lie, crash or hang.
+	hasBrokenEngine atomic.Bool
 	// isForging makes the proxy alter a worker's answers on new connections.
 	isForging atomic.Bool
 	// isReleased holds until the first restart of a gateway of v0.3.0.
 	isReleased atomic.Bool
-	// connections has a net.Conn key for each connection that the proxy has accepted.
+	// connections has a net.Conn key for each connection that the proxy has accepted, and for each of a worker's sessions with relays.
 	connections sync.Map
 }
 

@@ -68,9 +68,29 @@ func (c *cluster) runRangeReader(ctx context.Context, random *rand.Rand, gateway
 		}
 		r := keyRangeRead{Read: read{AllowStale: true}, FromKey: groupSlots*slotKeys + random.IntN(groupSlots*slotKeys)}
 		r.ToKey = r.FromKey + 1 + random.IntN(slotKeys)
-		r.Hash = hashBytes(c.sendQuery(&r.Read, gateway, fmt.Sprintf("/v1/datasets/events/rows?from=%d&to=%d&allow_gaps=true&allow_stale=true", r.FromKey, r.ToKey)))
+		c.readKeyRange(&r, gateway, "rows?")
 		appendRecord(c, &c.history.KeyRangeReads, r)
 	}
+}
+
+// readKeyRange appends the parameters of r to endpoint, which ends with "?" or "&".
+func (c *cluster) readKeyRange(r *keyRangeRead, gateway *node, endpoint string) {
+	path := fmt.Sprintf("/v1/datasets/events/%sfrom=%d&to=%d&allow_gaps=true&allow_stale=%t", endpoint, r.FromKey, r.ToKey, r.Read.AllowStale)
+	answer := c.sendQuery(&r.Read, gateway, path)
+	r.Hash, r.ByteCount = hashBytes(answer), len(answer)
+}
+
+// hasExpectedBytes reports whether r has the whole answer of its snapshot, or a prefix of it if r has failed.
+func (c *checker) hasExpectedBytes(r keyRangeRead) bool {
+	var rows []byte
+	for key := r.FromKey; key < r.ToKey; key++ {
+		rows = append(rows, c.findWrite(key/slotKeys, r.Read.Snapshot).content.buildKeyRows(key, key+1)...)
+	}
+	expected := prefixRows(rows, r.Read.EngineQuery)
+	if r.Read.Failure != "" {
+		expected = expected[:min(len(expected), r.ByteCount)]
+	}
+	return r.Hash == hashBytes(expected) || c.mayPrecedeItsChange(r.Read)
 }
 
 func (c *cluster) readByteRange(random *rand.Rand, gateway *node, version listedVersion) {
@@ -88,14 +108,7 @@ func (c *cluster) readByteRange(random *rand.Rand, gateway *node, version listed
 func (c *checker) checkRangeReads() {
 	for _, r := range c.KeyRangeReads {
 		c.checkRule(ruleFailedQuery, r.Read.Failure == "" || c.isUnavoidable(r.Read), "%+v", r)
-		if r.Read.Failure != "" {
-			continue
-		}
-		var expected []byte
-		for key := r.FromKey; key < r.ToKey; key++ {
-			expected = append(expected, c.findWrite(key/slotKeys, r.Read.Snapshot).content.buildKeyRows(key, key+1)...)
-		}
-		c.checkRule(c.selectRangeRule(r.Read), r.Hash == hashBytes(expected) || c.mayPrecedeItsChange(r.Read), "%+v", r)
+		c.checkRule(c.selectRangeRule(r.Read), c.hasExpectedBytes(r), "%+v", r)
 	}
 	for _, r := range c.ByteRangeReads {
 		c.checkByteRangeRead(c.selectRangeRule(r.Read), r)
@@ -136,7 +149,7 @@ func (c *checker) selectRangeRule(r read) string {
 func (c *checker) countFaultyWorkers(period interval, lossesFrom time.Duration) int {
 	workers := map[string]bool{}
 	for _, f := range c.Faults {
-		if strings.HasPrefix(f.Target, roleWorker) && (f.overlaps(period) || f.losesFiles() && f.overlaps(interval{lossesFrom, period.End})) {
+		if strings.HasPrefix(f.Target, roleWorker) && f.hindersReads() && (f.overlaps(period) || f.losesFiles() && f.overlaps(interval{lossesFrom, period.End})) {
 			workers[f.Target] = true
 		}
 	}

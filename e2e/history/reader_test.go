@@ -16,13 +16,13 @@ import (
 	"time"
 )
 
-// sendQuery fills r with the outcome of a GET of path, and returns the body.
+// sendQuery fills r with the outcome of a request for path, and returns the answer, or the received part of an aborted one.
 func (c *cluster) sendQuery(r *read, gateway *node, path string) []byte {
 	r.Gateway, r.Start = gateway.name, c.getTime()
 	if gateway.isReleased.Load() {
 		path = removeAllowStale(r, path)
 	}
-	response, body, err := c.fetchRange("http://"+gateway.listenAddress+path, r.ByteRange)
+	response, body, err := c.sendRequest("http://"+gateway.listenAddress+path, r.ByteRange, r.EngineQuery)
 	r.entityTag = response.Header.Get("ETag")
 	r.End, r.IsStale = c.getTime(), response.Header.Get("Chunksched-Stale") == "true"
 	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
@@ -32,6 +32,7 @@ func (c *cluster) sendQuery(r *read, gateway *node, path string) []byte {
 		var problem struct{ Code, Detail string }
 		_ = json.Unmarshal(body, &problem)
 		r.Failure, r.Detail = cmp.Or(problem.Code, strconv.Itoa(response.StatusCode)), problem.Detail
+		return nil
 	}
 	return body
 }
@@ -69,8 +70,7 @@ func hashSlots(rows []byte, slots slotRange) (hashes []string) {
 	for slot := slots.From; slot < slots.To-1; slot++ {
 		size := 0
 		for line := range bytes.Lines(rows) {
-			field, _, _ := bytes.Cut(bytes.TrimPrefix(line, []byte(`{"key":`)), []byte(","))
-			if key, _ := strconv.Atoi(string(field)); key >= (slot+1)*slotKeys {
+			if parseKey(line) >= (slot+1)*slotKeys {
 				break
 			}
 			size += len(line)

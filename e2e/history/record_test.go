@@ -16,6 +16,7 @@ const (
 	// A chunk covers one slot of keys, or the two slots of a group.
 	slotKeys, groupSlots = 4, 2
 	graceWindow          = 4 * time.Second
+	repairDelay          = 10 * time.Second
 	maxQueryDuration     = 30 * time.Second
 	never                = time.Duration(math.MaxInt64)
 )
@@ -157,7 +158,10 @@ type byteRangeRead struct {
 type keyRangeRead struct {
 	Read           read
 	FromKey, ToKey int
+	// Hash and ByteCount also describe the received part of an aborted answer.
 	Hash           string
+	ByteCount      int
+	SkipsAgreement bool `json:",omitempty"`
 }
 
 // snapshotRead names the snapshot of an earlier listing.
@@ -182,7 +186,9 @@ type read struct {
 	Chunks     []listedChunk
 	// ByteRange is the request's Range header.
 	ByteRange string `json:",omitempty"`
-	entityTag string
+	// EngineQuery is the body of a POST.
+	EngineQuery string `json:",omitempty"`
+	entityTag   string
 }
 
 // fault lasts until its nodes work again.
@@ -194,6 +200,9 @@ type fault struct {
 }
 
 func (f fault) losesFiles() bool { return f.Name == faultEmptied || f.Name == faultRolledBack }
+
+// hindersReads applies to a worker's fault, and to reads without an engine.
+func (f fault) hindersReads() bool { return f.Name != faultDrained && f.Name != faultBrokenEngine }
 
 // revocationProbe is a call with a name whose revocation was acknowledged earlier.
 type revocationProbe struct {
@@ -231,7 +240,7 @@ type history struct {
 	DiskScans                    []diskScan
 	IdleDownloads                []idleDownload
 	ByteRangeReads, ParquetReads []byteRangeRead
-	KeyRangeReads                []keyRangeRead
+	KeyRangeReads, EngineReads   []keyRangeRead
 	SnapshotReads                []snapshotRead
 	RevisionReads                []revisionRead
 	FloorScans                   []floorScan

@@ -80,9 +80,7 @@ var editedDataset = fileDataset{"edits", "opaque", func(_ *cluster, revision int
 func (c *cluster) runFileRewriter(ctx context.Context, random *rand.Rand, datasets ...fileDataset) {
 	for _, dataset := range datasets {
 		c.requireCommand("dataset create %s --format %s", dataset.name, dataset.format)
-		if dataset.name == editedDataset.name {
-			c.requireCommand("dataset set %s --parts=false", dataset.name)
-		}
+		c.requireCommand("dataset set %s --parts=%t", dataset.name, dataset.name != editedDataset.name)
 		// Even the shortest run then reads each format.
 		c.waitUntil(dataset.name+" has a chunk", func() bool { return c.putRevision(dataset, 1).ExitStatus == 0 })
 	}
