@@ -18,6 +18,7 @@ const (
 	ruleLostCancellation  = "P8: an acknowledged cancellation survives"
 	ruleLostSetting       = "P8: an acknowledged setting survives"
 	ruleLostRevocation    = "P8: an acknowledged revocation survives"
+	ruleLostInvitation    = "P8: the use of an invitation survives"
 	ruleRepeatedID        = "no change ID or version ID repeats"
 	ruleWrongAnswer       = "P6: an answer is complete, and shows its snapshot"
 	ruleRegression        = "P2: a gateway never goes backward"
@@ -65,6 +66,7 @@ func checkHistory(h *history) *checker {
 	c.checkAttempts()
 	c.checkChangeReports()
 	c.checkAdministration()
+	c.checkInvitations()
 	c.checkAnswers()
 	c.checkVersionReads()
 	c.checkSnapshotOrder()

@@ -107,6 +107,9 @@ func (c *cluster) createWorkers() []*node {
 	workers := c.createNodes(roleWorker, len(capacities))
 	for index, worker := range workers {
 		worker.capacityBytes = capacities[index]
+		if index%3 == 1 && c.upgradeProgram == "" {
+			worker.name += invitedSuffix
+		}
 	}
 	return workers
 }
@@ -160,7 +163,9 @@ func startCluster(t *testing.T, program, store string, options ...func(*cluster)
 			"--set repair_delay=%s --set grace_window=%s --set max_query_duration=%s", n.proxyAddress, strings.Join(peers, ","), c.originURL, cycle, repairDelay, graceWindow, maxQueryDuration)
 	}
 	for _, n := range slices.Concat(c.origins, c.workers, c.gateways) {
-		n.arguments = "--join " + string(c.requireCommand("token create --dir pki --role %s --name %s", n.role, n.name).stdout)
+		if !n.isInvited() {
+			n.arguments = "--join " + string(c.requireCommand("token create --dir pki --role %s --name %s", n.role, n.name).stdout)
+		}
 		if n.role == roleWorker {
 			n.arguments += fmt.Sprintf(" --capacity %dB --download-budget %dB/s --advertise-address %s", n.capacityBytes, budgetBytesPerSecond, n.proxyAddress)
 			n.arguments += " --engine-url " + c.startEngine(n)
@@ -173,8 +178,14 @@ func startCluster(t *testing.T, program, store string, options ...func(*cluster)
 		c.configureRelays()
 	}
 	c.hasPreconditions = bytes.Contains(c.requireCommand("chunk put --help").stdout, []byte("--based-on"))
-	c.startNodes(c.listNodes()...)
+	c.startNodes(slices.DeleteFunc(c.listNodes(), (*node).isInvited)...)
 	c.requireCommand("dataset create events --format jsonl")
+	for _, worker := range c.workers {
+		if worker.isInvited() {
+			c.inviteWorker(worker)
+			c.startNodes(worker)
+		}
+	}
 	if c.hasRewrites {
 		// Parts are off by default in a fleet with engines.
 		c.requireCommand("dataset set events --parts=true")

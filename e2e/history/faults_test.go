@@ -88,6 +88,8 @@ func injectRandomSteps(c *cluster, random *rand.Rand, members []*node) {
 	group.Wait()
 }
 
+const faultIsolatedLeader = "isolated-leader-returns"
+
 var schedulerFaults = []schedulerFault{
 	{"leader-killed", func(c *cluster, _ *rand.Rand, members []*node) {
 		c.killNodes(members[0])
@@ -120,7 +122,7 @@ var schedulerFaults = []schedulerFault{
 		c.publishCorrection()
 		c.signalNodes(syscall.SIGCONT, members[0])
 	}},
-	{"isolated-leader-returns", func(c *cluster, _ *rand.Rand, members []*node) {
+	{faultIsolatedLeader, func(c *cluster, _ *rand.Rand, members []*node) {
 		// The leader keeps its clients, a gateway and a minority of the workers, and cannot read the archive.
 		isSeparated := isolateNodes(members[0].name, c.gateways[0].name, c.workers[0].name, c.workers[1].name)
 		defer c.startPartition(func(sender, receiver string) bool {

@@ -62,8 +62,13 @@ func (c *checker) checkFeed() {
 	for _, feed := range c.FeedReads {
 		for slot, writes := range c.writes {
 			isListed := slices.ContainsFunc(feed.Ranges, func(keys listedChunk) bool { return keys.Start <= slot*slotKeys && (slot+1)*slotKeys <= keys.End })
-			isWritten := slices.ContainsFunc(writes, func(w write) bool { return feed.Since < w.change.visibleFrom && w.change.visibleFrom <= feed.Snapshot })
-			c.checkRule(ruleWrongFeed, isListed == isWritten, "slot %d is written: %t, in %+v", slot, isWritten, feed)
+			isWritten := slices.ContainsFunc(writes, func(w write) bool {
+				return feed.Since < w.change.minVisibleFrom && w.change.visibleFrom <= feed.Snapshot
+			})
+			mayBeWritten := slices.ContainsFunc(writes, func(w write) bool {
+				return feed.Since < w.change.visibleFrom && w.change.minVisibleFrom <= feed.Snapshot
+			})
+			c.checkRule(ruleWrongFeed, isListed && mayBeWritten || !isListed && !isWritten, "slot %d is written: %t, in %+v", slot, isWritten, feed)
 		}
 	}
 }

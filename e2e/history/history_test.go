@@ -182,6 +182,7 @@ func (c *cluster) recordRun(random *rand.Rand, faults []schedulerFault) {
 	stopReaders()
 	readers.Wait()
 	c.readSetting()
+	c.recordInvitations()
 	c.probeRevocations(c.revokedNames)
 	c.waitUntil("no change is pending", func() bool {
 		c.history.FinalChanges = c.parseChanges(c.requireCommand("change list events --limit 0 --json"))

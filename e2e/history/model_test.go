@@ -24,6 +24,8 @@ type change struct {
 	lifetime interval
 	// visibleFrom is the first snapshot that shows the change. A recovery can raise its stamp up to maxStamp.
 	visibleFrom, maxStamp uint64
+	// minVisibleFrom is below visibleFrom if only answers tell that number, and none has the snapshots in between.
+	minVisibleFrom uint64
 	// replaced has the former content of each slot that the change has altered.
 	replaced map[int]chunk
 }
@@ -131,12 +133,19 @@ func (m *model) applyChange(c *change) {
 	// A recovery gives its own first number to a change whose visibility was not archived.
 	// Then only the answers tell whether a snapshot of an earlier epoch has shown the change.
 	reported := c.visibleFrom
+	c.minVisibleFrom = reported
 	if slices.ContainsFunc(m.Reads, func(r read) bool { return r.Failure == "" && r.Snapshot < reported && reported-r.Snapshot < epochGap }) {
 		return
 	}
 	for _, r := range m.Reads {
 		if r.Failure == "" && r.Snapshot > previousSnapshot && r.Snapshot < c.visibleFrom && r.End > c.lifetime.Start && m.showsChange(r, c) {
 			c.visibleFrom = r.Snapshot
+		}
+	}
+	c.minVisibleFrom = previousSnapshot + 1
+	for _, r := range m.Reads {
+		if r.Failure == "" && r.Snapshot < c.visibleFrom && (r.Slots.overlaps(c.slots) || r.End < c.lifetime.Start) {
+			c.minVisibleFrom = max(c.minVisibleFrom, r.Snapshot+1)
 		}
 	}
 }

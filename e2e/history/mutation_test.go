@@ -58,12 +58,21 @@ func buildValidHistory() *history {
 	h.addJob(40, 20, "cancelled")
 	h.addRead(60, 40, 2).Failure = "stale_snapshot"
 	h.KeyRangeReads = []keyRangeRead{{Read: h.Reads[0], FromKey: 1, ToKey: 3, Hash: hashBytes(h.Jobs[0].Chunks[0].buildKeyRows(1, 3))}}
+	answer := prefixRows(h.Jobs[0].Chunks[0].buildKeyRows(1, 3), "query")
+	h.EngineReads = []keyRangeRead{{Read: h.Reads[0], FromKey: 1, ToKey: 3, Hash: hashBytes(answer), ByteCount: len(answer)}}
+	h.EngineReads[0].Read.EngineQuery = "query"
+	h.InvitedWorkers, h.FinalInvitations = []string{"worker-2.invited"}, []invitationReport{{"worker-2", []string{"worker-2.invited"}}}
 	h.SnapshotReads = []snapshotRead{{h.Reads[0], 10, 10 * time.Second}}
 	h.FloorScans = []floorScan{{buildInterval(70), 1, floor, 0}}
 	h.FeedReads = []feedRead{{10, 20, []listedChunk{{End: slotKeys}}}}
 	h.SpaceScans = []spaceScan{{UsedBytes: 1000, CapacityBytes: 1000}}
 	h.Transfers = []transfer{{"worker-1", 0, budgetBytesPerSecond}, {"worker-1", time.Second, budgetBytesPerSecond}, {"worker-1", 4 * time.Second, budgetBytesPerSecond}}
 	return h
+}
+
+// addFault records a fault during the first read.
+func (h *history) addFault(name, target string) {
+	h.Faults = append(h.Faults, fault{interval{5 * time.Second, 15 * time.Second}, name, target})
 }
 
 func TestEachCheckCanFail(t *testing.T) {
@@ -135,6 +144,38 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"forged bytes are served", ruleForgedAnswer, func(h *history) {
 			h.Faults[1].Name, h.ByteRangeReads = faultForging, []byteRangeRead{{Read: read{interval: buildInterval(70)}}}
 		}},
+		{"aborted answer is no prefix", ruleWrongRange, func(h *history) {
+			h.addFault(faultKilled, "gateway-1")
+			h.KeyRangeReads[0].Read.Failure, h.KeyRangeReads[0].ByteCount = "unexpected EOF", 10
+		}},
+		{"gateway takes no detour", ruleFailedQuery, func(h *history) {
+			h.addFault(faultWithoutWorkers, "gateway-1")
+			h.Reads[0].Failure = "chunk_unavailable"
+		}},
+		{"drains lose a version", ruleWrongRange, func(h *history) {
+			for _, worker := range []string{"worker-1", "worker-2", "worker-3"} {
+				h.addFault(faultDrained, worker)
+			}
+			h.ByteRangeReads = []byteRangeRead{{Read: read{interval: buildInterval(11), Failure: "chunk_unavailable"}}}
+		}},
+		{"engine gets another query's body", ruleWrongEngineAnswer, func(h *history) { h.EngineReads[0].Read.EngineQuery = "other" }},
+		{"lying engine is believed", ruleWrongEngineAnswer, func(h *history) {
+			h.addFault(faultBrokenEngine, "worker-1")
+			h.EngineReads[0].ToKey++
+		}},
+		{"honest engine reads another version", ruleWrongEngineAnswer, func(h *history) {
+			h.EngineReads[0].SkipsAgreement, h.EngineReads[0].Read.Snapshot = true, 20
+		}},
+		{"one engine fails an agreement", ruleFailedEngineQuery, func(h *history) {
+			h.addFault(faultBrokenEngine, "worker-1")
+			h.EngineReads[0].Read.Failure = "no_agreement"
+		}},
+		{"engine query does not fail over", ruleFailedEngineQuery, func(h *history) {
+			h.addFault(faultDead, "worker-1")
+			h.EngineReads[0].SkipsAgreement, h.EngineReads[0].Read.Failure = true, "chunk_unavailable"
+		}},
+		{"engine answer after the lease", ruleStaleAnswer, func(h *history) { h.EngineReads[0].Read.interval = buildInterval(36) }},
+		{"invitation's use is forgotten", ruleLostInvitation, func(h *history) { h.FinalInvitations[0].Workers = nil }},
 		{"one part has two copies", ruleFloor, func(h *history) { h.FloorScans[0].MinHolderCount-- }},
 		{"budget is exceeded by a quarter", ruleBudget, func(h *history) { h.Transfers[1].ByteCount += budgetBytesPerSecond / 2 }},
 		{"capacity is exceeded", ruleCapacity, func(h *history) { h.SpaceScans[0].UsedBytes++ }},

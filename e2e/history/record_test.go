@@ -248,8 +248,10 @@ type history struct {
 	Transfers                    []transfer
 	FeedReads                    []feedRead
 	// StalledChanges describes each change that stayed pending for stallTimeout, without a fault or a download.
-	StalledChanges []string
-	RemainingParts []string
+	StalledChanges   []string
+	RemainingParts   []string
+	InvitedWorkers   []string
+	FinalInvitations []invitationReport
 }
 
 type recorder struct {
