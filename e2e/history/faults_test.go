@@ -295,13 +295,17 @@ func (c *cluster) injectNodeFault(n *node, name string) {
 		sleepFor(c.ctx, 3*time.Second)
 		c.requireCommand("node undrain %s", n.name)
 	case faultWithoutWorkers:
-		c.holdPartition(isolateFromRole(n.name, roleWorker), 2*graceWindow)
+		defer c.startPartition(isolateFromRole(n.name, roleWorker))()
+		sleepFor(c.ctx, graceWindow)
+		c.waitUntil(n.name+" reads by a detour", func() bool {
+			return n.isReleased.Load() || c.queryGateway(n, slotRange{0, 1}, false, true).Failure == ""
+		})
 	case faultBrokenEngine:
 		defer n.breakEngine()()
 		sleepFor(c.ctx, graceWindow)
 	case faultForging:
 		defer n.breakEngine()()
-		c.forgeAnswers(n, graceWindow)
+		c.forgeAnswers(n, 2*graceWindow)
 	case faultDamaged:
 		c.killNodes(n)
 		c.damageFile(n.getPath("disk/data/snapshot"))

@@ -26,9 +26,11 @@ type forgingConnection struct {
 func (f forgingConnection) Read(buffer []byte) (int, error) {
 	size, err := f.Conn.Read(buffer)
 	tail := buffer[rand.IntN(size/2+1):size]
-	if match := paddingDigits.FindIndex(tail); match != nil && f.worker.isForging.Load() {
-		// Two forgers never send the same bytes, which would be collusion.
-		tail[match[0]] = byte('g' + slices.Index(f.cluster.workers, f.worker))
+	if matches := paddingDigits.FindAllIndex(tail, -1); matches != nil && f.worker.isForging.Load() {
+		for _, match := range matches {
+			// Two forgers never send the same bytes, which would be collusion.
+			tail[match[0]] = byte('g' + slices.Index(f.cluster.workers, f.worker))
+		}
 		f.cluster.forgeryCount.Add(1)
 		if strings.Contains(f.ConnectionState().NegotiatedProtocol, "frames") {
 			f.cluster.forgedFrameCount.Add(1)
