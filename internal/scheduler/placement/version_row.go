@@ -41,7 +41,7 @@ type versionLinks struct {
 	wideRecords []replicaRecord
 }
 
-// replicaContext decodes the replicaRows of one state.
+// replicaContext decodes the replica rows of one state.
 type replicaContext struct {
 	// workers is by slot, and zero at freeSlots.
 	workers []Worker
