@@ -97,7 +97,7 @@ type task struct {
 	// lacksJoinCapacity means that no worker could hold its next whole copy, even after all drops.
 	lacksJoinCapacity bool
 
-	// unreliableHolder was silent when a draining worker's copy had to be listed again; see flapping.go.
+	// unreliableHolder was silent when a draining worker's copy had to be listed again; see relisting.go.
 	unreliableHolder placement.Worker
 
 	// firstQueuedAt is when it was first queued as a visible version, or zero.
