@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -170,4 +171,17 @@ func damageFile(t *testing.T, pattern string) {
 
 func damageCopy(t *testing.T, worker node) {
 	damageFile(t, filepath.Join(worker.DataDirectory, "chunks", "*"))
+}
+
+func TestEachRoleLogsTheSignalThatStopsIt(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startDev("--workers", "1", "--gateways", "1")
+	for _, name := range []string{"gateway-1", "worker-1", "scheduler-1", "origin"} {
+		target := dev.getNode(name)
+		killNode(t, target)
+		started := w.startNode(&target)
+		waitUntilNodeIsReady(t, target)
+		started.stop(t, syscall.SIGTERM)
+		assert.True(t, started.hasOutput(`msg=stopping cause="terminated signal received"`), name)
+	}
 }

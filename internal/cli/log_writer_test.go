@@ -25,6 +25,7 @@ func TestBlockedStandardErrorDoesNotBlockARole(t *testing.T) {
 			return nil
 		})
 		command.SetErr(writer)
+		command.SetContext(t.Context())
 		require.NoError(t, command.RunE(command, nil))
 
 		output := make(chan []byte)

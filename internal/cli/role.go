@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -28,7 +29,14 @@ func bindRole(command *cobra.Command, run func(ctx context.Context, logger *slog
 			handler = slog.NewJSONHandler(output, options)
 		}
 		slog.SetDefault(slog.New(handler))
-		return run(command.Context(), slog.Default())
+		ctx := command.Context()
+		logStop := sync.OnceFunc(func() { slog.Info("stopping", "cause", context.Cause(ctx)) })
+		defer context.AfterFunc(ctx, logStop)()
+		err := run(ctx, slog.Default())
+		if ctx.Err() != nil {
+			logStop() // A fast shutdown can precede the goroutine of AfterFunc.
+		}
+		return err
 	}
 	return command
 }

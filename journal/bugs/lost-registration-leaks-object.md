@@ -6,6 +6,16 @@
 - **Remains:** S3 keeps the parts of an aborted multipart upload until a lifecycle rule removes them, as after any interrupted upload.
 - **Tests:** `TestUploadBeforeALossOfAllSchedulerDisksIsCollected`, `TestPutStoresNoObjectWhoseRegistrationIsLost`.
 
+`TestPutTime` shows no consistent cost, but only on a loaded machine: the file origin was slower in one series, and not in its repetition. These are the best and worst seconds until `chunk put` returns, from alternating runs at load averages of 43 to 75:
+
+| | before | after |
+| --- | --- | --- |
+| file origin, 2.5 MB; four runs | 0.08, 0.10 | 0.07, 0.14 |
+| file origin, 500 MB rewritten; four runs | 0.89, 1.11 | 0.93, 1.13 |
+| the same, in an earlier series of three and two runs | 0.90, 1.07 | 1.20, 1.60 |
+| S3 with 50 ms, 2.5 MB; that series | 0.48, 0.59 | 0.52, 0.57 |
+| S3 with 50 ms, 500 MB rewritten; that series | 3.78, 4.32 | 3.46, 4.85 |
+
 These were rejected without being built:
 
 | option | why not |
