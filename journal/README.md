@@ -44,6 +44,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 ## Scheduler state and upgrades
 
+- [structure](structure.md): the scheduler is split into packages by job, and each word has one meaning.
 - [catalog-and-placement](catalog-and-placement.md): what no inventory can rebuild is a package of its own, changed only by effects.
 - [compact-state](compact-state.md): a version is one compact row, and checkpoints are pages that decode in parallel.
 - [routing-view](routing-view.md): full snapshots come from the current state and an undo log, without a second copy.
