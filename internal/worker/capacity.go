@@ -31,7 +31,7 @@ func selectCapacity(current, offered, storedBytes int64, space chunkstore.Space)
 }
 
 func (w *worker) monitorSpace() {
-	for ctxtime.Sleep(w.ctx, spaceCheckInterval) {
+	for range ctxtime.Tick(w.ctx, spaceCheckInterval) {
 		var storedBytes int64
 		w.runEvent(func(time.Duration) { storedBytes = w.core.GetStoredBytes() })
 		// The disk monitor handles a failure.

@@ -25,7 +25,8 @@ const (
 )
 
 func (w *worker) inspectCopies() {
-	for inspectedAt := time.Now(); ctxtime.Sleep(w.ctx, reviewInterval); {
+	inspectedAt := time.Now()
+	for range ctxtime.Tick(w.ctx, reviewInterval) {
 		if time.Since(inspectedAt) >= inspectionHeartbeats*w.settings.Load().HeartbeatInterval {
 			w.store.InspectCopies(w.reportCorruption)
 			inspectedAt = time.Now()
