@@ -101,3 +101,5 @@ The final build, shortened to 48 s with all faults. One run each, in which the h
 The peak is worse than [with the first frames](frames.md#together), when no query failed. Ordinary reads have since added about three cores, and parts about two.
 
 Two things are unexplained. Without corrections, about half of the seconds had a p99 of 4 to 12 ms, and the others 28 to 91 ms; the run without churn above had few such seconds. And the machine saturates with about six of its 32 cores idle. I suspected the admission limit, but an overloaded eighth of the fleet on four cores had a p99 of 2.5 and 3.5 s with its floor of 16, and 3.2 and 2.3 s with 256. The kernel's placement of woken threads is the next suspect.
+
+Both are explained in [the placement of the fleet's threads](fleet-placement.md).

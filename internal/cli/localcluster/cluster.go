@@ -61,6 +61,8 @@ type Config struct {
 	GetEnvironment func(node *Node) []string
 	// Niceness lowers the CPU priority of a role's nodes, where the nice program exists.
 	Niceness map[Role]int
+	// GetCommandPrefix returns a program and its arguments, which must execute one node's command in its own process.
+	GetCommandPrefix func(role Role) []string
 }
 
 // Cluster is safe for concurrent use.

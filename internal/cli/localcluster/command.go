@@ -38,6 +38,9 @@ func (b commandBuilder) configureNode(node *Node) error {
 		"--data-dir", node.DataDirectory, "--listen", node.Address, "--metrics-listen", node.MetricsAddress,
 	}
 	node.Command = slices.Concat(buildNiceCommand(b.config.Niceness[node.Role]), common, arguments, node.Arguments)
+	if b.config.GetCommandPrefix != nil {
+		node.Command = slices.Concat(b.config.GetCommandPrefix(node.Role), node.Command)
+	}
 	var variables []string
 	if node.Role == RoleScheduler && strings.HasPrefix(b.config.OriginURL, "http") {
 		// Such an origin is read-only. Unlike a flag, the variable also lets Binary be a release without an archive.

@@ -121,12 +121,19 @@ func (d *localDeployment) startCluster() (err error) {
 	if d.network.ProxiesMostReads() && !r.options.SharesMachine {
 		niceness = map[localcluster.Role]int{localcluster.RoleGateway: 5, localcluster.RoleWorker: 10}
 	}
+	partition := new(corePartition)
+	if !d.network.ProxiesMostReads() && !r.options.SharesMachine {
+		partition = partitionCores(listCores(), workerCount)
+	}
 	d.cluster, err = localcluster.Open(localcluster.Config{
 		Directory: r.directory, Binary: r.options.Binary, Settings: r.scenario.Config, OriginURL: r.origin.URL(),
 		RouteToScheduler: d.network.RouteToScheduler, AdvertiseWorker: d.network.AdvertiseWorker,
-		Niceness: niceness,
+		Niceness: niceness, GetCommandPrefix: partition.buildCommandPrefix,
 		// Each process gets a share of the machine, as it would have a machine of its own size.
 		GetEnvironment: func(node *localcluster.Node) []string {
+			if partition.isActive() && node.Role == localcluster.RoleWorker {
+				return []string{"GOMAXPROCS=1"}
+			}
 			peerCount := map[localcluster.Role]int{localcluster.RoleWorker: workerCount, localcluster.RoleGateway: r.scenario.Gateways}[node.Role]
 			return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, d.processorCount/max(1, peerCount)))}
 		},
