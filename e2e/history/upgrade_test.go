@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -58,6 +59,9 @@ func (c *cluster) upgradeSchedulers(random *rand.Rand) {
 		c.recordFault("upgraded", roleScheduler, func() {
 			c.killNodes(n)
 			c.startNodes(n)
+			if n.name == leader {
+				c.interruptConversion(random)
+			}
 			c.waitUntilReady(n)
 			c.waitForSchedulers()
 		})
@@ -65,6 +69,16 @@ func (c *cluster) upgradeSchedulers(random *rand.Rand) {
 	stopReaders()
 	readers.Wait()
 	c.program, c.hasPreconditions = c.upgradeProgram, true
+}
+
+// interruptConversion crashes schedulers while the first upgraded leader converts the state and creates the archive.
+func (c *cluster) interruptConversion(random *rand.Rand) {
+	for range random.IntN(4) {
+		c.sleepUpTo(random, 700*time.Millisecond)
+		crashed := shuffleElements(random, c.schedulers)[:1+random.IntN(3)]
+		c.killNodes(crashed...)
+		c.startNodes(crashed...)
+	}
 }
 
 // removeAllowStale adapts a query to a gateway of v0.3.0, which has no such parameter, and always allows stale answers.
