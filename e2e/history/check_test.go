@@ -149,7 +149,7 @@ func (c *checker) hasSchedulerFault(period interval) bool {
 // mayPreventRenewal reports whether a fault may have kept new snapshots from the gateway of r.
 func (c *checker) mayPreventRenewal(r read) bool {
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
-		preventsRenewal := f.Target == r.Gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && f.Name != "archive-outage"
+		preventsRenewal := f.Target == r.Gateway && f.Name != faultWithoutWorkers || f.Target == roleScheduler && (f.Name != "archive-outage" || c.lacksUpgradedMajority(f))
 		return preventsRenewal && f.overlaps(interval{r.Start - graceWindow, r.End})
 	})
 }

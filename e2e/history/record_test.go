@@ -226,6 +226,8 @@ type idleDownload struct {
 }
 
 type history struct {
+	// IsUpgrade means that each worker ran v0.3.0 until its first restart.
+	IsUpgrade bool
 	// Jobs[i] has the ID i+1.
 	Jobs                         []*job
 	Attempts                     []attempt

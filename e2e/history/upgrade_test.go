@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isUpgradeSelected = flag.Bool("upgrade", false, "also check histories that start with a rolling upgrade from 43b8777")
+var isUpgradeSelected = flag.Bool("upgrade", false, "also check histories that start with a rolling upgrade from v0.3.0")
 
 // Workers and gateways of the release go on running, and each is upgraded by its first restart.
 func TestHistoryOfARollingUpgradeKeepsPromises(t *testing.T) {
@@ -42,6 +42,7 @@ func buildRelease(t *testing.T) string {
 
 // upgradeSchedulers follows docs/deployment.md, under queries and the release's corrections.
 func (c *cluster) upgradeSchedulers(random *rand.Rand) {
+	c.history.IsUpgrade = true
 	var readers sync.WaitGroup
 	ctx, stopReaders := context.WithCancel(c.ctx)
 	for _, gateway := range c.gateways {
@@ -85,4 +86,16 @@ func (c *cluster) interruptConversion(random *rand.Rand) {
 func removeAllowStale(r *read, path string) string {
 	r.AllowStale, r.IsReleased = true, true
 	return strings.NewReplacer("&allow_stale=true", "", "&allow_stale=false", "", "?allow_stale=true", "").Replace(path)
+}
+
+// lacksUpgradedMajority reports whether too few workers can confirm a leader during outage. Those of v0.3.0 cannot.
+func (c *checker) lacksUpgradedMajority(outage fault) bool {
+	upgraded := map[string]bool{}
+	for _, f := range c.Faults {
+		if strings.HasPrefix(f.Target, roleWorker) && f.End < outage.Start && (f.losesFiles() || f.Name == faultKilled || f.Name == faultDead) {
+			upgraded[f.Target] = true
+		}
+	}
+	// One of them may have a fault of its own.
+	return c.IsUpgrade && 2*(len(upgraded)-1) < workerCount
 }
