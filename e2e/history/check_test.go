@@ -124,7 +124,7 @@ func (c *checker) checkLease(r read) {
 }
 
 // isUnavoidable accepts a failure of the gateway itself, and the end of a lease that could not be renewed.
-// No fault of a worker or of the archive excuses a failed query.
+// On a current gateway, no fault of a worker or of the archive excuses a failed query.
 func (c *checker) isUnavoidable(r read) bool {
 	if r.IsReleased && r.IsStale && c.mayPreventRenewal(r) {
 		// Workers of v0.3.0 refuse a replaced version to a stale gateway of that release.
@@ -132,6 +132,10 @@ func (c *checker) isUnavoidable(r read) bool {
 	}
 	if r.Failure == "stale_snapshot" {
 		return !r.AllowStale && c.mayPreventRenewal(r)
+	}
+	if r.IsStale && c.mayHaveNoCopy(r, c.publishedAt[r.Snapshot]) {
+		// A stale gateway knows no repair.
+		return true
 	}
 	return slices.ContainsFunc(c.Faults, func(f fault) bool {
 		if f.Name == faultWithoutWorkers && !r.IsReleased && !c.hasSchedulerFault(r.interval) {

@@ -168,7 +168,7 @@ func startCluster(t *testing.T, program, store string, options ...func(*cluster)
 		}
 		if n.role == roleWorker {
 			n.arguments += fmt.Sprintf(" --capacity %dB --download-budget %dB/s --advertise-address %s", n.capacityBytes, budgetBytesPerSecond, n.proxyAddress)
-			n.arguments += " --engine-url " + c.startEngine(n)
+			n.arguments += " --scrub-interval 2s --scrub-rate 50MB/s --engine-url " + c.startEngine(n)
 		}
 	}
 	if c.upgradeProgram != "" {

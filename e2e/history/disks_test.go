@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -43,6 +44,26 @@ func (c *cluster) scanDisk(worker *node) map[string]fs.FileInfo {
 	}
 	appendRecord(c, &c.history.DiskScans, scan)
 	return files
+}
+
+// corruptChunks alters or truncates every copy but the pinned one, while worker serves them. It recreates no deleted file.
+func (c *cluster) corruptChunks(worker *node) {
+	for _, path := range worker.listFiles("chunks") {
+		content, _ := os.ReadFile(path)
+		if len(content) == 0 || bytes.Equal(content, pinnedChunk.buildRows(pinnedChunk.Slots)) {
+			continue
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if offset := rand.IntN(len(content)); rand.IntN(3) == 0 {
+			err = errors.Join(err, file.Truncate(int64(offset)))
+		} else {
+			_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+		}
+		c.checkError(errors.Join(err, file.Close()))
+	}
 }
 
 func (c *cluster) getDownloadedBytes(worker *node) int {

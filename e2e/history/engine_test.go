@@ -131,7 +131,7 @@ func (c *checker) mayFailEngineQuery(r keyRangeRead) bool {
 			continue
 		}
 		// Without agreement, a break after a chunk's first byte is final. A gateway's fault breaks its tunnels.
-		if r.SkipsAgreement && f.overlaps(r.Read.interval) && (f.Start > r.Read.Start-time.Second || f.breaksEngine() || f.Name == faultRolledBack) {
+		if r.SkipsAgreement && f.overlaps(r.Read.interval) && (f.Start > r.Read.Start-time.Second || f.breaksEngine() || f.Name == faultRolledBack || f.Name == faultCorrupted) {
 			return true
 		}
 		if strings.HasPrefix(f.Target, roleWorker) && (f.overlaps(r.Read.interval) || f.losesFiles() && f.overlaps(interval{r.Read.Start - 2*graceWindow, r.Read.End})) {

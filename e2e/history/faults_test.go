@@ -233,14 +233,14 @@ const faultWithoutSchedulers = "without-schedulers"
 const faultWithoutWorkers = "without-workers"
 
 // faultDead outlasts repair_delay. faultDrained is cancelled before the retention ends, and excuses no failure.
-const faultDead, faultDrained, faultBrokenEngine = "dead", "drained", "broken-engine"
+const faultDead, faultDrained, faultBrokenEngine, faultCorrupted = "dead", "drained", "broken-engine", "corrupted"
 
 // faultForging alters a worker's answers, and faultDamaged the stored snapshot of a gateway.
 const faultForging, faultDamaged = "forging", "damaged"
 
 // runNodeFaults breaks one of nodes at a time, or -holders, so that each chunk keeps a reachable replica.
 func (c *cluster) runNodeFaults(ctx context.Context, random *rand.Rand, nodes []*node) {
-	roleFaults := map[string][]string{roleWorker: {faultDead, faultDrained, faultBrokenEngine}, roleGateway: {faultWithoutWorkers}}[nodes[0].role]
+	roleFaults := map[string][]string{roleWorker: {faultDead, faultDrained, faultBrokenEngine, faultCorrupted}, roleGateway: {faultWithoutWorkers}}[nodes[0].role]
 	names := shuffleElements(random, append(roleFaults, faultKilled, faultPaused, faultIsolated, faultEmptied, faultRolledBack))
 	names = slices.Insert(names, 0, faultWithoutSchedulers)
 	if c.hasRewrites {
@@ -290,6 +290,10 @@ func (c *cluster) injectNodeFault(n *node, name string) {
 		c.killNodes(n)
 		sleepFor(c.ctx, repairDelay+2*time.Second)
 		c.startNodes(n)
+	case faultCorrupted:
+		c.corruptChunks(n)
+		// A scrub finds the copies that nobody reads.
+		sleepFor(c.ctx, graceWindow)
 	case faultDrained:
 		c.requireCommand("node drain %s", n.name)
 		sleepFor(c.ctx, 3*time.Second)

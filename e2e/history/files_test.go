@@ -77,8 +77,10 @@ func (c *cluster) countHoldersOfRarestByte(content []byte) int {
 		for _, path := range paths {
 			name := filepath.Base(path)
 			if sizes[name] == 0 {
-				file, _ := os.ReadFile(path)
-				offsets[name], sizes[name] = bytes.LastIndex(content, file), len(file)
+				// A corrupted copy says nothing about the other copies.
+				if file, _ := os.ReadFile(path); hashBytes(file) == name {
+					offsets[name], sizes[name] = bytes.LastIndex(content, file), len(file)
+				}
 			}
 			for index := offsets[name]; index >= 0 && index < offsets[name]+sizes[name]; index++ {
 				if !isHeld[index] {

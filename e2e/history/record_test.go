@@ -199,7 +199,9 @@ type fault struct {
 	Target string
 }
 
-func (f fault) losesFiles() bool { return f.Name == faultEmptied || f.Name == faultRolledBack }
+func (f fault) losesFiles() bool {
+	return f.Name == faultEmptied || f.Name == faultRolledBack || f.Name == faultCorrupted
+}
 
 // hindersReads applies to a worker's fault, and to reads without an engine.
 func (f fault) hindersReads() bool { return f.Name != faultDrained && f.Name != faultBrokenEngine }

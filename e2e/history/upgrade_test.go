@@ -92,7 +92,7 @@ func removeAllowStale(r *read, path string) string {
 func (c *checker) lacksUpgradedMajority(outage fault) bool {
 	upgraded := map[string]bool{}
 	for _, f := range c.Faults {
-		if strings.HasPrefix(f.Target, roleWorker) && f.End < outage.Start && (f.losesFiles() || f.Name == faultKilled || f.Name == faultDead) {
+		if strings.HasPrefix(f.Target, roleWorker) && f.End < outage.Start && slices.Contains([]string{faultKilled, faultDead, faultEmptied, faultRolledBack}, f.Name) {
 			upgraded[f.Target] = true
 		}
 	}
