@@ -88,7 +88,7 @@ func BenchmarkPeerDownload(b *testing.B) {
 	f := newFixture(b)
 	f.addObject(1, distantChunkSize)
 	peer := f.createWorker("peer")
-	peer.config.Capacity, peer.config.DownloadBudget, peer.config.AdoptDirectory = distantChunkSize, distantBudget, f.originDirectory
+	peer.config.Capacity, peer.config.DownloadBudget, peer.config.AdoptDirectory = 2*distantChunkSize, distantBudget, f.originDirectory
 	peer.startProcess().measureAssignment(1)
 	f.setSource(1, &pb.RoutingWorker{Address: f.scheduler.copyRecord("peer").spec.Address})
 	b.ReportMetric(downloadByWorker(f).Seconds(), "download-s")
@@ -98,7 +98,7 @@ func BenchmarkPeerDownload(b *testing.B) {
 func downloadByWorker(f *fixture) time.Duration {
 	f.scheduler.commitChange(func() { f.scheduler.settings = settings.Default() })
 	w := f.createWorker("alpha")
-	w.config.Capacity, w.config.DownloadBudget = distantChunkSize, distantBudget
+	w.config.Capacity, w.config.DownloadBudget = 2*distantChunkSize, distantBudget
 	w.startProcess()
 	time.Sleep(2 * settings.Default().Cycle)
 	return w.measureAssignment(1)
