@@ -48,7 +48,15 @@ Shortening had made three statements false, which only the first step could find
 
 Three comments of the schemas were outdated: that a reboot needs an administrator, that workers compute a missing root, and that `CreateInvitation` needs no call ID.
 
+The old pages had two errors of their own. An idempotency key also expires with its change's history. And a distant download of 500 MB takes 1,834 requests at 180 ms, not at most 1,150.
+
 `TestEachLinkOfTheManualResolves` now checks links and anchors.
+
+## Figures that were measured again
+
+Only the downloads were, once each, at ff72f102 and 64d1439b: 38.4 and 46.4 s for 500 MB at 2 and 180 ms (38.7 and 46.7 s before), 0.21 and 1.70 s for a part (0.26 and 1.75 s as the worst of three), and 38.5 and 73.1 s for the join (39.1 and 72.7 s).
+
+`BenchmarkDistantDownload` first timed out. Its worker's capacity was exactly the chunk's size, and a copy is now charged about 0.5% more. No CI step runs it.
 
 ## Figures that left the manual
 
