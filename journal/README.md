@@ -49,6 +49,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [compact-state](compact-state.md): a version is one compact row, and checkpoints are pages that decode in parallel.
 - [routing-view](routing-view.md): full snapshots come from the current state and an undo log, without a second copy.
 - [control-plane](control-plane.md): a protocol driver measures real schedulers under 20,000 emulated nodes.
+- [distributed-load](distributed-load.md): each load process checks its own answers, and reports only counts.
 - [command-versions](command-versions.md): a committed version, enforced in `Apply`, keeps mixed releases from diverging.
 - [conversion](conversion.md): the old state machine is frozen, and every member converts at one log entry.
 

@@ -66,3 +66,7 @@ Only 1,000,000 pending changes in all were refused, so one publisher could lock 
 These were not timed apart. On a busy machine, the first two together left the time at 12 s, although they removed most of the resolution from the mutex. Sixteen and 32 batches in flight took 13.9 s and 12.7 s there, against 12.5 s with eight, so that number stayed.
 
 One timed run there had 0.5 s of sorting and batching in the client, 2.2 s for the dry run, and 9.1 s for the commits. A batch spent 20 ms on its barrier, 132 ms on its four log entries, and 63 ms on the archive. All three logs, their checkpoints and the archive shared one disk. Carrying the checkpoint's pages in the log would halve those bytes, and remains untried.
+
+## At 61c01e2c
+
+On another idle host, three runs took 11.3, 9.1 and 9.3 s, alternating with 47.6, 48.1 and 45.9 s at 43b8777. That is slower than the last table. The two builds were not run on one host, so a regression is not excluded.
