@@ -115,3 +115,5 @@ One machine leaves three questions. Each needs the fleet of 150 workers that par
 3. Do the schedulers recover from the archive when their three machines are destroyed, and the archive's loses power at the same time?
 
 A fourth needs another cluster: one machine saturates at 54,000 queries/s, so it cannot show whether 1,000 workers answer 125,000 while a tenth of them and the leader are lost.
+
+The first run with power losses left a fifth: twelve queries timed out while the benchmark's own link carried the origin's traffic. Do they also time out when mirrors carry it?
