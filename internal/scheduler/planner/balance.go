@@ -76,21 +76,18 @@ func (b *balancer) balanceFill() {
 	if b.Now < b.idleUntil {
 		return
 	}
-	// An operator that has a copy of most chunks must not keep the others from their turn.
-	var failedOperators []string
-	moveCount := 0
+	moveCount, failureCount := 0, 0
 	for _, destination := range b.listMoveDestinations() {
-		operator := destination.Worker.Operator()
 		switch {
-		case b.Step.IsFull() || len(failedOperators) > maxBlockedDemands:
-		case !destination.Entry.IsAvailable || slices.Contains(failedOperators, operator):
+		case b.Step.IsFull() || failureCount > maxBlockedDemands:
+		case !destination.Entry.IsAvailable:
 		case b.moveTo(destination):
 			moveCount++
 		default:
-			failedOperators = append(failedOperators, operator)
+			failureCount++
 		}
 	}
-	if len(failedOperators) > 0 {
+	if failureCount > 0 {
 		moveCount += b.moveToFurtherDestinations(maxMovesPerStep - moveCount)
 	}
 	b.idleUntil = b.Now + b.Settings.Cycle/2
@@ -147,7 +144,7 @@ func (b *balancer) evaluateInflow() {
 	f := b.fleet
 	meanFill := f.GetMeanFill()
 	horizon := max(fillHorizon*float64(f.ActiveBytes)/f.GetTotalRate(), f.Model.SlackSeconds)
-	inflowRate, observed := b.inflow.measureRate(b.Now, horizon/4), (b.Now - b.inflow.startedAt).Seconds()
+	inflowRate := b.inflow.measureRate(b.Now, horizon/4)
 
 	var missingBytes float64
 	f.Members.Scan(func(item fleet.IndexItem) bool {
@@ -159,9 +156,7 @@ func (b *balancer) evaluateInflow() {
 		return true
 	})
 	b.evaluatedAt = b.Now
-	// A new leader first has to see some departures.
-	hasObserved := observed > min(5*b.Settings.RepairDelay.Seconds(), horizon/10)
-	b.isFilling = hasObserved && missingBytes > inflowRate*horizon
+	b.isFilling = missingBytes > inflowRate*horizon
 }
 
 // updateUnderfill is called at each evaluation that finds the worker below FilledRatio.

@@ -18,10 +18,6 @@ import (
 // This file follows a change from its start to its publication. change_start.go
 // decides when it starts.
 
-// maxExtraWaitCycles bounds the wait of a ready change for its extra replicas,
-// without which the floor alone would take a hot chunk's whole load.
-const maxExtraWaitCycles = 3
-
 // changeTask is the planner's bookkeeping for one pending change.
 type changeTask struct {
 	change placement.Change
@@ -56,8 +52,6 @@ type changeTask struct {
 
 	// readyCount of its additions have their floor.
 	readyCount int64
-	// readySince is when every addition first had its floor, or zero.
-	readySince time.Duration
 	// noSpaceSince is when it first lacked disk space that it could get, or zero.
 	noSpaceSince time.Duration
 	// After backoffCount suspensions for lack of space, it does not start again before
@@ -226,7 +220,7 @@ func (t *changeTracker) setStarted(current *changeTask, isStarted bool) {
 	if current.isStarted == isStarted {
 		return
 	}
-	current.isStarted, current.readySince = isStarted, 0
+	current.isStarted = isStarted
 	current.spareReason, current.lossCount = priority.None, 0
 	t.updateSums(current)
 	if isStarted {
@@ -340,13 +334,10 @@ func (t *changeTracker) publishChanges() {
 		if !current.isStarted || current.readyCount < int64(len(change.Adds())) {
 			continue
 		}
-		if current.readySince == 0 {
-			current.readySince = t.Now
-		}
 		switch {
 		case change.IsDecisionArchived(t.Step.ArchivedSequence):
 			t.proposeOnChange(current, placement.OpPublishChange, "")
-		case change.IsDecided() || t.Now-current.readySince < maxExtraWaitCycles*t.Settings.Cycle && t.isAwaitingExtras(current):
+		case change.IsDecided():
 			deferred = append(deferred, current)
 		default:
 			t.proposeOnChange(current, placement.OpDecideChange, "")
@@ -355,20 +346,6 @@ func (t *changeTracker) publishChanges() {
 	for _, current := range deferred {
 		t.publishable.Set(current.change.ID(), current)
 	}
-}
-
-// isAwaitingExtras reports whether an extra replica is about to be complete.
-func (t *changeTracker) isAwaitingExtras(current *changeTask) bool {
-	for version := range current.inheritedExtras {
-		for replica := range version.Replicas() {
-			entry := t.fleet.FindDownload(version, replica.Worker())
-			isRunning := entry != nil && t.tasks.getState(version, replica) == placement.Assigned
-			if isRunning && t.fleet.IsAboutToIdle(entry.FinishAt-t.Now.Seconds()) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (t *changeTracker) getPendingWork() fleet.PendingWork {

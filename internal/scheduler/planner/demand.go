@@ -30,7 +30,7 @@ type demandQueues struct {
 }
 
 // demandQueue holds the versions that wait for a destination: the most read first,
-// because the most queries depend on them, then the oldest, and spares last.
+// because the most queries depend on them, then the oldest.
 type demandQueue struct {
 	demands []demand
 	// The last insertedCount demands are out of order until the step's reviews end.
@@ -50,7 +50,7 @@ type demand struct {
 	holderCheckAt time.Duration
 	// readRate is the version's reported reads per second when it was queued.
 	readRate float64
-	// batch orders demands by age, with spares last, and rank orders those of one batch.
+	// batch orders demands by age, and rank orders those of one batch.
 	batch, rank uint64
 }
 
@@ -91,14 +91,9 @@ func (q *demandQueue) countRemoval(removed demand) {
 	}
 }
 
-func (q *demandQueues) newDemand(task *task, reason pb.Reason, isSpare bool) demand {
+func (q *demandQueues) newDemand(task *task, reason pb.Reason) demand {
 	added := demand{task: task, dataset: task.version.Dataset(), readRate: q.reads.rates[task.version.ID()], batch: q.StepCount}
 	switch {
-	case task.version.IsPart() && task.change != nil:
-		// Whole copies that wait for a download slot do not hold it up.
-		added.batch = 0
-	case isSpare:
-		added.batch, added.rank = math.MaxUint64, 0
 	case reason == priority.SmallChange:
 		// The largest chunks of a burst get the fastest workers.
 		added.rank = uint64(math.MaxInt64 - task.version.Size())
@@ -114,18 +109,17 @@ func (q *demandQueues) newDemand(task *task, reason pb.Reason, isSpare bool) dem
 	return added
 }
 
-func (q *demandQueues) enqueue(task *task, c *replicaSummary, reason pb.Reason) {
+func (q *demandQueues) enqueue(task *task, reason pb.Reason) {
 	if task.version.Phase() != catalog.Pending {
 		task.firstQueuedAt = cmp.Or(task.firstQueuedAt, q.Now)
 	}
-	isSpare := q.tasks.needsOnlySpare(task, c)
-	if task.queuedAs == reason && task.isQueuedForSpare == isSpare {
+	if task.queuedAs == reason {
 		return
 	}
 	task.queuedAs = priority.None
 	// A backoff does not outlast a rise in urgency.
 	if q.Now >= task.retryAt || nodeprotocol.Precedes(reason, task.lastQueuedAs) {
-		task.queuedAs, task.lastQueuedAs, task.isQueuedForSpare = reason, reason, isSpare
-		q.byReason[reason].insert(q.newDemand(task, reason, isSpare))
+		task.queuedAs, task.lastQueuedAs = reason, reason
+		q.byReason[reason].insert(q.newDemand(task, reason))
 	}
 }

@@ -32,13 +32,12 @@ type request struct {
 	excludedOperators []string
 	// needsOtherOperator means that a replica at one of excludedOperators would be useless.
 	needsOtherOperator bool
-	// Preferences, which hold while some worker meets them: the replica goes to
-	// requiredOperator, and if isHot, to a worker with query capacity left. Unless
-	// acceptsFailing, it goes to none of failedOn, and to no worker that has a penalty
+	// Preferences, which hold while some worker meets them: the replica goes to requiredOperator.
+	// Unless acceptsFailing, it goes to none of failedOn, and to no worker that has a penalty
 	// or has lost a copy of the version.
-	requiredOperator      string
-	failedOn              []placement.Worker
-	isHot, acceptsFailing bool
+	requiredOperator string
+	failedOn         []placement.Worker
+	acceptsFailing   bool
 	// acceptsDraining lets a draining holder build the replica locally.
 	acceptsDraining bool
 	// isExtra means that the floor is met without this replica.
@@ -68,7 +67,7 @@ type request struct {
 func (s *selector) newRequest(task *task, c *replicaSummary, reason pb.Reason) request {
 	version := task.version
 	r := request{
-		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn, isHot: s.tasks.isHot(task),
+		version: version, reason: reason, excludedWorkers: task.planned, failedOn: task.failedOn,
 		spread: s.fleet.GetSiteSpread(version, c.holders, c.incoming), age: s.tasks.getAge(task),
 	}
 	operators := listOperators(c.holders, c.incoming)
@@ -113,17 +112,13 @@ func (s *selector) canHold(r *request, candidate *fleet.Node) bool {
 	if r.requiredOperator != "" && r.requiredOperator != candidate.Worker.Operator() {
 		return false
 	}
-	return r.allows(candidate) && (!r.isHot || s.fleet.HasQueryHeadroom(candidate)) && s.canOperatorSpareSpace(r, candidate.Worker.Operator())
+	return r.allows(candidate) && s.canOperatorSpareSpace(r, candidate.Worker.Operator())
 }
 
 // relaxUntilFeasible drops preferences until some usable worker, busy or not, can
 // hold the replica, and reports whether one can.
 func (s *selector) relaxUntilFeasible(r *request) bool {
 	if r.isExtra && (r.reason == priority.Hot || r.isSpare) && s.changes.getSpareBytes(r.isSpare) < s.fleet.GetCharge(r.version) {
-		return false
-	}
-	if r.hasFloorWithDraining && !s.changes.fitsBesideMissingReplicas(s.fleet.GetCharge(r.version)) {
-		// Its change does not need this replica, but may need the reserved space.
 		return false
 	}
 	if r.isSpare {
@@ -143,8 +138,6 @@ func (s *selector) relaxPlacement(r *request) bool {
 		switch {
 		case r.requiredOperator != "":
 			r.requiredOperator = ""
-		case r.isHot:
-			r.isHot = false
 		case len(r.excludedOperators) > 0 && !r.needsOtherOperator && s.canRepeatOperator(r):
 			r.excludedOperators = nil
 		default:

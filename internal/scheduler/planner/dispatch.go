@@ -163,11 +163,6 @@ func (d *dispatcher) serveDemand(task *task, reason pb.Reason, freeSeconds float
 			d.tasks.markDirty(task)
 			return demandEnded
 		}
-		if d.tasks.needsOnlySpare(task, &c) && !task.isQueuedForSpare && len(d.queues.byReason[reason].demands) > 1 && !version.IsPart() {
-			// The floors of the other versions go first.
-			d.tasks.markDirty(task)
-			return demandEnded
-		}
 		if hasAssigned && d.queues.canInterleave(version, reason, freeSeconds) {
 			return demandContinues
 		}

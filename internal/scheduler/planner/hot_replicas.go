@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// growthMargin places more extras than needed, so that noise does not add them one by one.
-	growthMargin = 1.15
 	// The extras shrink only after the need has stayed below shrinkShare of the
 	// replicas for coolingDelays times repair_delay.
 	shrinkShare      = 0.6
@@ -37,9 +35,7 @@ type hotReplicas struct {
 	reviewSites func(placement.Version)
 
 	// tracked holds the versions with extra replicas, by ID.
-	tracked btree.Map[uint64, *hotVersion]
-	// loaded holds the nodes that had a hot load at the last evaluation.
-	loaded      []*fleet.Node
+	tracked     btree.Map[uint64, *hotVersion]
 	evaluatedAt time.Duration
 	// spaceAboveFloors is as of evaluatedAt, and unusedBytes the part of it into which extras may still grow.
 	spaceAboveFloors, unusedBytes int64
@@ -112,16 +108,11 @@ func (h *hotReplicas) adjustExtraReplicas() {
 	}
 	slices.Sort(busyIDs)
 	h.updateHotQuotas(busyIDs)
-	for _, current := range h.loaded {
-		current.HotLoad = 0
-	}
-	h.loaded = h.loaded[:0]
 	for _, id := range busyIDs {
 		version := h.State.Version(id)
 		if version.IsZero() || version.Phase() != catalog.Visible || version.IsPart() {
 			continue
 		}
-		h.addHotLoad(version, h.reads.rates[id]/float64(getTarget(version)))
 		if needed := h.reads.rates[id] / replicaLoad; needed > float64(getTarget(version)) || h.sumHotQuotas(version) > getTarget(version) {
 			h.resizeExtras(version, needed)
 		}
@@ -133,7 +124,7 @@ func (h *hotReplicas) adjustExtraReplicas() {
 		case !version.IsLive() || version.ExtraReplicas() == 0:
 			h.tracked.Delete(version.ID())
 		case version.Phase() == catalog.Pending:
-			h.addHotLoad(version, replicaLoad)
+			// Its predecessors have the reads.
 		case needed >= shrinkShare*float64(getTarget(version)):
 			tracked.neededAt = h.Now
 		case h.Now-max(tracked.neededAt, tracked.shrunkAt) > coolingDelays*h.Settings.RepairDelay:
@@ -143,19 +134,9 @@ func (h *hotReplicas) adjustExtraReplicas() {
 	}
 }
 
-func (h *hotReplicas) addHotLoad(version placement.Version, load float64) {
-	for replica := range version.Replicas() {
-		if replica.State() == placement.Assigned || replica.State() == placement.Confirmed || replica.State() == placement.Listed {
-			current := h.fleet.GetNode(replica.Worker())
-			current.HotLoad += load
-			h.loaded = append(h.loaded, current)
-		}
-	}
-}
-
 // resizeExtras sets the extra replicas for a load that needs this many replicas in all.
 func (h *hotReplicas) resizeExtras(version placement.Version, needed float64) {
-	target := int(min(math.Ceil(needed*growthMargin), float64(h.fleet.Members.Len())))
+	target := int(min(math.Ceil(needed), float64(h.fleet.Members.Len())))
 	target = max(target, h.sumHotQuotas(version))
 	fittingCount := int64(version.ExtraReplicas()) + h.unusedBytes/max(h.fleet.GetCharge(version), 1)
 	if extra := min(int64(max(target-version.Floor(), 0)), maxExtraReplicas, fittingCount); extra != int64(version.ExtraReplicas()) {

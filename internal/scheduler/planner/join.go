@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
@@ -45,14 +43,9 @@ func (r *request) allowsJoinAfterDrops(candidate *fleet.Node) bool {
 	return r.allowsAfterDrops(candidate) && getUnlistedSpace(worker)-worker.Usage().Charges[placement.Confirmed] >= worker.GetCharge(r.version)
 }
 
-// joinParts switches to the whole copies at their floor. It waits for the running
-// downloads of a hot chunk's extra replicas, without which the floor would take the whole load.
+// joinParts switches to the whole copies at their floor.
 func (v *reviewer) joinParts(task *task, c *replicaSummary) {
-	version := task.version
-	awaitsExtras := len(c.holders)+len(c.drainingHolders) < getTarget(version) && slices.ContainsFunc(c.incoming, func(worker placement.Worker) bool {
-		return !v.fleet.GetNode(worker).IsUnderperforming()
-	})
-	if len(listOperators(c.holders, c.drainingHolders)) >= version.Floor() && !awaitsExtras {
+	if len(listOperators(c.holders, c.drainingHolders)) >= task.version.Floor() {
 		v.tasks.emitOnVersion(task, placement.OpJoinParts)
 	} else {
 		v.retireDrainingCopies(task, c)

@@ -64,12 +64,6 @@ func (t *missingReplicaTotals) recordAssignment(task *task, operator string) {
 	}
 }
 
-// fitsBesideMissingReplicas reports whether the fleet has size bytes beyond the missing replicas and the headroom.
-func (t *changeTracker) fitsBesideMissingReplicas(size int64) bool {
-	missingBytes := t.missing.bytesOutside[0]
-	return missingBytes == 0 || t.fleet.FreeBytes-missingBytes-t.fleet.GetHeadroom(false) >= size
-}
-
 // getMinOperatorFreeBytes returns request.minOperatorFreeBytes. If the missing replicas may need all space
 // outside the k operators with the most, only an operator that stays among those k can spare size bytes.
 func (s *selector) getMinOperatorFreeBytes(size int64) (minFreeBytes int64) {

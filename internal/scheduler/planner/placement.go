@@ -33,7 +33,7 @@ func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) dem
 		selected = d.selector.findIdleOffer(*r, selected)
 	}
 	switch {
-	case r.isSpare && (!isFeasible || !d.selector.isSpareUseful(r, c.incoming, &selected)):
+	case r.isSpare && !isFeasible:
 		task.isSpareRefused = true
 		return demandEnded
 	case !isFeasible:
@@ -122,9 +122,6 @@ func (d *dispatcher) assign(task *task, reason pb.Reason, accepted *fleet.Offer,
 		operation.SourceWorker = placement.OriginSource
 	}
 	task.planned, task.waitingReason, task.retryCount = append(task.planned, destination.Worker), "", 0
-	if d.tasks.isHot(task) && !accepted.IsLocal {
-		destination.HotLoad += d.fleet.GetReplicaLoad()
-	}
 	if reason != priority.Balance && !accepted.IsLocal && !version.IsPart() {
 		d.inflow.byteCount += float64(d.fleet.GetCharge(version))
 	}

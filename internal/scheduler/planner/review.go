@@ -92,7 +92,7 @@ func (v *reviewer) review(task *task) {
 		if task.waitingReason == migrationReason {
 			task.waitingReason = ""
 		}
-		v.queues.enqueue(task, &c, reason)
+		v.queues.enqueue(task, reason)
 	case task.change == nil && !fleet.IsJoining(version) && len(c.incoming)+len(c.stragglers) == 0:
 		v.balancer.relistForBalance(task, &c)
 		v.finishTask(task)

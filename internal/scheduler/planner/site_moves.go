@@ -109,7 +109,7 @@ func (m *siteMover) improveSites(version placement.Version) {
 	}
 	source := m.selectMisplacedHolder(version, holders)
 	others := removeWorker(holders, source.Worker)
-	r := request{version: version, reason: priority.Balance, isHot: version.ExtraReplicas() > 0}
+	r := request{version: version, reason: priority.Balance}
 	if operators := listOperators(others); len(operators) < version.Floor() {
 		r.excludedOperators = operators
 	}

@@ -65,7 +65,7 @@ func (h *hotReplicas) updateHotQuota(current *fleet.Site, version placement.Vers
 		return
 	}
 	if needed > float64(count) && count < current.MemberCount {
-		count = min(int(math.Ceil(needed*growthMargin)), current.MemberCount)
+		count = min(int(math.Ceil(needed)), current.MemberCount)
 		h.reviewSites(version)
 	}
 	if s.HotQuotas == nil {

@@ -97,7 +97,7 @@ func TestExtraReplicasGoToTheSiteOfTheReads(t *testing.T) {
 	workers := h.addSites(8, 8, 8)
 	version := h.AddVisible(0, 10, chunkSize, workers[0], workers[8], workers[16])
 	h.runWithReads(15, "b", 120, version)
-	assert.Equal(t, []string{"a", "b", "b", "b", "b", "b", "c"}, listSites(version))
+	assert.Equal(t, []string{"a", "b", "b", "b", "b", "c"}, listSites(version), "one replica takes 30 of the 120 reads per second")
 }
 
 func TestDownloadAtALackingSiteContinuesAfterASpareHasOvertakenIt(t *testing.T) {

@@ -3,8 +3,6 @@ package planner
 import (
 	"math"
 
-	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -27,8 +25,6 @@ const (
 	// transfer, so any other change needs one more loss for each halving of its transferShare, down to minTransferShare.
 	minLossCount     = 2
 	minTransferShare = 1.0 / 64
-	// maxSpareLateness is the factor by which a correction's spare may finish after its floor.
-	maxSpareLateness = 1.5
 )
 
 func (t *changeTracker) earnSpareCredit(size int64) {
@@ -85,18 +81,4 @@ func (t *taskTable) getSpareReason(task *task) pb.Reason {
 		return priority.None
 	}
 	return task.change.spareReason
-}
-
-// isSpareUseful refuses a correction's spare that would queue, or finish long after the floor.
-func (s *selector) isSpareUseful(r *request, incoming []placement.Worker, cheapest *fleet.Offer) bool {
-	if r.reason != priority.SmallChange {
-		return true
-	}
-	var floorSeconds float64
-	for _, worker := range incoming {
-		if entry := s.fleet.FindDownload(r.version, worker); entry != nil {
-			floorSeconds = max(floorSeconds, entry.FinishAt-s.Now.Seconds())
-		}
-	}
-	return cheapest.Node != nil && s.fleet.IsAboutToIdle(cheapest.Wait) && cheapest.GetFinishTime() <= maxSpareLateness*floorSeconds
 }

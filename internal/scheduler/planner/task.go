@@ -38,10 +38,6 @@ func (t *taskTable) getAge(task *task) float64 {
 	return (t.Now - task.firstQueuedAt).Seconds()
 }
 
-func (t *taskTable) isHot(task *task) bool {
-	return task.version.ExtraReplicas() > 0 || (task.change != nil && task.change.inheritedExtras[task.version] > 0)
-}
-
 // taskTable holds the unsettled versions, and which of them need a review.
 type taskTable struct {
 	*planning.Context
@@ -87,7 +83,6 @@ type task struct {
 
 	// queuedAs is the queue in which it waits for a destination, if any.
 	queuedAs, lastQueuedAs pb.Reason
-	isQueuedForSpare       bool
 	// retryAt is the end of a backoff, during which it is not queued.
 	retryAt       time.Duration
 	retryCount    int

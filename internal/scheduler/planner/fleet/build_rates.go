@@ -4,9 +4,8 @@ package fleet
 // Until then it is assumed to be like the other workers of its pool.
 
 const (
-	// Without any report, a disk is this fast, and defaultDiskSpeedup times as fast as its link.
-	defaultDiskRate    = 200e6
-	defaultDiskSpeedup = 4
+	// defaultDiskRate applies without any report.
+	defaultDiskRate = 200e6
 	// medianStep is the factor by which one report moves pool.buildRate, so that outliers do not matter.
 	medianStep = 1.1
 )
@@ -31,5 +30,5 @@ func (n *Node) getBuildRate() float64 {
 	case n.pool != nil && n.pool.buildRate > 0:
 		return n.pool.buildRate
 	}
-	return max(defaultDiskRate, defaultDiskSpeedup*n.GetRate())
+	return defaultDiskRate
 }

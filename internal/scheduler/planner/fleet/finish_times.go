@@ -100,12 +100,7 @@ func (f *Fleet) restoreCompletionTime(current *Node) {
 
 // NeedsComparison reports whether the download is late, or was last compared long ago.
 func (f *Fleet) NeedsComparison(entry *Download) bool {
-	tolerance := f.GetTolerance()
-	if entry.BuildSeconds > 0 && priority.IsUrgent(entry.Reason) {
-		// A measured build does not depend on the transfers of the fleet.
-		tolerance = f.Model.SlackSeconds
-	}
-	isLate := entry.FinishAt > entry.DueAt+tolerance
+	isLate := entry.FinishAt > entry.DueAt+f.GetTolerance()
 	isOutdated := (f.Now - entry.ComparedAt).Seconds() > comparisonTransfers*f.Model.TransferSeconds
 	return !entry.IsStraggler && (isLate || isOutdated)
 }

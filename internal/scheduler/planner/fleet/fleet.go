@@ -52,8 +52,6 @@ type Fleet struct {
 
 	// Sums over the members.
 	Capacity, ActiveBytes, FreeBytes, budget int64
-	// idleCapacity is that of the members that hold nothing and can be given nothing.
-	idleCapacity int64
 	// queryCapacity sums the declared values; defaultedCount members declare none.
 	queryCapacity  float64
 	defaultedCount int
@@ -127,10 +125,9 @@ func (f *Fleet) markStale(current *Node) {
 	}
 }
 
-// GetMeanFill is the fill that every member would have under perfect balance. It
-// leaves out joiners that cannot be filled, which would make all others look too full.
+// GetMeanFill is the fill that every member would have under perfect balance.
 func (f *Fleet) GetMeanFill() float64 {
-	return float64(f.ActiveBytes) / float64(max(f.Capacity-f.idleCapacity, 1))
+	return float64(f.ActiveBytes) / float64(max(f.Capacity, 1))
 }
 
 // getMedianFill is weighted by capacity. Unlike the mean it does not fall with a few empty
@@ -256,9 +253,6 @@ func (f *Fleet) accumulate(entry *IndexEntry, sign int64) {
 	f.queryCapacity += float64(sign) * entry.queryCapacity
 	if entry.queryCapacity == 0 {
 		f.defaultedCount += int(sign)
-	}
-	if !entry.isUsable && entry.ActiveBytes == 0 {
-		f.idleCapacity += sign * entry.Capacity
 	}
 }
 

@@ -56,8 +56,6 @@ type Node struct {
 	// plannedBytes is assigned by the last step, and relistedBytes is listed by it from
 	// retired copies. outgoingBytes is being moved away.
 	plannedBytes, relistedBytes, outgoingBytes int64
-	// HotLoad is the reads per second that it gets for hot chunks.
-	HotLoad float64
 	// UnderfilledAt is the last evaluation that found it below FilledRatio. It has been below
 	// UnderfilledRatio from UnderfilledSince on, and IsBelowBand holds until it is filled.
 	UnderfilledSince, UnderfilledAt time.Duration

@@ -58,19 +58,9 @@ func (f *Fleet) GetQuota(current *Site, version placement.Version) int {
 	return 0
 }
 
-// isPopular needs fewer reads of a chunk that the site has, so that one near the
-// threshold is not moved in and out.
 func (s *Site) isPopular(version placement.Version) bool {
-	const heldWeight = 2
-	key, weight := GetChunkKey(version), uint32(1)
-	isHeld := func(replica placement.Replica) bool {
-		return replica.State() == placement.Listed && replica.Worker().Spec().GetSite() == s.Name
-	}
-	if version.HasReplica(isHeld) {
-		weight = heldWeight
-	}
-	return weight*s.Reads.Counts[key] >= max(s.Reads.Threshold, minPopularReads) ||
-		weight*s.Reads.PreviousCounts[key] >= max(s.Reads.PreviousThreshold, minPopularReads)
+	key := GetChunkKey(version)
+	return s.Reads.Counts[key] >= max(s.Reads.Threshold, minPopularReads) || s.Reads.PreviousCounts[key] >= max(s.Reads.PreviousThreshold, minPopularReads)
 }
 
 // AddReads reports whether the chunk's count has reached a power of two at which it is popular.
