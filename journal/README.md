@@ -59,6 +59,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [planner-comparison](planner-comparison.md): two hash planners are kept as the simulator's baselines.
 - [finish-time](finish-time.md): a destination is chosen by one cost, in seconds.
 - [planner-worst-cases](planner-worst-cases.md): a stalled repair takes any idle worker, and repairs leave space on the fast ones.
+- [planner-ablation](planner-ablation.md): each heuristic was switched off in the simulator, and 14 were deleted.
 - [sites-and-peers](sites-and-peers.md): each site has a quota of each chunk, and a download reserves its peer.
 - [spare-replicas](spare-replicas.md): spare downloads are paid from a credit that churn earns.
 - [downloads-in-backoff](downloads-in-backoff.md): a failing download holds no slot, and yields to other objects of its host.
