@@ -185,7 +185,9 @@ The last is the closest, but it is another threshold, and lengthens a small flee
   both orders by size do nothing on 120 workers, and save 27 to 35% on 600.
 - `periodic-comparison` moved nothing in 67 runs, and passed 800 random clusters. Only the joint run included `origin-budget-slow-worker`, whose correction p99 rose sevenfold. `parts-in-turn` returned for the same reason.
 
-## `dense`
+## Runs at full size
 
-It finished for the first time, at 4ff24188, with seed 31 on four cores of a loaded machine, in 56 minutes. Its change of 100,000 chunks took 130 s. Corrections took 2.6 s at the median, 12.5 s at the p99 and at most 102 s, and the repair p99 was 2,149 s.
+The joint run had no fleet of Fathom's size. On the final code, only `f1-join` was repeated, for 3 hours: 2.84 TB moved, and every joiner was filled in 2.5 hours.
+
+`dense` finished for the first time, at 4ff24188, with seed 31 on four cores of a loaded machine, in 56 minutes. Its change of 100,000 chunks took 130 s. Corrections took 2.6 s at the median, 12.5 s at the p99 and at most 102 s, and the repair p99 was 2,149 s.
 There was no violation or wrong answer. Of 294,088 sampled queries, 106 failed from overload.
