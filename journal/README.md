@@ -153,7 +153,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [chaos](chaos.md): 20 seeds of chaos on real processes must pass on one commit.
 - [separate-machines](separate-machines.md): power loss, packet loss and wrong clocks.
 - [two-sites](two-sites.md): the main load on two sites, 80 ms apart.
-- [three-sites](three-sites.md): edits and rewrites on three sites, and the simulator's calibration.
+- [three-sites](three-sites.md): edits, rewrites, power losses and 125,000 queries a second on separate machines, and the simulator's calibration.
 
 ## Reviews
 

@@ -117,3 +117,60 @@ One machine leaves three questions. Each needs the fleet of 150 workers that par
 A fourth needs another cluster: one machine saturates at 54,000 queries/s, so it cannot show whether 1,000 workers answer 125,000 while a tenth of them and the leader are lost.
 
 The first run with power losses left a fifth: twelve queries timed out while the benchmark's own link carried the origin's traffic. Do they also time out when mirrors carry it?
+
+## Rewrites in parts, on separate machines
+
+Fifteen machines of four cores each ran ten workers, as one operator. The MTU was 16,000. At 1,500 a tunnel carries only a few hundred Mbit/s, and I feared that a larger one would hide slow start. It does not: `curl` took 1.9 to 2.2 s for 8 MB at 180 ms, which is the ten round trips of an ordinary link. One stream within a site reached 270 MB/s. The build was 8db8c3be, before the scheduler's split and the planner's deletions. The runs are in order, and none is omitted.
+
+| origin machines | congestion control | seconds until served |
+| --- | --- | --- |
+| 4 | BBR | median 6.2, worst 8.1 |
+| 10 | BBR | 4.05, 4.74, 3.79, 3.98, **6.45**, 4.44 |
+| 10 | CUBIC | 4.51, **5.05**, 4.29, 4.79, 4.72, 4.26 |
+| 10 | CUBIC, seed 36 | 4.65, **6.94**, 4.65, 4.74, 4.44, 4.75 |
+| the simulator, seeds 34, 36 and 1 | | medians 2.7, 4.6 and 4.0; worst 3.6, 4.9 and 4.1 |
+| one machine, from above | Reno | median 3.5, worst 4.3 |
+
+**The answer is yes at the median, and no at the tail.** I had expected separate cores to be faster than 32 shared ones; they were 1.1 s slower. To separate the product from the links, every machine fetched eight files of 13 MB at once with `curl`, which is about three copies of a rewrite. With four origin machines the slowest took 6.4 and 3.1 s, and with ten 4.3, 4.3 and 4.7 s, although most connections at 180 ms took 2.4 s. I added the six machines after the first run, for that reason. So single slow connections explain a tail of this size, but I did not trace the two slow rewrites to them. Their last requests started late, so they ended with spares. The simulator's worst is 29% below the real one, which misses the goal of 20%; it has no slow connections in this scenario.
+
+Fifteen edits, on twelve chunks and with CUBIC, took 2.3 to 3.1 s, apart from two. One waited 1.9 s for its acknowledgement, and took 4.2 s. **The last was placed in parts, instead of being built from its patch, and took 7.4 s.** Its uploaded file came from the benchmark's one machine, since a mirror generates only rewrites. I did not find out why the planner preferred parts. The workers' shared file systems of 8 GiB were filling, so the base's holders may have lacked space.
+
+Figures of 74ac32b that left the manual: an edit took 2.3 s (worst 3.4 s), and 4.5 s on disks of 150 MB/s; a rewrite without parts took up to 84 s while a site was cut off, and that site then read 0.7% of its queries remotely. `partition.yaml` needs the site's traffic dropped for 90 s, from 3 s after the eighth correction, with its gateway reachable from the benchmark.
+
+## Power loss
+
+`power-loss.yaml` ran on the same fleet. A power loss drops every write without fsync. After each one of workers, and before their restart, `audit-copies` hashed every file, and I compared its output with each replica that any snapshot had listed until then. As a control, a file was written without fsync a second earlier; it came back empty or absent on every machine.
+
+| | first run, 8db8c3be | second run, e0610c3e |
+| --- | --- | --- |
+| power losses, in order | the archive; the archive and all schedulers; one worker machine; all workers | the same |
+| then, just after another power loss of the archive and the schedulers | all three machines destroyed, and replaced after 139 s | all three disks emptied, and started after 140 s |
+| from their start to the first snapshot | 15.3 s | 13.2 s |
+| power loss of all workers, schedulers and the archive | after the load had ended, since the replacements delayed it | under load |
+| listed copies compared; parts among them; missing | 18,713; 2,259; 0 | 16,159; 1,792; 0 |
+| copies first listed within 5 s before their audit | 66 | 81 |
+| corrections served; unfinished; violations of P2 to P6, P8 and P13 | 1,785; 0; 0 | 1,785; 0; 0 |
+| queries; wrong; failed; avoidable | 288,808; 0; 12; **12** | 288,807; 0; 221; 0 |
+
+**The first run had twelve avoidable timeouts.** They came in the 40 s after the recovery, when 700 delayed corrections made the origin send 200 to 480 MB/s from the machine that also sent the queries. The median query to the local gateway rose from 5 ms to 80 to 420 ms. For the second run two mirrors carried the origin's traffic, and the same backlog failed no query. That supports the benchmark's link as the cause, but it is one run, on other machines and a later build. Its 221 timeouts were all sent while every worker was off, or hashing its files.
+
+At the end of the second run, `status` still called one worker faulty for a download that had completed nothing for 7 s. I did not examine that. Another run with mirrors ended between these two, but its machines were reclaimed before I had fetched the results.
+
+## 125,000 queries a second
+
+A worker machine ran 50 workers as one operator, and a gateway machine one gateway and its share of the load. Both had four cores; the MTU was 60,000, and the build 6b849aa0. Each step lasted 15 s. A cell has the p50 and the p99 in ms, and the total rate.
+
+| queries/s for each gateway | 5 + 5 machines | 20 + 20 machines |
+| --- | --- | --- |
+| 2,000 | 2.7; 11 at 10,000 | 3.5; 38 at 40,000 |
+| 4,000 | 2.5; 10 at 20,000 | 3.1; 45 at 80,000 |
+| 6,250 | 2.4; 12 at 31,250 | 3.0; 233 at 125,000 |
+| 8,000 | 3.5; 25 at 40,000 | 3.9; 1,382 at 160,000 |
+| 10,000 | 5.5; 842 at 50,000 | 11; 4,273 at 200,000 |
+| 12,000 | 13; 638 at 60,000 | 92; 5,419 at 240,000, with 43,831 unsent |
+
+Four times the machines answered at least 3.3 times the rate without a failure; the small fleet was not driven until it failed. The p99 does not scale, because each gateway has a fixed share, so the slowest machine's queue sets it. At 125,000 a gateway took 0.95 cores, a machine's workers 1.14, and tunnels and their kernel threads 0.9 to 1.3 on each side.
+
+A second load rose to 125,000/s, and 70 s into it a partition cut off the leader and two worker machines. It lasted 170 s more, through the repair. Of 27,403,831 queries, none failed or was wrong, and the slowest took 2.3 s. The p99 of a 20 s step was 33 to 1,526 ms. Its worst seconds preceded the partition, and in each slow period one to five of the twenty gateway machines had the slow answers. One machine reported 39% steal time, so I suspect the hosts, but did not measure those gateways'. The 872 corrections took 0.11 s at the median, 0.41 s at the p99 and 2.05 s at worst.
+
+The queries to a gateway did not cross the network, chunks had 200 kB, and workers were cut off, not destroyed.

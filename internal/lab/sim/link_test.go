@@ -141,7 +141,7 @@ func measureChanges(t *testing.T, spec *scenario.Scenario) map[scenario.Action][
 	}
 }
 
-// The expected times are those of docs/performance-sites.md, on separate machines.
+// The expected times are those of journal/three-sites.md, on separate machines.
 func TestSimulatorPredictsTheThreeSiteRun(t *testing.T) {
 	const tolerance = 0.2
 	editSpec := loadScenario(t, "sites/edits")
