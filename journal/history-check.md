@@ -163,8 +163,7 @@ Another model, which also wrote no product code, extended the history and tried 
 | relays cost no promise | In every other cluster, half of the workers advertise a closed port. One of the two relays fails throughout. |
 | the rolling upgrade from 43b8777 | `-upgrade` replaces the origin and the schedulers under queries. Each other node keeps the release until its first restart, and can return to a disk of the release. |
 
-The proxies cannot see inside a tunnel, so relayed workers forge nothing, and their uploads are missing from the check of P5.
-Not in the history: engine queries, invitations, usage, and a loss of both relays. The first is in `e2e/audit`; the others were tried by commands.
+At this stage the history had no engine query or invitation, and its proxies could not see inside a tunnel. [The next stage](#engines-tunnels-and-the-check-of-v040) adds those.
 
 Each batch ran in its own network namespace, which ended the shortage of ports. Queries exclude the reads of byte ranges.
 
@@ -213,3 +212,101 @@ A client with 60 unread scans waited over 20 s for its next one, without `too_ma
 | the simulator's lease, retired parts, F2 and joins | At least as strict, by reading the diffs. The lease's bound rises only after `heartbeat_interval` is lowered. |
 | extra replicas for failed links; gateways' verdicts | Gone with their mechanisms. `e2e/nat` requires more of seven topologies: no failed query. **Narrower:** the simulator's schedulers now see a worker's partition from gateways at once. The drain during a failed link had lost its test: it passed once in all seven topologies, and is now `TestDrainBehindAFailedLinkFailsNoQuery`. |
 | `TestForgersAndDeniedWorkersCauseNoWrongOrFailedAnswer` | Stricter, by reading the diff: each kind of forgery must now occur both in frames and over HTTP. Slowing the honest workers sends more reads to the forgers. |
+
+## Engines, tunnels and the check of v0.4.0
+
+A third model, which wrote no product code either, listed the promises of the brief, the README and `docs/`, and then compared them with the test. Load averages were 15 to 120.
+These promises had no check. The history had also never let a worker die, drain or rot, although that is the brief's daily business.
+
+| promise | now checked by | fault planted in the product | result |
+| --- | --- | --- | --- |
+| An engine answer is complete and from one snapshot; no single worker can falsify it | Each worker has an engine, which prefixes each row with the query's body. A broken one truncates, alters, extends, hangs or crashes. | the agreement does not hash the blocks | 7 wrong answers |
+| It needs only two working holders, or one without agreement | Each failure against the recorded faults | no third operator is asked | 5 failed queries |
+| It waits for the whole copies of a chunk in parts | The same, in the workload of rewrites | it does not wait | 534 failed queries |
+| Parts, engines and P10 work through relays | In a quarter of the clusters every worker is relayed. The proxy terminates a forger's tunnel, and the TLS of each stream in it. | proofs are not verified | missed at first; then 5 forged answers in each of two clusters |
+| P5 covers relayed peers | The proxy reads the frames of each worker's sessions with relays. | uploads to peers are not charged | 5 windows above the limit |
+| A gateway in contact reads every alive worker | A gateway is cut off from all workers until it has read by a detour. That excuses no failure, unless a scheduler fails too. | no detours | missed at first; then a timeout |
+| P8 for invitations | A third of the workers join, and return with empty disks, by an invitation with one use. | uses are not recorded | 2 violations |
+| P1 and P6 while workers die, drain or have bad disks | A death beyond `repair_delay`; a drain, which excuses nothing; flipped bits and truncations in a running worker's copies | the worker does not verify an engine's file | **missed**, in one run with four corruptions |
+| An aborted answer is a correct prefix | The received bytes of key ranges and engine answers | in a record only | reported |
+| The conversion survives crashes | Up to three crashes of one to three schedulers, just after the last one's upgrade | none | |
+
+`TestEachCheckCanFail` has ten further cases. The remaining miss was not investigated; other reads or the scrub may find a damaged copy before an engine reads it.
+The two earlier misses were faults of the workload.
+A forger that altered one byte of each read for 4 s forged five answers, of which no client got one; it now alters every row from a random offset, for 8 s.
+And a partition of 8 s only delayed the queries, so it now lasts until one succeeds.
+
+Relayed replicas have 1% of a direct one's weight, so half of the workers behind relays had shown little. A bridge that ends the multiplexer in every tunnel was rejected:
+it would answer pings for a paused relay. Only a forger's tunnel gets one.
+
+### Finds
+
+| find | outcome |
+| --- | --- |
+| A gateway **crashed** (index out of range) when a read after a recovery had no listed holder, and waited for inventories. It happened in the first run with engines. | Fixed by the read path's author: `TestVersionWithoutListedReplicasIsReadFromAbsentWorkers`. |
+| An engine query of several chunks was aborted, without any fault, when a later chunk was in parts and was corrected before its join. | Fixed: `TestEngineQueryRestartsIfALaterChunkIsReplacedBeforeItsJoin`. |
+| After a recovery, an agreement ignored the copies of absent workers. | Fixed with the previous one. |
+| A scheduler again exited with status 0, once. | Its code allows that only after a signal. 1,600 sequences of SIGSTOP, SIGCONT and SIGKILL never gave that status. Nodes now [log the signal](bugs/silent-stop.md); the sender is unknown. |
+
+None lost data or gave a wrong answer. The checker made five kinds of false report, and now allows for each:
+
+- An agreement fails while a recovery lacks two of its holders.
+- If a recovery renumbers a change, answers bound its first snapshot only from both sides. The feed's check had taken the upper bound as exact.
+- Leases end during an outage of the archive while most workers run v0.3.0, as the changelog says.
+- A stale gateway knows no repair, so three successive losses can fail its read.
+- The scan of floors had taken one corrupted file for all files of that name.
+
+### Runs
+
+Reads exclude engine queries. The first five rows include the finds and false reports above.
+
+| options | clusters | scheduler faults | other faults | reads | engine queries | clusters with a report |
+| --- | --- | --- | --- | --- | --- | --- |
+| default; `-upgrade`; before the fixes | 30 | 173 | 276 | 252,944 | 48,077 | 2 with finds, 2 false |
+| parts; parts with `-holders 2` | 20 | 115 | 265 | 383,754 | 46,672 | 1, the exit with status 0 |
+| `-upgrade`, with crashes in the conversion | 20 | 190 | 229 | 184,986 | 36,559 | 1 false |
+| `-rounds 2`, without parts | 18 | 132 | 255 | 185,171 | 38,960 | none |
+| mostly corruption, `-holders 2` | 10 | 48 | 112 | 114,393 | 17,488 | 2 false |
+| 64d1439: `-upgrade -holders 2 -rounds 2` | 14 | 143 | 289 | 222,464 | 36,427 | none |
+| **5d6790e, the final code:** `-upgrade -holders 2` | 42 | 258 | 450 | 404,403 | 67,375 | **none** |
+
+```sh
+go test ./e2e/history -v -timeout 1h -run TestHistory -seed 31000 -seeds 3 -upgrade -holders 2 -parallel 14   # the last row; 5 minutes on 32 cores
+```
+
+That run had 4,829 publishers' commands and 267 forged responses, 80 of them in tunnels. No run of this stage used `-wrong-clocks`.
+
+No worker exceeded 84% of the budget's limit, which has 21% of slack.
+
+Tried by commands, once each, without a find:
+
+| mechanism | trial |
+| --- | --- |
+| parts | Files whose parts have identical bytes; the same file in two datasets, of which one is deleted; a floor raised and lowered before the join; a join paused beyond the retention; a backup of a split chunk, restored into a running and an empty cluster |
+| archive | Recoveries with the former `--archive`, and with a different one on each scheduler; a revert and a deleted dataset's base across a recovery; the loss of every scheduler's and worker's disk |
+| `origin gc` | `--older-than 0s` deleted 355 objects beside 342 puts of recurring files and 172 reverts, under failovers and recoveries. No visible chunk lacked its object; 68 reverts were refused for a deleted one. |
+| relays | Both relays lost beyond `repair_delay`, moved to new ports, emptied together with the schedulers, or revoked; the whole cluster paused for 30 s |
+| invitations | Another operator's name; a revoked name; expiry; one name on two machines; a truncated token; a restore |
+| filters | About 65 filters on JSON Lines with 256-bit numbers, exponents, escapes, repeated fields, mixed types and CRLF. A lone surrogate equals U+FFFD. |
+| leases | `grace_window` raised, lowered, and lowered while a gateway is paused; seven routes of a stale gateway; an old stored snapshot |
+| upgrade from v0.3.0 | Pending chains, a cancellation, a drain, a revocation and pauses, through a recovery; reruns by both clients; an old backup; an old gateway that is paused until parts are on; workers upgraded while they hold parts |
+
+### Not covered
+
+- A kill keeps the page cache, so no unsynced write is lost here. All nodes share one machine, without delay or packet loss.
+- A partition holds bytes in a proxy, which still accepts connections. `e2e/nat` has real NAT and dropped links.
+- A cluster has at most 12 workers, chunks of 500 kB and two gateways, of which one never fails. No worker leaves for good, and no floor changes.
+- Histories of an upgrade have neither parts nor relays. Invitations are not created or revoked under faults. Usage, `restore` and `origin gc` are not in the history.
+- P5 is checked over 2 s, not in each cycle. Forgers never collude, and an answer without agreement may be false while any engine lies.
+
+### Changed tests
+
+The review compared the names of all tests since 4ff2418, and read the diffs of the fault tests in `e2e`, of `bench` and of the planner.
+It did not compare the bodies of the tests that the scheduler's split moved or renamed, nor the dashboard's.
+
+| change | verdict |
+| --- | --- |
+| twelve names are gone | Each has a renamed successor. No scenario's YAML file and nothing in `lab/checker` was altered. |
+| the tests of rewound machines, of an absent holder and of an upload across a recovery | As strict: only names and helpers changed. |
+| `TestReleasedGatewayReadsFromAHolderThatMissedARecovery` | A new expected failure, for the open find of the upgrade. The history still does not excuse that read. |
+| `TestExtraReplicasGoToTheSiteOfTheReads` | Expects six replicas instead of seven, after the deletion of planner heuristics. Still an exact comparison, and no fault test. |
