@@ -148,6 +148,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [baseline](baseline.md): later versions are compared with the first commit that ran end to end.
 - [figures-b376605](figures-b376605.md): the figures of v0.1.0.
 - [fleet-comparison](fleet-comparison.md): patches and the new planner against v0.1.0, on 1,000 processes.
+- [fleet-placement](fleet-placement.md): `bench` gives a large fleet's workers cores of their own, because the kernel queued them in front of the gateways.
 - [fleet-tail](fleet-tail.md): repairs start at a random phase of the cycle, because their bursts caused the query tail.
 - [open-loop-runs](open-loop-runs.md): every run of the audit on saturated cores.
 - [chaos](chaos.md): 20 seeds of chaos on real processes must pass on one commit.

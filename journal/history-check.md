@@ -256,6 +256,15 @@ None lost data or gave a wrong answer. The checker made five kinds of false repo
 - A stale gateway knows no repair, so three successive losses can fail its read.
 - The scan of floors had taken one corrupted file for all files of that name.
 
+A second review, by reading, found that none of these can hide wrong bytes or a lost change, but that four are looser than their promises:
+
+- The exemption for agreements would have hidden the third find, which was fixed after it. It is deleted. Eighteen clusters with `-faults isolated-leader-returns` pass without it.
+- Each answer of the feed is judged alone, so two consecutive polls could both omit a renumbered change. Not changed.
+- The exemption for leases assumes that one upgraded worker has a fault, even if none has. Not changed.
+- The exemption for stale gateways counts any three faulty workers, not the chunk's holders, and also applies to reads of a version. Not changed.
+
+The guard whose planted fault the history missed has other tests, among them `TestEngineAnswerFromARottenCopyNeverReachesTheClient`.
+
 ### Runs
 
 Reads exclude engine queries. The first five rows include the finds and false reports above.

@@ -123,10 +123,6 @@ func (f fault) breaksEngine() bool { return f.Name == faultBrokenEngine || f.Nam
 func (c *checker) mayFailEngineQuery(r keyRangeRead) bool {
 	workers := map[string]bool{}
 	for _, f := range c.Faults {
-		if f.Name == faultIsolatedLeader && !r.SkipsAgreement && f.overlaps(r.Read.interval) {
-			// The recovery lacks two workers, and an agreement needs holders that it has listed.
-			return true
-		}
 		if f.Target == roleScheduler || f.Name == faultDrained {
 			continue
 		}
