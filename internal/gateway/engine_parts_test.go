@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
+	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestEngineQueryRestartsIfALaterChunkIsReplacedBeforeItsJoin(t *testing.T) {
@@ -25,4 +26,25 @@ func TestEngineQueryRestartsIfALaterChunkIsReplacedBeforeItsJoin(t *testing.T) {
 	result := <-answers
 	require.NoError(t, result.err)
 	require.Equal(t, fmt.Sprintf("1 0 10 sum\n%d 10 20 sum\n", cluster.Snapshot().LastVersion()), string(result.body))
+}
+
+// Each key has a whole copy 100 ms after its publication, but every snapshot has one chunk in parts.
+func TestEngineQueryEndsUnderContinuousCorrections(t *testing.T) {
+	testenv.ExpectFailure(t, "was replaced before it had a whole copy")
+	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "2s", "heartbeat_interval": "2s"})
+	cluster.PutChunkInParts(0, 5, 10)
+	g := startGateway(t, cluster)
+	answers := make(chan answer, 1)
+	go func() { answers <- g.send(http.MethodPost, datasetPath+"/query", strings.NewReader("sum")) }()
+	for end := int64(10); ; end += 10 {
+		select {
+		case result := <-answers:
+			require.NoError(t, result.err)
+			require.Equal(t, http.StatusOK, result.status, string(result.body))
+			return
+		case <-time.After(100 * time.Millisecond):
+			cluster.PutChunkInParts(end, end+5, end+10)
+			cluster.PutChunks(end-10, end)
+		}
+	}
 }
