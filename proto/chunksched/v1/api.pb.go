@@ -380,10 +380,14 @@ type DeleteDatasetRequest struct {
 	CallId string `protobuf:"bytes,2,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// Optional; see GetSettingsResponse.last_call.
 	PreviousCall uint64 `protobuf:"fixed64,4,opt,name=previous_call,json=previousCall,proto3" json:"previous_call,omitempty"`
-	// Optional: GetSettingsResponse.last_change. The call gets already_exists if the dataset has a later change.
+	// GetSettingsResponse.last_change, or by default the last change when the call arrives. The call gets
+	// already_exists if the dataset has a later change.
 	PreviousChange *uint64 `protobuf:"varint,5,opt,name=previous_change,json=previousChange,proto3,oneof" json:"previous_change,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The snapshot in which the caller has seen the dataset. Any key that was decided later is a conflict.
+	// Required if a dataset of this name has been deleted before, so that a rerun cannot delete its successor.
+	BasedOn       uint64 `protobuf:"varint,6,opt,name=based_on,json=basedOn,proto3" json:"based_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteDatasetRequest) Reset() {
@@ -440,6 +444,13 @@ func (x *DeleteDatasetRequest) GetPreviousCall() uint64 {
 func (x *DeleteDatasetRequest) GetPreviousChange() uint64 {
 	if x != nil && x.PreviousChange != nil {
 		return *x.PreviousChange
+	}
+	return 0
+}
+
+func (x *DeleteDatasetRequest) GetBasedOn() uint64 {
+	if x != nil {
+		return x.BasedOn
 	}
 	return 0
 }
@@ -4909,12 +4920,13 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\vDatasetInfo\x120\n" +
 	"\adataset\x18\x01 \x01(\v2\x16.chunksched.v1.DatasetR\adataset\x12%\n" +
 	"\x0evisible_chunks\x18\x02 \x01(\x03R\rvisibleChunks\x12#\n" +
-	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\xb0\x01\n" +
+	"\rvisible_bytes\x18\x03 \x01(\x03R\fvisibleBytesJ\x04\b\x04\x10\x05\"\xcb\x01\n" +
 	"\x14DeleteDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\acall_id\x18\x02 \x01(\tR\x06callId\x12#\n" +
 	"\rprevious_call\x18\x04 \x01(\x06R\fpreviousCall\x12,\n" +
-	"\x0fprevious_change\x18\x05 \x01(\x04H\x00R\x0epreviousChange\x88\x01\x01B\x12\n" +
+	"\x0fprevious_change\x18\x05 \x01(\x04H\x00R\x0epreviousChange\x88\x01\x01\x12\x19\n" +
+	"\bbased_on\x18\x06 \x01(\x04R\abasedOnB\x12\n" +
 	"\x10_previous_changeJ\x04\b\x03\x10\x04\"F\n" +
 	"\x15DeleteDatasetResponse\x12-\n" +
 	"\x06change\x18\x01 \x01(\v2\x15.chunksched.v1.ChangeR\x06change\"\xe1\x01\n" +

@@ -1489,9 +1489,15 @@ type ChangeRequest struct {
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// If not zero, the key is bound to this value instead of the request's contents, such as to a hash of a whole manifest.
 	IdempotencyHash uint64 `protobuf:"fixed64,120,opt,name=idempotency_hash,json=idempotencyHash,proto3" json:"idempotency_hash,omitempty"`
-	// The snapshot on which the request's work was based. If it is not set, the base is that
-	// of force, expected_versions or revert_change, or else 0, which permits only keys that were never written.
+	// The snapshot from which the request's input was read. If it is not set, the base is that
+	// of expected_versions or revert_change, or else 0, which permits only keys that were never written.
 	BasedOn *uint64 `protobuf:"varint,100,opt,name=based_on,json=basedOn,proto3,oneof" json:"based_on,omitempty"`
+	// Up to 100 changes whose results the caller knows. The request may also alter the keys that one of them decided
+	// last. Only a revert may name a revert, and it still has a conflict with any other change since revert_change.
+	AfterChanges []uint64 `protobuf:"varint,103,rep,packed,name=after_changes,json=afterChanges,proto3" json:"after_changes,omitempty"`
+	// A visible version whose object the caller has found missing or wrong. An addition with its contents
+	// replaces that object, and needs no base.
+	DamagedVersion uint64 `protobuf:"varint,104,opt,name=damaged_version,json=damagedVersion,proto3" json:"damaged_version,omitempty"`
 	// A pending change that overlaps the request. One commit cancels it and submits the request.
 	Supersede uint64 `protobuf:"varint,101,opt,name=supersede,proto3" json:"supersede,omitempty"`
 	// Leaves out each addition that has a conflict, and applies the others. Not valid with replace.
@@ -1503,8 +1509,7 @@ type ChangeRequest struct {
 	// requires that nothing is removed. Without based_on, the base is the snapshot that published them.
 	ExpectedVersions []uint64       `protobuf:"varint,5,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	Priority         ChangePriority `protobuf:"varint,6,opt,name=priority,proto3,enum=chunksched.v1.ChangePriority" json:"priority,omitempty"`
-	// Without based_on, the base is the current snapshot. So a delayed request can undo a later change:
-	// a client that retries reads that number once, and sets based_on instead.
+	// Permits the URL of another cluster's upload. It sets no base, because a request can arrive after a later change.
 	Force bool `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
 	// For a revert, the same as skip_conflicts. Otherwise ignored: clients of earlier releases set it for every import.
 	SkipOutdated bool `protobuf:"varint,8,opt,name=skip_outdated,json=skipOutdated,proto3" json:"skip_outdated,omitempty"`
@@ -1591,6 +1596,20 @@ func (x *ChangeRequest) GetIdempotencyHash() uint64 {
 func (x *ChangeRequest) GetBasedOn() uint64 {
 	if x != nil && x.BasedOn != nil {
 		return *x.BasedOn
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetAfterChanges() []uint64 {
+	if x != nil {
+		return x.AfterChanges
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetDamagedVersion() uint64 {
+	if x != nil {
+		return x.DamagedVersion
 	}
 	return 0
 }
@@ -1692,7 +1711,8 @@ type Change struct {
 	AddedCount   uint32 `protobuf:"varint,6,opt,name=added_count,json=addedCount,proto3" json:"added_count,omitempty"`
 	RemovedCount uint32 `protobuf:"varint,7,opt,name=removed_count,json=removedCount,proto3" json:"removed_count,omitempty"`
 	AddedBytes   int64  `protobuf:"varint,8,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
-	// The first snapshot that shows the change, or the one that cancelled it. The next change of its keys can be based on it.
+	// The first snapshot that shows the change, or the one that cancelled it. It is a min_snapshot for readers, and
+	// no base: it includes other changes. A change that builds on this one names id in after_changes.
 	Snapshot uint64 `protobuf:"varint,9,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The change whose submission cancelled this one, or zero.
 	SupersededBy uint64 `protobuf:"varint,10,opt,name=superseded_by,json=supersededBy,proto3" json:"superseded_by,omitempty"`
@@ -1726,7 +1746,7 @@ type Change struct {
 	ReadyCount uint32 `protobuf:"varint,13,opt,name=ready_count,json=readyCount,proto3" json:"ready_count,omitempty"`
 	// Every gateway that is in contact and not lagging serves the change.
 	Served bool `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"`
-	// In the first answer to a submission: the identical chunks that keep another URL, because they were decided after the base.
+	// In the first answer to a submission: the identical chunks that keep another URL, because it has no base, or has new_objects.
 	KeptUrlCount uint32 `protobuf:"varint,120,opt,name=kept_url_count,json=keptUrlCount,proto3" json:"kept_url_count,omitempty"`
 	// The cluster that issued id. Schedulers that have lost all disks issue the same IDs again.
 	ClusterId     string `protobuf:"bytes,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1972,7 +1992,7 @@ type Conflict struct {
 	// The change that decided them or is pending, and who submitted or cancelled it. Zero and empty if unknown.
 	Change uint64 `protobuf:"varint,5,opt,name=change,proto3" json:"change,omitempty"`
 	Author string `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
-	// The lowest base that is not older than any key that the request alters.
+	// Set only in the refusals that v0.4.0 has stored. It is no safe base.
 	RequiredBase  uint64 `protobuf:"varint,7,opt,name=required_base,json=requiredBase,proto3" json:"required_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2267,14 +2287,16 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\tR\x04site\"9\n" +
 	"\tRelayList\x12,\n" +
-	"\x06relays\x18\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xe3\x05\n" +
+	"\x06relays\x18\x01 \x03(\v2\x14.chunksched.v1.RelayR\x06relays\"\xb1\x06\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12*\n" +
 	"\x03add\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x03add\x121\n" +
 	"\areplace\x18\x03 \x03(\v2\x17.chunksched.v1.KeyRangeR\areplace\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12)\n" +
 	"\x10idempotency_hash\x18x \x01(\x06R\x0fidempotencyHash\x12\x1e\n" +
-	"\bbased_on\x18d \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12\x1c\n" +
+	"\bbased_on\x18d \x01(\x04H\x00R\abasedOn\x88\x01\x01\x12#\n" +
+	"\rafter_changes\x18g \x03(\x04R\fafterChanges\x12'\n" +
+	"\x0fdamaged_version\x18h \x01(\x04R\x0edamagedVersion\x12\x1c\n" +
 	"\tsupersede\x18e \x01(\x04R\tsupersede\x12%\n" +
 	"\x0eskip_conflicts\x18f \x01(\bR\rskipConflicts\x12)\n" +
 	"\x10detected_formats\x18\x16 \x01(\bR\x0fdetectedFormats\x12+\n" +
