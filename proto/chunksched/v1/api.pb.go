@@ -4669,6 +4669,8 @@ type RestoreRequest struct {
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// In the last message: replaces another cluster that has datasets, and continues although objects cannot be found.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// In the last message: the backup, which must be of another cluster, fills this one under a new cluster ID.
+	AsCopy bool `protobuf:"varint,3,opt,name=as_copy,json=asCopy,proto3" json:"as_copy,omitempty"`
 	// Required in the first message; see SchedulerService. A second attempt is refused.
 	CallId string `protobuf:"bytes,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// In the first message: the cluster_id and snapshot of GetStatus. If they are set, another
@@ -4719,6 +4721,13 @@ func (x *RestoreRequest) GetData() []byte {
 func (x *RestoreRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *RestoreRequest) GetAsCopy() bool {
+	if x != nil {
+		return x.AsCopy
 	}
 	return false
 }
@@ -4817,7 +4826,9 @@ func (x *RestoreResponse) GetMissingCount() uint32 {
 }
 
 type RecoveryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For AuthorizeRecovery: the schedulers are a copy of the archive's cluster, and take a new cluster ID.
+	AsCopy        bool `protobuf:"varint,1,opt,name=as_copy,json=asCopy,proto3" json:"as_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4852,10 +4863,19 @@ func (*RecoveryRequest) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
+func (x *RecoveryRequest) GetAsCopy() bool {
+	if x != nil {
+		return x.AsCopy
+	}
+	return false
+}
+
 type RecoveryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if no recovery was waiting for the call, which then had no effect.
-	WasNeeded     bool `protobuf:"varint,1,opt,name=was_needed,json=wasNeeded,proto3" json:"was_needed,omitempty"`
+	WasNeeded bool `protobuf:"varint,1,opt,name=was_needed,json=wasNeeded,proto3" json:"was_needed,omitempty"`
+	// The schedulers become a copy: by as_copy, or because the archive's cluster is running on another archive.
+	IsCopy        bool `protobuf:"varint,2,opt,name=is_copy,json=isCopy,proto3" json:"is_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4893,6 +4913,13 @@ func (*RecoveryResponse) Descriptor() ([]byte, []int) {
 func (x *RecoveryResponse) GetWasNeeded() bool {
 	if x != nil {
 		return x.WasNeeded
+	}
+	return false
+}
+
+func (x *RecoveryResponse) GetIsCopy() bool {
+	if x != nil {
+		return x.IsCopy
 	}
 	return false
 }
@@ -5262,10 +5289,11 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\bR\n" +
 	"checkpoint\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xb0\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xc9\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
+	"\aas_copy\x18\x03 \x01(\bR\x06asCopy\x12\x17\n" +
 	"\acall_id\x18\b \x01(\tR\x06callId\x12.\n" +
 	"\x13observed_cluster_id\x18\t \x01(\tR\x11observedClusterId\x12+\n" +
 	"\x11observed_snapshot\x18\n" +
@@ -5274,11 +5302,13 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.chunksched.v1.ChangeR\achanges\x12)\n" +
 	"\x10replaced_cluster\x18\x03 \x01(\bR\x0freplacedCluster\x12#\n" +
-	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\"\x11\n" +
-	"\x0fRecoveryRequest\"1\n" +
+	"\rmissing_count\x18\x04 \x01(\rR\fmissingCount\"*\n" +
+	"\x0fRecoveryRequest\x12\x17\n" +
+	"\aas_copy\x18\x01 \x01(\bR\x06asCopy\"J\n" +
 	"\x10RecoveryResponse\x12\x1d\n" +
 	"\n" +
-	"was_needed\x18\x01 \x01(\bR\twasNeeded2\xfe\x18\n" +
+	"was_needed\x18\x01 \x01(\bR\twasNeeded\x12\x17\n" +
+	"\ais_copy\x18\x02 \x01(\bR\x06isCopy2\xfe\x18\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +

@@ -145,7 +145,11 @@ type Hello struct {
 	// alone, and the node connects again with that ID.
 	HasNoChunks bool `protobuf:"varint,6,opt,name=has_no_chunks,json=hasNoChunks,proto3" json:"has_no_chunks,omitempty"`
 	// Gateways only.
-	Offer         *SnapshotOffer `protobuf:"bytes,170,opt,name=offer,proto3" json:"offer,omitempty"`
+	Offer *SnapshotOffer `protobuf:"bytes,170,opt,name=offer,proto3" json:"offer,omitempty"`
+	// Workers only: the highest one of a Heartbeat.
+	ArchiveProof *ArchiveProof `protobuf:"bytes,171,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
+	// Workers only, with archive_proof: the names that the worker knows to be revoked, unless they exceed a report's limit for a list.
+	RevokedNodes  []string `protobuf:"bytes,172,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +226,92 @@ func (x *Hello) GetOffer() *SnapshotOffer {
 	return nil
 }
 
+func (x *Hello) GetArchiveProof() *ArchiveProof {
+	if x != nil {
+		return x.ArchiveProof
+	}
+	return nil
+}
+
+func (x *Hello) GetRevokedNodes() []string {
+	if x != nil {
+		return x.RevokedNodes
+	}
+	return nil
+}
+
+// ArchiveProof shows how far the archive has been. Only a scheduler can create one, so a single worker can reveal a lost history.
+type ArchiveProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first number of the epoch. Proofs are ordered by it, and then by sequence.
+	EpochStart uint64 `protobuf:"varint,1,opt,name=epoch_start,json=epochStart,proto3" json:"epoch_start,omitempty"`
+	Sequence   uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A hash of the revoked names.
+	RevocationsDigest []byte `protobuf:"bytes,3,opt,name=revocations_digest,json=revocationsDigest,proto3" json:"revocations_digest,omitempty"`
+	// A message authentication code of the cluster ID and the other fields.
+	Mac           []byte `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveProof) Reset() {
+	*x = ArchiveProof{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveProof) ProtoMessage() {}
+
+func (x *ArchiveProof) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveProof.ProtoReflect.Descriptor instead.
+func (*ArchiveProof) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchiveProof) GetEpochStart() uint64 {
+	if x != nil {
+		return x.EpochStart
+	}
+	return 0
+}
+
+func (x *ArchiveProof) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ArchiveProof) GetRevocationsDigest() []byte {
+	if x != nil {
+		return x.RevocationsDigest
+	}
+	return nil
+}
+
+func (x *ArchiveProof) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
 // SnapshotOffer describes a snapshot that a gateway has, but does not serve.
 type SnapshotOffer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +326,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +338,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[1]
+	mi := &file_chunksched_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +351,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{1}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SnapshotOffer) GetNumber() uint64 {
@@ -298,13 +388,15 @@ type Welcome struct {
 	SchedulerNames []string `protobuf:"bytes,14,rep,name=scheduler_names,json=schedulerNames,proto3" json:"scheduler_names,omitempty"`
 	// Gateways only, within the retention of a recovery: workers whose copies the snapshot may not list.
 	AbsentWorkers []*WorkerContact `protobuf:"bytes,20,rep,name=absent_workers,json=absentWorkers,proto3" json:"absent_workers,omitempty"`
+	// Gateways only: the snapshots whose changes an accepted loss has discarded.
+	LostNumbers   []*NumberRange `protobuf:"bytes,21,rep,name=lost_numbers,json=lostNumbers,proto3" json:"lost_numbers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +408,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[2]
+	mi := &file_chunksched_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +421,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Welcome) GetProtocolVersion() uint32 {
@@ -374,6 +466,66 @@ func (x *Welcome) GetAbsentWorkers() []*WorkerContact {
 	return nil
 }
 
+func (x *Welcome) GetLostNumbers() []*NumberRange {
+	if x != nil {
+		return x.LostNumbers
+	}
+	return nil
+}
+
+// NumberRange includes both ends.
+type NumberRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NumberRange) Reset() {
+	*x = NumberRange{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NumberRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NumberRange) ProtoMessage() {}
+
+func (x *NumberRange) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NumberRange.ProtoReflect.Descriptor instead.
+func (*NumberRange) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NumberRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *NumberRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // SchedulerAddresses follows the Welcome, and is repeated when it changes.
 type SchedulerAddresses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +537,7 @@ type SchedulerAddresses struct {
 
 func (x *SchedulerAddresses) Reset() {
 	*x = SchedulerAddresses{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +549,7 @@ func (x *SchedulerAddresses) String() string {
 func (*SchedulerAddresses) ProtoMessage() {}
 
 func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[3]
+	mi := &file_chunksched_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +562,7 @@ func (x *SchedulerAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerAddresses.ProtoReflect.Descriptor instead.
 func (*SchedulerAddresses) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SchedulerAddresses) GetAddresses() []string {
@@ -433,6 +585,8 @@ type Heartbeat struct {
 	ReportNow bool `protobuf:"varint,3,opt,name=report_now,json=reportNow,proto3" json:"report_now,omitempty"`
 	// The catalog sequence that the archive has reached. Zero during a recovery.
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
+	// Workers only, with archived_sequence.
+	ArchiveProof *ArchiveProof `protobuf:"bytes,151,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
 	// For workers of v0.3.0: a recovery is in progress, so gateways get no heartbeats.
 	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Gateways only: the leader takes GatewayReport.failed_test_reads.
@@ -448,7 +602,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +614,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[4]
+	mi := &file_chunksched_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +627,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -502,6 +656,13 @@ func (x *Heartbeat) GetArchivedSequence() uint64 {
 		return x.ArchivedSequence
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetArchiveProof() *ArchiveProof {
+	if x != nil {
+		return x.ArchiveProof
+	}
+	return nil
 }
 
 func (x *Heartbeat) GetRestoring() bool {
@@ -552,7 +713,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +725,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[5]
+	mi := &file_chunksched_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +738,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -616,7 +777,7 @@ type WitnessReport struct {
 
 func (x *WitnessReport) Reset() {
 	*x = WitnessReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +789,7 @@ func (x *WitnessReport) String() string {
 func (*WitnessReport) ProtoMessage() {}
 
 func (x *WitnessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[6]
+	mi := &file_chunksched_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +802,7 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
 func (*WitnessReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WitnessReport) GetPosition() *CatalogPosition {
@@ -685,7 +846,7 @@ type WorkerMessage struct {
 
 func (x *WorkerMessage) Reset() {
 	*x = WorkerMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +858,7 @@ func (x *WorkerMessage) String() string {
 func (*WorkerMessage) ProtoMessage() {}
 
 func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[7]
+	mi := &file_chunksched_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +871,7 @@ func (x *WorkerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerMessage.ProtoReflect.Descriptor instead.
 func (*WorkerMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkerMessage) GetMessage() isWorkerMessage_Message {
@@ -770,7 +931,7 @@ type WorkerUpdate struct {
 
 func (x *WorkerUpdate) Reset() {
 	*x = WorkerUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +943,7 @@ func (x *WorkerUpdate) String() string {
 func (*WorkerUpdate) ProtoMessage() {}
 
 func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[8]
+	mi := &file_chunksched_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +956,7 @@ func (x *WorkerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerUpdate.ProtoReflect.Descriptor instead.
 func (*WorkerUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerUpdate) GetUpdate() isWorkerUpdate_Update {
@@ -896,7 +1057,7 @@ type Unregistered struct {
 
 func (x *Unregistered) Reset() {
 	*x = Unregistered{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1069,7 @@ func (x *Unregistered) String() string {
 func (*Unregistered) ProtoMessage() {}
 
 func (x *Unregistered) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[9]
+	mi := &file_chunksched_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1082,7 @@ func (x *Unregistered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unregistered.ProtoReflect.Descriptor instead.
 func (*Unregistered) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unregistered) GetByRecovery() bool {
@@ -964,7 +1125,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1137,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[10]
+	mi := &file_chunksched_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1150,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Assignment) GetNumber() uint64 {
@@ -1097,7 +1258,7 @@ type AssignmentEntry struct {
 
 func (x *AssignmentEntry) Reset() {
 	*x = AssignmentEntry{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1270,7 @@ func (x *AssignmentEntry) String() string {
 func (*AssignmentEntry) ProtoMessage() {}
 
 func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[11]
+	mi := &file_chunksched_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1283,7 @@ func (x *AssignmentEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentEntry.ProtoReflect.Descriptor instead.
 func (*AssignmentEntry) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AssignmentEntry) GetVersion() uint64 {
@@ -1188,7 +1349,7 @@ type DownloadOrder struct {
 
 func (x *DownloadOrder) Reset() {
 	*x = DownloadOrder{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1361,7 @@ func (x *DownloadOrder) String() string {
 func (*DownloadOrder) ProtoMessage() {}
 
 func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[12]
+	mi := &file_chunksched_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1374,7 @@ func (x *DownloadOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadOrder.ProtoReflect.Descriptor instead.
 func (*DownloadOrder) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DownloadOrder) GetDataset() string {
@@ -1325,7 +1486,7 @@ type JoinedPart struct {
 
 func (x *JoinedPart) Reset() {
 	*x = JoinedPart{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1498,7 @@ func (x *JoinedPart) String() string {
 func (*JoinedPart) ProtoMessage() {}
 
 func (x *JoinedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[13]
+	mi := &file_chunksched_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1511,7 @@ func (x *JoinedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinedPart.ProtoReflect.Descriptor instead.
 func (*JoinedPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinedPart) GetVersion() uint64 {
@@ -1396,6 +1557,9 @@ type WorkerReport struct {
 	ArchivedSequence uint64 `protobuf:"varint,150,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	// The same value of an earlier process, until this one has its own. A leader below it has lost commits.
 	StoredArchivedSequence uint64 `protobuf:"varint,151,opt,name=stored_archived_sequence,json=storedArchivedSequence,proto3" json:"stored_archived_sequence,omitempty"`
+	// Set by the receiving scheduler, from the verified Hello, while its catalog lacks what they show.
+	ArchiveProof *ArchiveProof `protobuf:"bytes,250,opt,name=archive_proof,json=archiveProof,proto3" json:"archive_proof,omitempty"`
+	RevokedNodes []string      `protobuf:"bytes,251,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	// Set while incarnation is zero.
 	Spec *WorkerSpec `protobuf:"bytes,7,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Complete copies whose entry is ASSIGNED or CANCELLING.
@@ -1441,7 +1605,7 @@ type WorkerReport struct {
 
 func (x *WorkerReport) Reset() {
 	*x = WorkerReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1617,7 @@ func (x *WorkerReport) String() string {
 func (*WorkerReport) ProtoMessage() {}
 
 func (x *WorkerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[14]
+	mi := &file_chunksched_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1630,7 @@ func (x *WorkerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerReport.ProtoReflect.Descriptor instead.
 func (*WorkerReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WorkerReport) GetName() string {
@@ -1530,6 +1694,20 @@ func (x *WorkerReport) GetStoredArchivedSequence() uint64 {
 		return x.StoredArchivedSequence
 	}
 	return 0
+}
+
+func (x *WorkerReport) GetArchiveProof() *ArchiveProof {
+	if x != nil {
+		return x.ArchiveProof
+	}
+	return nil
+}
+
+func (x *WorkerReport) GetRevokedNodes() []string {
+	if x != nil {
+		return x.RevokedNodes
+	}
+	return nil
 }
 
 func (x *WorkerReport) GetSpec() *WorkerSpec {
@@ -1671,7 +1849,7 @@ type WorkerFault struct {
 
 func (x *WorkerFault) Reset() {
 	*x = WorkerFault{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1861,7 @@ func (x *WorkerFault) String() string {
 func (*WorkerFault) ProtoMessage() {}
 
 func (x *WorkerFault) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[15]
+	mi := &file_chunksched_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1874,7 @@ func (x *WorkerFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerFault.ProtoReflect.Descriptor instead.
 func (*WorkerFault) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WorkerFault) GetWorker() uint32 {
@@ -1732,7 +1910,7 @@ type UnknownCopy struct {
 
 func (x *UnknownCopy) Reset() {
 	*x = UnknownCopy{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1922,7 @@ func (x *UnknownCopy) String() string {
 func (*UnknownCopy) ProtoMessage() {}
 
 func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[16]
+	mi := &file_chunksched_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1935,7 @@ func (x *UnknownCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnknownCopy.ProtoReflect.Descriptor instead.
 func (*UnknownCopy) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnknownCopy) GetVersion() uint64 {
@@ -1792,7 +1970,7 @@ type DownloadFailure struct {
 
 func (x *DownloadFailure) Reset() {
 	*x = DownloadFailure{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1982,7 @@ func (x *DownloadFailure) String() string {
 func (*DownloadFailure) ProtoMessage() {}
 
 func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[17]
+	mi := &file_chunksched_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1995,7 @@ func (x *DownloadFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadFailure.ProtoReflect.Descriptor instead.
 func (*DownloadFailure) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DownloadFailure) GetVersion() uint64 {
@@ -1858,7 +2036,7 @@ type DownloadProgress struct {
 
 func (x *DownloadProgress) Reset() {
 	*x = DownloadProgress{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2048,7 @@ func (x *DownloadProgress) String() string {
 func (*DownloadProgress) ProtoMessage() {}
 
 func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[18]
+	mi := &file_chunksched_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2061,7 @@ func (x *DownloadProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownloadProgress.ProtoReflect.Descriptor instead.
 func (*DownloadProgress) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DownloadProgress) GetVersion() uint64 {
@@ -1939,7 +2117,7 @@ type GetChunkSourcesRequest struct {
 
 func (x *GetChunkSourcesRequest) Reset() {
 	*x = GetChunkSourcesRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2129,7 @@ func (x *GetChunkSourcesRequest) String() string {
 func (*GetChunkSourcesRequest) ProtoMessage() {}
 
 func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[19]
+	mi := &file_chunksched_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2142,7 @@ func (x *GetChunkSourcesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetChunkSourcesRequest) GetVersion() uint64 {
@@ -1997,7 +2175,7 @@ type GetChunkSourcesResponse struct {
 
 func (x *GetChunkSourcesResponse) Reset() {
 	*x = GetChunkSourcesResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2187,7 @@ func (x *GetChunkSourcesResponse) String() string {
 func (*GetChunkSourcesResponse) ProtoMessage() {}
 
 func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[20]
+	mi := &file_chunksched_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2200,7 @@ func (x *GetChunkSourcesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkSourcesResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetChunkSourcesResponse) GetUrl() string {
@@ -2065,7 +2243,7 @@ type FindVersionsRequest struct {
 
 func (x *FindVersionsRequest) Reset() {
 	*x = FindVersionsRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2255,7 @@ func (x *FindVersionsRequest) String() string {
 func (*FindVersionsRequest) ProtoMessage() {}
 
 func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[21]
+	mi := &file_chunksched_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2268,7 @@ func (x *FindVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsRequest.ProtoReflect.Descriptor instead.
 func (*FindVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindVersionsRequest) GetSha256() []string {
@@ -2118,7 +2296,7 @@ type FindVersionsResponse struct {
 
 func (x *FindVersionsResponse) Reset() {
 	*x = FindVersionsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2308,7 @@ func (x *FindVersionsResponse) String() string {
 func (*FindVersionsResponse) ProtoMessage() {}
 
 func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[22]
+	mi := &file_chunksched_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2321,7 @@ func (x *FindVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVersionsResponse.ProtoReflect.Descriptor instead.
 func (*FindVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindVersionsResponse) GetVersions() []*FoundVersion {
@@ -2171,7 +2349,7 @@ type FoundVersion struct {
 
 func (x *FoundVersion) Reset() {
 	*x = FoundVersion{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2361,7 @@ func (x *FoundVersion) String() string {
 func (*FoundVersion) ProtoMessage() {}
 
 func (x *FoundVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[23]
+	mi := &file_chunksched_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2374,7 @@ func (x *FoundVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundVersion.ProtoReflect.Descriptor instead.
 func (*FoundVersion) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FoundVersion) GetVersion() uint64 {
@@ -2226,7 +2404,7 @@ type GatewayMessage struct {
 
 func (x *GatewayMessage) Reset() {
 	*x = GatewayMessage{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2416,7 @@ func (x *GatewayMessage) String() string {
 func (*GatewayMessage) ProtoMessage() {}
 
 func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[24]
+	mi := &file_chunksched_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2429,7 @@ func (x *GatewayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayMessage.ProtoReflect.Descriptor instead.
 func (*GatewayMessage) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GatewayMessage) GetMessage() isGatewayMessage_Message {
@@ -2312,7 +2490,7 @@ type GatewayUpdate struct {
 
 func (x *GatewayUpdate) Reset() {
 	*x = GatewayUpdate{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2502,7 @@ func (x *GatewayUpdate) String() string {
 func (*GatewayUpdate) ProtoMessage() {}
 
 func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[25]
+	mi := &file_chunksched_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2515,7 @@ func (x *GatewayUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayUpdate.ProtoReflect.Descriptor instead.
 func (*GatewayUpdate) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GatewayUpdate) GetUpdate() isGatewayUpdate_Update {
@@ -2453,7 +2631,7 @@ type UpdateFragment struct {
 
 func (x *UpdateFragment) Reset() {
 	*x = UpdateFragment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2643,7 @@ func (x *UpdateFragment) String() string {
 func (*UpdateFragment) ProtoMessage() {}
 
 func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[26]
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2656,7 @@ func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFragment.ProtoReflect.Descriptor instead.
 func (*UpdateFragment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateFragment) GetData() []byte {
@@ -2540,7 +2718,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2730,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[27]
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2743,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2704,7 +2882,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2894,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2907,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2789,7 +2967,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2979,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2992,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -2972,7 +3150,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3162,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3175,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3097,7 +3275,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3287,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3300,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3216,7 +3394,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3406,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3419,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3351,7 +3529,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3541,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3554,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3439,7 +3617,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3629,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3642,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3545,7 +3723,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3735,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3748,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3638,7 +3816,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3828,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3841,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -3705,7 +3883,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3895,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3908,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3755,7 +3933,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3945,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3958,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 type ProbeOriginRequest struct {
@@ -3795,7 +3973,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3985,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3998,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -3845,7 +4023,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +4035,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4048,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 // The fields are those of the leader's own check.
@@ -3886,7 +4064,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4076,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4089,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -3954,7 +4132,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4144,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4157,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4013,7 +4191,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4203,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4216,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4064,7 +4242,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4254,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4267,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4135,7 +4313,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4325,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,14 +4338,14 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
 
 const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xf5\x01\n" +
+	"\x18chunksched/v1/node.proto\x12\rchunksched.v1\x1a\x19chunksched/v1/types.proto\x1a\x1egoogle/protobuf/duration.proto\"\xde\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -4175,13 +4353,21 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12#\n" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x12\"\n" +
 	"\rhas_no_chunks\x18\x06 \x01(\bR\vhasNoChunks\x123\n" +
-	"\x05offer\x18\xaa\x01 \x01(\v2\x1c.chunksched.v1.SnapshotOfferR\x05offerJ\x04\b\x04\x10\x05J\x04\b\n" +
-	"\x10\v\"b\n" +
+	"\x05offer\x18\xaa\x01 \x01(\v2\x1c.chunksched.v1.SnapshotOfferR\x05offer\x12A\n" +
+	"\rarchive_proof\x18\xab\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
+	"\rrevoked_nodes\x18\xac\x01 \x03(\tR\frevokedNodesJ\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x10\v\"\x8c\x01\n" +
+	"\fArchiveProof\x12\x1f\n" +
+	"\vepoch_start\x18\x01 \x01(\x04R\n" +
+	"epochStart\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
+	"\x12revocations_digest\x18\x03 \x01(\fR\x11revocationsDigest\x12\x10\n" +
+	"\x03mac\x18\x04 \x01(\fR\x03mac\"b\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x03 \x01(\rR\tpageCount\"\x9d\x02\n" +
+	"page_count\x18\x03 \x01(\rR\tpageCount\"\xdc\x02\n" +
 	"\aWelcome\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -4190,15 +4376,20 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eawaits_restore\x18\n" +
 	" \x01(\bR\rawaitsRestore\x12'\n" +
 	"\x0fscheduler_names\x18\x0e \x03(\tR\x0eschedulerNames\x12C\n" +
-	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\"2\n" +
+	"\x0eabsent_workers\x18\x14 \x03(\v2\x1c.chunksched.v1.WorkerContactR\rabsentWorkers\x12=\n" +
+	"\flost_numbers\x18\x15 \x03(\v2\x1a.chunksched.v1.NumberRangeR\vlostNumbers\"7\n" +
+	"\vNumberRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"2\n" +
 	"\x12SchedulerAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8d\x03\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xd0\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x12\x1d\n" +
 	"\n" +
 	"report_now\x18\x03 \x01(\bR\treportNow\x12,\n" +
-	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12\x1c\n" +
+	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x12A\n" +
+	"\rarchive_proof\x18\x97\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12\x1c\n" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12/\n" +
 	"\x13requests_test_reads\x18\xa0\x01 \x01(\bR\x11requestsTestReads\x12:\n" +
 	"\bposition\x18\x05 \x01(\v2\x1e.chunksched.v1.CatalogPositionR\bposition\x12\x1c\n" +
@@ -4276,7 +4467,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"JoinedPart\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\tR\x04root\"\xca\b\n" +
+	"\x04root\x18\x03 \x01(\tR\x04root\"\xb3\t\n" +
 	"\fWorkerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x18\n" +
@@ -4286,7 +4477,9 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x125\n" +
 	"\x13assignment_checksum\x18\xb4\x01 \x01(\x06H\x00R\x12assignmentChecksum\x88\x01\x01\x12,\n" +
 	"\x11archived_sequence\x18\x96\x01 \x01(\x04R\x10archivedSequence\x129\n" +
-	"\x18stored_archived_sequence\x18\x97\x01 \x01(\x04R\x16storedArchivedSequence\x12-\n" +
+	"\x18stored_archived_sequence\x18\x97\x01 \x01(\x04R\x16storedArchivedSequence\x12A\n" +
+	"\rarchive_proof\x18\xfa\x01 \x01(\v2\x1b.chunksched.v1.ArchiveProofR\farchiveProof\x12$\n" +
+	"\rrevoked_nodes\x18\xfb\x01 \x03(\tR\frevokedNodes\x12-\n" +
 	"\x04spec\x18\a \x01(\v2\x19.chunksched.v1.WorkerSpecR\x04spec\x12\x1a\n" +
 	"\bcomplete\x18\b \x03(\x04R\bcomplete\x12\x16\n" +
 	"\x06absent\x18\t \x03(\x04R\x06absent\x124\n" +
@@ -4558,173 +4751,179 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
 	(*Hello)(nil),                   // 2: chunksched.v1.Hello
-	(*SnapshotOffer)(nil),           // 3: chunksched.v1.SnapshotOffer
-	(*Welcome)(nil),                 // 4: chunksched.v1.Welcome
-	(*SchedulerAddresses)(nil),      // 5: chunksched.v1.SchedulerAddresses
-	(*Heartbeat)(nil),               // 6: chunksched.v1.Heartbeat
-	(*CatalogPosition)(nil),         // 7: chunksched.v1.CatalogPosition
-	(*WitnessReport)(nil),           // 8: chunksched.v1.WitnessReport
-	(*WorkerMessage)(nil),           // 9: chunksched.v1.WorkerMessage
-	(*WorkerUpdate)(nil),            // 10: chunksched.v1.WorkerUpdate
-	(*Unregistered)(nil),            // 11: chunksched.v1.Unregistered
-	(*Assignment)(nil),              // 12: chunksched.v1.Assignment
-	(*AssignmentEntry)(nil),         // 13: chunksched.v1.AssignmentEntry
-	(*DownloadOrder)(nil),           // 14: chunksched.v1.DownloadOrder
-	(*JoinedPart)(nil),              // 15: chunksched.v1.JoinedPart
-	(*WorkerReport)(nil),            // 16: chunksched.v1.WorkerReport
-	(*WorkerFault)(nil),             // 17: chunksched.v1.WorkerFault
-	(*UnknownCopy)(nil),             // 18: chunksched.v1.UnknownCopy
-	(*DownloadFailure)(nil),         // 19: chunksched.v1.DownloadFailure
-	(*DownloadProgress)(nil),        // 20: chunksched.v1.DownloadProgress
-	(*GetChunkSourcesRequest)(nil),  // 21: chunksched.v1.GetChunkSourcesRequest
-	(*GetChunkSourcesResponse)(nil), // 22: chunksched.v1.GetChunkSourcesResponse
-	(*FindVersionsRequest)(nil),     // 23: chunksched.v1.FindVersionsRequest
-	(*FindVersionsResponse)(nil),    // 24: chunksched.v1.FindVersionsResponse
-	(*FoundVersion)(nil),            // 25: chunksched.v1.FoundVersion
-	(*GatewayMessage)(nil),          // 26: chunksched.v1.GatewayMessage
-	(*GatewayUpdate)(nil),           // 27: chunksched.v1.GatewayUpdate
-	(*UpdateFragment)(nil),          // 28: chunksched.v1.UpdateFragment
-	(*GatewayReport)(nil),           // 29: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 30: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 31: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 32: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 33: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 34: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 35: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 36: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 37: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 38: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 39: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 40: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 41: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 42: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 43: chunksched.v1.HashObjectRequest
-	(*HashRangeRequest)(nil),        // 44: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 45: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 46: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 47: chunksched.v1.InspectWorkerResponse
-	nil,                             // 48: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 49: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 50: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 51: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 52: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 53: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 54: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 55: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 56: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 57: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 58: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 59: google.protobuf.Duration
-	(*Dataset)(nil),                 // 60: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 61: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 62: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 63: chunksched.v1.Relay
-	(ObjectState)(0),                // 64: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 65: chunksched.v1.AcceptSchema
+	(*ArchiveProof)(nil),            // 3: chunksched.v1.ArchiveProof
+	(*SnapshotOffer)(nil),           // 4: chunksched.v1.SnapshotOffer
+	(*Welcome)(nil),                 // 5: chunksched.v1.Welcome
+	(*NumberRange)(nil),             // 6: chunksched.v1.NumberRange
+	(*SchedulerAddresses)(nil),      // 7: chunksched.v1.SchedulerAddresses
+	(*Heartbeat)(nil),               // 8: chunksched.v1.Heartbeat
+	(*CatalogPosition)(nil),         // 9: chunksched.v1.CatalogPosition
+	(*WitnessReport)(nil),           // 10: chunksched.v1.WitnessReport
+	(*WorkerMessage)(nil),           // 11: chunksched.v1.WorkerMessage
+	(*WorkerUpdate)(nil),            // 12: chunksched.v1.WorkerUpdate
+	(*Unregistered)(nil),            // 13: chunksched.v1.Unregistered
+	(*Assignment)(nil),              // 14: chunksched.v1.Assignment
+	(*AssignmentEntry)(nil),         // 15: chunksched.v1.AssignmentEntry
+	(*DownloadOrder)(nil),           // 16: chunksched.v1.DownloadOrder
+	(*JoinedPart)(nil),              // 17: chunksched.v1.JoinedPart
+	(*WorkerReport)(nil),            // 18: chunksched.v1.WorkerReport
+	(*WorkerFault)(nil),             // 19: chunksched.v1.WorkerFault
+	(*UnknownCopy)(nil),             // 20: chunksched.v1.UnknownCopy
+	(*DownloadFailure)(nil),         // 21: chunksched.v1.DownloadFailure
+	(*DownloadProgress)(nil),        // 22: chunksched.v1.DownloadProgress
+	(*GetChunkSourcesRequest)(nil),  // 23: chunksched.v1.GetChunkSourcesRequest
+	(*GetChunkSourcesResponse)(nil), // 24: chunksched.v1.GetChunkSourcesResponse
+	(*FindVersionsRequest)(nil),     // 25: chunksched.v1.FindVersionsRequest
+	(*FindVersionsResponse)(nil),    // 26: chunksched.v1.FindVersionsResponse
+	(*FoundVersion)(nil),            // 27: chunksched.v1.FoundVersion
+	(*GatewayMessage)(nil),          // 28: chunksched.v1.GatewayMessage
+	(*GatewayUpdate)(nil),           // 29: chunksched.v1.GatewayUpdate
+	(*UpdateFragment)(nil),          // 30: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),           // 31: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),            // 32: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 33: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 34: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 35: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 36: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 37: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 38: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 39: chunksched.v1.LeaderTimers
+	(*WorkerPenalty)(nil),           // 40: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 41: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 42: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 43: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 44: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 45: chunksched.v1.HashObjectRequest
+	(*HashRangeRequest)(nil),        // 46: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 47: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 48: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 49: chunksched.v1.InspectWorkerResponse
+	nil,                             // 50: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 51: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 52: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 53: chunksched.v1.WorkerContact
+	(*RelayList)(nil),               // 54: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 55: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 56: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 57: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 58: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 59: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 60: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 61: google.protobuf.Duration
+	(*Dataset)(nil),                 // 62: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 63: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 64: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 65: chunksched.v1.Relay
+	(ObjectState)(0),                // 66: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 67: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
-	3,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
-	50, // 1: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	51, // 2: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
-	7,  // 3: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	52, // 4: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
-	7,  // 5: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
-	2,  // 6: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
-	16, // 7: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
-	4,  // 8: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
-	12, // 9: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
-	6,  // 10: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	11, // 11: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
-	5,  // 12: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	13, // 13: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	53, // 14: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	50, // 15: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	54, // 16: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
-	14, // 17: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	55, // 18: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	56, // 19: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	33, // 20: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
-	22, // 21: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
-	15, // 22: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
-	57, // 23: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
-	18, // 24: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
-	19, // 25: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
-	20, // 26: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
-	17, // 27: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
-	8,  // 28: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
-	0,  // 29: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
-	1,  // 30: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	58, // 31: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	33, // 32: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
-	25, // 33: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
-	14, // 34: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
-	2,  // 35: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	29, // 36: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
-	4,  // 37: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	31, // 38: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
-	6,  // 39: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
-	5,  // 40: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
-	3,  // 41: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	28, // 42: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	30, // 43: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	59, // 44: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	17, // 45: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	17, // 46: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	17, // 47: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	17, // 48: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	50, // 49: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	60, // 50: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	33, // 51: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	34, // 52: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	32, // 53: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	61, // 54: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	62, // 55: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	63, // 56: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	61, // 57: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	39, // 58: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	16, // 59: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	29, // 60: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	36, // 61: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	64, // 62: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	61, // 63: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	65, // 64: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	48, // 65: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	49, // 66: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	38, // 67: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	55, // 68: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	55, // 69: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	55, // 70: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	25, // 71: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	63, // 72: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	63, // 73: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	9,  // 74: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	26, // 75: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	21, // 76: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	23, // 77: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	35, // 78: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	41, // 79: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	43, // 80: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	44, // 81: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	46, // 82: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	10, // 83: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	27, // 84: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	22, // 85: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	24, // 86: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	40, // 87: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	42, // 88: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	36, // 89: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	45, // 90: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	47, // 91: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	83, // [83:92] is the sub-list for method output_type
-	74, // [74:83] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
+	3,  // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	52, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	53, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	6,  // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
+	3,  // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	9,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
+	54, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	9,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
+	2,  // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
+	18, // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
+	5,  // 11: chunksched.v1.WorkerUpdate.welcome:type_name -> chunksched.v1.Welcome
+	14, // 12: chunksched.v1.WorkerUpdate.assignment:type_name -> chunksched.v1.Assignment
+	8,  // 13: chunksched.v1.WorkerUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	13, // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
+	7,  // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	15, // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
+	55, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	52, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	56, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	16, // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
+	57, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	58, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	35, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
+	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
+	3,  // 26: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
+	59, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	20, // 28: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
+	21, // 29: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
+	22, // 30: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
+	19, // 31: chunksched.v1.WorkerReport.peer_faults:type_name -> chunksched.v1.WorkerFault
+	10, // 32: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
+	0,  // 33: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
+	1,  // 34: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
+	60, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	35, // 36: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	27, // 37: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
+	16, // 38: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
+	2,  // 39: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
+	31, // 40: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	5,  // 41: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
+	33, // 42: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	8,  // 43: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
+	7,  // 44: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
+	4,  // 45: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
+	30, // 46: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	32, // 47: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	61, // 48: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	19, // 49: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	19, // 50: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	19, // 51: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	19, // 52: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	52, // 53: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	62, // 54: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	35, // 55: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	36, // 56: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	34, // 57: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	63, // 58: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	64, // 59: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	65, // 60: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	63, // 61: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	41, // 62: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18, // 63: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	31, // 64: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	38, // 65: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	66, // 66: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	63, // 67: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	67, // 68: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	50, // 69: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	51, // 70: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	40, // 71: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	57, // 72: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	57, // 73: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	57, // 74: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 75: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	65, // 76: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	65, // 77: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 78: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 79: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 80: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 81: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	37, // 82: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	43, // 83: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	45, // 84: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	46, // 85: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	48, // 86: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 87: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 88: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 89: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 90: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	42, // 91: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	44, // 92: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	38, // 93: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	47, // 94: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	49, // 95: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	87, // [87:96] is the sub-list for method output_type
+	78, // [78:87] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4733,23 +4932,23 @@ func file_chunksched_v1_node_proto_init() {
 		return
 	}
 	file_chunksched_v1_types_proto_init()
-	file_chunksched_v1_node_proto_msgTypes[7].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[9].OneofWrappers = []any{
 		(*WorkerMessage_Hello)(nil),
 		(*WorkerMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[8].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[10].OneofWrappers = []any{
 		(*WorkerUpdate_Welcome)(nil),
 		(*WorkerUpdate_Assignment)(nil),
 		(*WorkerUpdate_Heartbeat)(nil),
 		(*WorkerUpdate_Unregistered)(nil),
 		(*WorkerUpdate_Schedulers)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[14].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[24].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[26].OneofWrappers = []any{
 		(*GatewayMessage_Hello)(nil),
 		(*GatewayMessage_Report)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[25].OneofWrappers = []any{
+	file_chunksched_v1_node_proto_msgTypes[27].OneofWrappers = []any{
 		(*GatewayUpdate_Welcome)(nil),
 		(*GatewayUpdate_Delta)(nil),
 		(*GatewayUpdate_Heartbeat)(nil),
@@ -4757,15 +4956,15 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_AcceptedOffer)(nil),
 		(*GatewayUpdate_Fragment)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[29].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[39].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[31].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
