@@ -10,8 +10,12 @@ import (
 	"github.com/fathom-archive/chunksched/router"
 )
 
-// The cache has room for the last chunk of that many datasets, except for schemas that are larger than that.
-const maxCachedSchemas, maxCachedColumns = 1024, 1000
+const (
+	// maxCachedSchemas is the number of datasets for whose last chunk the cache has room.
+	maxCachedSchemas = 1024
+	// schemaMemoryFactor times a schema's size covers its map, and the buffers of its encoding.
+	schemaMemoryFactor = 4
+)
 
 // datasetDescription has the head of a dataset, and the schema of its last chunk.
 type datasetDescription struct {
@@ -73,18 +77,27 @@ func (e *exchange) describeSchema(chunk *router.Chunk) (*chunkSchema, error) {
 		return nil, err
 	}
 	if chunk.Format == format.Parquet {
-		described.Columns, err = format.ReadSchema(file, format.Parquet)
+		described.Columns, err = e.readColumns(file)
 	} else {
 		described.Tables, err = e.describeTableSchemas(chunk, file)
 	}
-	columnCount := len(described.Columns)
+	size := described.Columns.EstimateSize()
 	for _, table := range described.Tables {
-		columnCount += len(table.Columns)
+		size += table.Columns.EstimateSize()
 	}
-	if err == nil && columnCount <= maxCachedColumns {
+	if err == nil && size <= format.MaxCachedSchemaSize {
 		e.server.schemas.Add(key, described)
 	}
 	return described, err
+}
+
+// readColumns does not wait for memory, because a waiting request would hold its schema outside the budget.
+func (e *exchange) readColumns(file *io.SectionReader) (format.Schema, error) {
+	columns, err := format.ReadSchema(file, format.Parquet)
+	if size := columns.EstimateSize(); size > format.MaxCachedSchemaSize && !e.TryResizeBuffer(0, schemaMemoryFactor*size) {
+		return nil, newMemoryProblem(bufferScope)
+	}
+	return columns, err
 }
 
 func (e *exchange) describeTableSchemas(chunk *router.Chunk, file *io.SectionReader) (map[string]*chunkSchema, error) {
@@ -93,7 +106,7 @@ func (e *exchange) describeTableSchemas(chunk *router.Chunk, file *io.SectionRea
 	for _, table := range tables {
 		schemas[table.Name] = &chunkSchema{Format: format.GetName(table.Format)}
 		if table.Format == format.Parquet && err == nil {
-			schemas[table.Name].Columns, err = format.ReadSchema(table.Open(file), format.Parquet)
+			schemas[table.Name].Columns, err = e.readColumns(table.Open(file))
 		}
 	}
 	return schemas, err

@@ -53,6 +53,9 @@ func ReadSchema(file *io.SectionReader, format pb.ChunkFormat) (Schema, error) {
 	if err != nil {
 		return nil, err
 	}
+	if root.estimateSize() > MaxSchemaSize {
+		return nil, newParquetError("%s", schemaSizeMessage)
+	}
 	return root.describeChildren(), nil
 }
 

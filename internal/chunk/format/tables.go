@@ -184,6 +184,9 @@ func readTableSchemas(file *io.SectionReader) (Schema, error) {
 		for name, columnType := range columns {
 			schema[table.Name+tableSeparator+name] = columnType
 		}
+		if schema.EstimateSize() > MaxSchemaSize {
+			return nil, fmt.Errorf("%w: %s", ErrInvalidZip, schemaSizeMessage)
+		}
 	}
 	return schema, nil
 }

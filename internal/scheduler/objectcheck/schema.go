@@ -70,7 +70,9 @@ func (c *Checker) CompareSchemas(ctx context.Context, schema format.Schema, refe
 				}
 				continue
 			}
-			c.schemas.Add(identity, expected)
+			if expected.EstimateSize() <= format.MaxCachedSchemaSize {
+				c.schemas.Add(identity, expected)
+			}
 		}
 		difference := schema.DescribeDifference(expected)
 		if difference == "" {
