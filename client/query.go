@@ -23,8 +23,10 @@ import (
 
 const (
 	maxProblemBytes = 64 << 10
-	// problemSeparator precedes the problem document that ends an aborted answer. No row contains it.
+	// problemSeparator precedes the document that ends an answer: a problem, or the end marker. No row contains it.
 	problemSeparator = 0x1e
+	// endMarkerHeader requests and announces a last document with the status 200.
+	endMarkerHeader = "Chunksched-End-Marker"
 	// stallTimeoutFactor, times Config.AttemptTimeout, limits one Read of an answer. It
 	// lets a gateway try several replicas of a chunk.
 	stallTimeoutFactor = 10
@@ -121,6 +123,8 @@ type Answer struct {
 	body         io.ReadCloser
 	cancel       context.CancelFunc
 	stallTimeout time.Duration
+	// needsEndMarker means that the gateway has announced one.
+	needsEndMarker bool
 	// isInsideRow means that the last byte read is no line feed.
 	isInsideRow bool
 	// err is returned by every further Read.
@@ -135,11 +139,7 @@ func (a *Answer) Read(buffer []byte) (int, error) {
 	length, err := a.body.Read(buffer)
 	if index := bytes.IndexByte(buffer[:length], problemSeparator); index >= 0 {
 		defer stallTimer.Stop()
-		a.err = ErrIncomplete
-		var problem QueryError
-		if json.NewDecoder(io.MultiReader(bytes.NewReader(buffer[index+1:length]), io.LimitReader(a.body, maxProblemBytes))).Decode(&problem) == nil {
-			a.err = fmt.Errorf("%w: %w", ErrIncomplete, &problem)
-		}
+		a.err = readEndDocument(io.MultiReader(bytes.NewReader(buffer[index+1:length]), io.LimitReader(a.body, maxProblemBytes)))
 		return index, a.err
 	}
 	if !stallTimer.Stop() {
@@ -152,10 +152,28 @@ func (a *Answer) Read(buffer []byte) (int, error) {
 	switch {
 	case isEnd && a.isInsideRow: // A proxy may end an aborted answer as if it were complete.
 		err = fmt.Errorf("%w: the last row is cut short", ErrIncomplete)
+	case isEnd && a.needsEndMarker:
+		err = fmt.Errorf("%w: it lacks its end marker", ErrIncomplete)
 	case err != nil && !isEnd:
 		err = fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
 	}
+	a.err = err
 	return length, err
+}
+
+// readEndDocument returns io.EOF for the end marker. It reads all of rest, so that the connection can be reused.
+func readEndDocument(rest io.Reader) error {
+	var document QueryError
+	encoded, err := io.ReadAll(rest)
+	switch {
+	case json.Unmarshal(encoded, &document) != nil:
+		return ErrIncomplete
+	case document.Status != http.StatusOK:
+		return fmt.Errorf("%w: %w", ErrIncomplete, &document)
+	case err != nil: // The checksum of a compressed answer follows the marker.
+		return fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
+	}
+	return io.EOF
 }
 
 // Close abandons the rest of the answer.
@@ -237,6 +255,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 		return gatewayResponse{err: err}
 	}
 	request.Header.Set("Accept-Encoding", chooseEncoding(request.URL))
+	request.Header.Set(endMarkerHeader, "true")
 	timeout *= query.getTimeoutFactor()
 	if query.metadata != nil {
 		timeout += query.metadata.wait
@@ -274,6 +293,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 	if problem == nil {
 		stallTimeout := query.getTimeoutFactor() * stallTimeoutFactor * c.config.AttemptTimeout
 		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeout}
+		result.answer.needsEndMarker = response.Header.Get(endMarkerHeader) == "true"
 		return result
 	}
 	problem.Stale, result.err, result.needsAllowStale = result.isStale, problem, problem.Code == "stale_snapshot"

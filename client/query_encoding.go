@@ -12,8 +12,12 @@ import (
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
 
-// maxZstdWindowSize is the limit of RFC 9659.
-const maxZstdWindowSize = 8 << 20
+const (
+	// maxZstdWindowSize is the limit of RFC 9659.
+	maxZstdWindowSize = 8 << 20
+	// minZstdFrameSize is that of a frame with one empty block.
+	minZstdFrameSize = 9
+)
 
 // chooseEncoding returns the value of Accept-Encoding. Loopback is faster than any compression.
 func chooseEncoding(gateway *url.URL) string {
@@ -29,15 +33,43 @@ func decompressBody(response *http.Response) error {
 	case "", "identity":
 		return nil
 	case "zstd":
-		// This decoder starts no goroutine, so only the body needs a Close. Its options are valid.
-		decoder, _ := zstd.NewReader(response.Body, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowSize))
-		response.Body = struct {
-			io.Reader
-			io.Closer
-		}{decoder, response.Body}
+		body := &zstdBody{source: recordingReader{ReadCloser: response.Body}}
+		// This decoder starts no goroutine, so only the source needs a Close. Its options are valid.
+		body.decoder, _ = zstd.NewReader(&body.source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowSize))
+		response.Body = body
 		return nil
 	default:
 		_ = response.Body.Close()
 		return fmt.Errorf("the answer has the Content-Encoding %.40q, which was not requested", encoding)
 	}
 }
+
+// recordingReader counts its bytes, and keeps the result of its last Read.
+type recordingReader struct {
+	io.ReadCloser
+	byteCount int64
+	err       error
+}
+
+func (r *recordingReader) Read(buffer []byte) (count int, _ error) {
+	count, r.err = r.ReadCloser.Read(buffer)
+	r.byteCount += int64(count)
+	return count, r.err
+}
+
+// zstdBody returns io.EOF only after a whole frame and the regular end of source. The
+// decoder alone also returns it for a source that breaks off at the start of a frame.
+type zstdBody struct {
+	source  recordingReader
+	decoder *zstd.Decoder
+}
+
+func (b *zstdBody) Read(buffer []byte) (int, error) {
+	count, err := b.decoder.Read(buffer)
+	if err == io.EOF && (b.source.err != io.EOF || b.source.byteCount < minZstdFrameSize) { //nolint:errorlint // A wrapped EOF is a broken connection.
+		err = io.ErrUnexpectedEOF
+	}
+	return count, err
+}
+
+func (b *zstdBody) Close() error { return b.source.Close() }

@@ -189,6 +189,10 @@ paths:
           explode: true
           schema: {type: array, maxItems: 16, items: {type: string}}
         - {name: fields, in: query, description: "Top-level fields, separated by commas.", schema: {type: string}}
+        - name: Chunksched-End-Marker
+          in: header
+          description: 'With true, an answer of unknown length repeats this header, and ends with the byte 0x1E and {"status":200}.'
+          schema: {type: boolean}
       responses:
         "200":
           description: JSON Lines in key order, with equal keys as in the file.
@@ -294,7 +298,7 @@ components:
       schema: {type: boolean, default: false}
   headers:
     Snapshot:
-      description: The snapshot of the answer, or of the error.
+      description: A snapshot in which the answer was current, or that of the error. For a replaced version, it precedes the replacement.
       schema: {$ref: "#/components/schemas/Number"}
     Stale:
       description: Present if the snapshot is not known to have been the newest within grace_window.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +45,7 @@ snapshot, stale and rows.`,
 	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")
 	command.Flags().StringVar(&query.Table, "table", "", "`NAME` of a table, for chunks in the format zip")
 	command.Flags().StringArrayVar(&query.Where, "where", nil, "select rows by `FIELD:VALUE[,VALUE...]`; all of several conditions must hold")
-	addParsedFlag(command.Flags(), &query.Fields, scan.ParseFields, "fields", "", "print only the fields `NAME[,NAME...]`")
+	fieldLists := command.Flags().StringArray("fields", nil, "print only the fields `NAME[,NAME...]`; repeatable")
 	gateways := command.Flags().StringSlice("gateway", nil, "gateway `URL`, instead of those of the configuration; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query.Dataset = arguments[0]
@@ -54,6 +55,13 @@ snapshot, stale and rows.`,
 		}
 		if err := checkKeyFlags(query.From, query.To); err != nil {
 			return err
+		}
+		if len(*fieldLists) > 0 {
+			fields, err := scan.ParseFields(strings.Join(*fieldLists, ","))
+			if err != nil {
+				return fmt.Errorf("--fields: %w", err)
+			}
+			query.Fields = fields
 		}
 		gatewayClient, err := newGatewayClient(command, *gateways)
 		if err != nil {

@@ -7,7 +7,7 @@ import (
 
 // exposedHeaders are the response headers that a script needs and that CORS hides by default.
 var exposedHeaders = []string{strings.Join([]string{
-	snapshotHeader, staleHeader, provenHeader, workerHeader, "Accept-Ranges", "Content-Range", "ETag", "Retry-After",
+	snapshotHeader, staleHeader, provenHeader, workerHeader, endMarkerHeader, "Accept-Ranges", "Content-Range", "ETag", "Retry-After",
 }, ", ")}
 
 // allowCrossOrigin lets the web pages of allowedOrigin read every answer, and answers their
@@ -26,7 +26,7 @@ func allowCrossOrigin(allowedOrigin, method string, next http.Handler) http.Hand
 			return
 		}
 		header.Set("Access-Control-Allow-Methods", listAllowedMethods(method))
-		header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range")
+		header.Set("Access-Control-Allow-Headers", "Accept, Authorization, Cache-Control, Content-Type, If-Match, If-None-Match, If-Range, Range, "+endMarkerHeader)
 		header.Set("Access-Control-Max-Age", "86400")
 		writer.WriteHeader(http.StatusNoContent)
 	})

@@ -20,6 +20,8 @@ const (
 	staleHeader    = "Chunksched-Stale"
 	provenHeader   = "Chunksched-Proven"
 	workerHeader   = "Chunksched-Worker"
+	// endMarkerHeader is also a request header.
+	endMarkerHeader = "Chunksched-End-Marker"
 )
 
 // Shared header values, which save an allocation for each answer.
@@ -65,6 +67,8 @@ type exchange struct {
 	headerSent bool
 	sentBytes  int64
 	isMetadata bool
+	// needsEndMarker starts as the client's request for one. From headerSent on, it means that one is announced.
+	needsEndMarker bool
 	// compressor is set with headerSent, and only if isCompressible.
 	isCompressible bool
 	compressor     *compressor
@@ -213,6 +217,7 @@ func (e *exchange) Write(data []byte) (int, error) {
 func (e *exchange) sendBody(prefix, data []byte) (err error) {
 	if !e.headerSent {
 		e.startCompression()
+		e.announceEndMarker()
 	}
 	if e.compressor != nil {
 		if data, err = e.compressor.compress(prefix, data); err != nil {

@@ -12,11 +12,26 @@ import (
 
 var rowsContentType = []string{"application/x-ndjson"}
 
+// endMarker shows that an answer is complete, even through a proxy that ends an aborted one normally.
+var endMarker = []byte(problemSeparator + `{"status":200}`)
+
 func serveRows(e *exchange) error {
 	if err := e.requireChunkedEncoding(); err != nil {
 		return err
 	}
-	return e.serveKeyRange(e.streamRows)
+	e.needsEndMarker = e.request.Header.Get(endMarkerHeader) == "true"
+	if err := e.serveKeyRange(e.streamRows); err != nil || !e.headerSent || !e.needsEndMarker {
+		return err
+	}
+	return e.sendBody(nil, endMarker)
+}
+
+// announceEndMarker precedes the header of an answer with a body. A Content-Length shows the end as well.
+func (e *exchange) announceEndMarker() {
+	header := e.writer.Header()
+	if e.needsEndMarker = e.needsEndMarker && header["Content-Length"] == nil; e.needsEndMarker {
+		header[endMarkerHeader] = trueValue
+	}
 }
 
 func (e *exchange) streamRows(dataset *router.Dataset, keys keyRange) error {

@@ -122,6 +122,10 @@ func (e *exchange) pinVersion() (*router.Chunk, error) {
 	pinned := e.query.Snapshot()
 	chunk := pinned.Version(version)
 	if chunk != nil && !chunk.IsPart() && chunk.Dataset() == e.request.PathValue("dataset") {
+		// Clients use the number as a base or as since, so it must not include the replacement.
+		if chunk.ReplacedAt != 0 {
+			e.setSnapshotHeader(chunk.ReplacedAt - 1)
+		}
 		return chunk, e.checkSHA256(chunk)
 	}
 	if pinned.IsExpired(version) {
