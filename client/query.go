@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 )
@@ -86,6 +87,10 @@ func quoteItems(items []string) string {
 	var quoted []string
 	for _, item := range items {
 		encoded, _ := json.Marshal(item) // It cannot fail for a string.
+		if !utf8.ValidString(item) {
+			// The gateway refuses this, whereas Marshal has substituted U+FFFD.
+			encoded = []byte(item)
+		}
 		quoted = append(quoted, string(encoded))
 	}
 	return strings.Join(quoted, ",")

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +49,11 @@ func DecompressPage(buffer, data []byte, codec parquet.CompressionCodec) (page [
 		return readPage(buffer, reader)
 	case parquet.Brotli:
 		return readPage(buffer, brotli.NewReader(bytes.NewReader(data)))
+	case parquet.Lz4:
+		if size, isFramed := decompressHadoopFrames(buffer, data); isFramed {
+			return buffer[:size], nil
+		}
+		fallthrough
 	case parquet.Lz4Raw:
 		size, err := lz4.UncompressBlock(data, buffer)
 		return buffer[:max(size, 0)], err
@@ -64,6 +70,23 @@ func DecompressPage(buffer, data []byte, codec parquet.CompressionCodec) (page [
 		return page, err
 	}
 	return nil, fmt.Errorf("the codec %s %w", codec, errUnsupportedCodec)
+}
+
+// decompressHadoopFrames reports whether data consists of LZ4 blocks that follow their decompressed and stored sizes.
+func decompressHadoopFrames(buffer, data []byte) (size int, isFramed bool) {
+	const prefixSize = 8
+	for len(data) >= prefixSize {
+		expectedSize, storedSize := int64(binary.BigEndian.Uint32(data)), int64(binary.BigEndian.Uint32(data[4:]))
+		if data = data[prefixSize:]; storedSize > int64(len(data)) {
+			return 0, false
+		}
+		blockSize, err := lz4.UncompressBlock(data[:storedSize], buffer[size:])
+		if err != nil || int64(blockSize) != expectedSize {
+			return 0, false
+		}
+		size, data = size+blockSize, data[storedSize:]
+	}
+	return size, len(data) == 0
 }
 
 func readPage(buffer []byte, reader io.Reader) ([]byte, error) {

@@ -2,6 +2,7 @@ package format
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -75,6 +76,17 @@ func isUnsigned(column *schemaElement) bool {
 	return column.ConvertedType.Valid && column.ConvertedType.V >= deprecated.Uint8 && column.ConvertedType.V <= deprecated.Uint64
 }
 
+var errNullKeys = errors.New("keys are null")
+
+type keyRangeError struct {
+	key   string
+	chunk *pb.ChunkSpec
+}
+
+func (e *keyRangeError) Error() string {
+	return fmt.Sprintf("key %s is outside the chunk's range [%d, %d)", e.key, e.chunk.GetStart(), e.chunk.GetEnd())
+}
+
 // keyChecker checks the key column of one file against the range of chunk.
 type keyChecker struct {
 	file   io.ReaderAt
@@ -111,7 +123,7 @@ func (k *keyChecker) coversEveryKey(statistics *columnStatistics) bool {
 // checkKeys takes keys in the PLAIN encoding, and ignores empty ones.
 func (k *keyChecker) checkKeys(nullCount int64, encodedKeys ...string) error {
 	if nullCount > 0 {
-		return fmt.Errorf("%d keys are null", nullCount)
+		return fmt.Errorf("%d %w", nullCount, errNullKeys)
 	}
 	start, end := big.NewRat(k.chunk.GetStart(), 1), big.NewRat(k.chunk.GetEnd(), 1)
 	for _, encoded := range encodedKeys {
@@ -124,7 +136,7 @@ func (k *keyChecker) checkKeys(nullCount int64, encodedKeys ...string) error {
 		}
 		if key.Cmp(start) < 0 || key.Cmp(end) >= 0 {
 			digitCount, _ := key.FloatPrec()
-			return fmt.Errorf("key %s is outside the chunk's range [%d, %d)", key.FloatString(digitCount), k.chunk.GetStart(), k.chunk.GetEnd())
+			return &keyRangeError{key.FloatString(digitCount), k.chunk}
 		}
 	}
 	return nil

@@ -77,7 +77,7 @@ func (v *Validator) addEncodingHint(err error) error {
 	return err
 }
 
-// Finish ends the object. It reads the prefix, parts of a Parquet file and the tables of a ZIP file from
+// Finish ends the object. It reads the prefix, and the contents of a Parquet or ZIP file, from
 // object, which holds the bytes that were written. The Result is also valid with ErrInvalidParquet.
 func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	index, err := v.rows.Finish()
@@ -96,7 +96,11 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 		result.Format = Detect(prefix)
 	}
 	if result.Format == Zip {
-		hasRows, err := validateTables(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
+		file := io.NewSectionReader(object, 0, v.size)
+		hasRows, err := validateTables(file, v.chunk, v.keyField)
+		if err == nil {
+			err = checkZipContents(file, v.chunk, v.keyField)
+		}
 		result.IsEmpty = err == nil && !hasRows
 		return result, err
 	}
@@ -106,6 +110,7 @@ func (v *Validator) Finish(object io.ReaderAt) (Result, error) {
 	summary, err := ValidateParquet(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
 	if err == nil {
 		result.IsEmpty = !summary.HasRows
+		err = checkParquetContents(io.NewSectionReader(object, 0, v.size), v.chunk, v.keyField)
 	}
 	return result, err
 }

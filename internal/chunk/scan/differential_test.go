@@ -8,9 +8,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
@@ -42,6 +44,41 @@ func decodeJSON(t *testing.T, text string, target any) {
 	require.NoError(t, decoder.Decode(target), "%.500s", text)
 }
 
+// writeParquetGoFiles writes one table with each option of parquet-go for statistics and indexes.
+func writeParquetGoFiles(t *testing.T, directory string) {
+	type inner struct {
+		N *int64  `parquet:"n"`
+		S *string `parquet:"s"`
+	}
+	type row struct {
+		Key    int64   `parquet:"key"`
+		Amount *int32  `parquet:"amount"`
+		Text   string  `parquet:"text"`
+		Label  *string `parquet:"label,dict"`
+		Struct struct {
+			Inner *inner `parquet:"inner"`
+		} `parquet:"struct"`
+	}
+	rows := make([]row, 1200)
+	for index := range rows {
+		rows[index] = row{Key: int64(index/3 - 200), Text: strings.Repeat("p", index%3*20) + strconv.Itoa(index/50)}
+		if index/100%3 != 0 {
+			rows[index].Amount, rows[index].Label = new(int32(index/7-90)), new(strconv.Itoa(index%5))
+			rows[index].Struct.Inner = &inner{new(int64(index % 4)), rows[index].Label}
+		}
+	}
+	for name, options := range map[string][]parquet.WriterOption{
+		"default":   nil,
+		"unbounded": {parquet.SkipPageBounds("key"), parquet.SkipPageBounds("amount"), parquet.SkipPageBounds("text")},
+		"truncated": {parquet.ColumnIndexSizeLimit(func([]string) int { return 1 }), parquet.DataPageVersion(1)},
+		"unstated":  {parquet.DataPageStatistics(false), parquet.SkipPageStatistics("key"), parquet.SkipPageStatistics("label")},
+		"bloom":     {parquet.BloomFilters(parquet.SplitBlockFilter(10, "amount"), parquet.SplitBlockFilter(10, "text"), parquet.SplitBlockFilter(10, "label"))},
+	} {
+		options = append(options, parquet.PageBufferSize(128), parquet.MaxRowsPerRowGroup(500))
+		require.NoError(t, parquet.WriteFile(filepath.Join(directory, "go-"+name+".parquet"), rows, options...))
+	}
+}
+
 // CHUNKSCHED_SCAN_SEED selects other files and filters.
 func TestRandomFiltersGiveTheRowsOfDuckDB(t *testing.T) {
 	t.Parallel()
@@ -49,11 +86,12 @@ func TestRandomFiltersGiveTheRowsOfDuckDB(t *testing.T) {
 		testenv.SkipUnlessRequired(t, "python3 with duckdb, polars and pyarrow is not on PATH")
 	}
 	directory := t.TempDir()
+	writeParquetGoFiles(t, directory)
 	output, err := exec.Command("python3", "testdata/write_cases.py", directory, cmp.Or(os.Getenv("CHUNKSCHED_SCAN_SEED"), "1")).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	paths, err := filepath.Glob(filepath.Join(directory, "*.cases"))
 	require.NoError(t, err)
-	require.Len(t, paths, 15)
+	require.Len(t, paths, 25)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()

@@ -2,13 +2,20 @@ package scan
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
 
-// MaxConditionCount limits the conditions of a Filter.
-const MaxConditionCount = 16
+const (
+	// MaxConditionCount limits the conditions of a Filter.
+	MaxConditionCount = 16
+	// MaxPathLength limits the names in the Path of a Condition.
+	MaxPathLength = 64
+)
 
 // Filter selects rows and their fields. The zero value selects everything.
 type Filter struct {
@@ -38,9 +45,13 @@ func ParseConditions(texts []string) (conditions []Condition, _ error) {
 	for _, text := range texts {
 		path, rest, defect := splitTokens(text, '.', ".:")
 		var values []token
-		if defect == "" && rest == "" {
+		switch {
+		case defect != "":
+		case rest == "":
 			defect = "has no colon"
-		} else if defect == "" {
+		case len(path) > MaxPathLength:
+			defect = fmt.Sprintf("has a field of over %d nested names", MaxPathLength)
+		default:
 			values, _, defect = splitTokens(rest[1:], ',', ",")
 		}
 		if defect != "" {
@@ -69,6 +80,9 @@ func ParseFields(text string) (fields []string, _ error) {
 		return nil, newError(ErrSyntax, "fields %.200q %s: expected NAME[,NAME...]", text, defect)
 	}
 	for _, name := range names {
+		if !utf8.ValidString(name.text) {
+			return nil, newError(ErrSyntax, "fields %.200q has a lone surrogate", text)
+		}
 		fields = append(fields, name.text)
 	}
 	if len(slices.Compact(slices.Sorted(slices.Values(fields)))) < len(fields) {
@@ -91,14 +105,19 @@ func splitTokens(text string, separator byte, terminators string) (tokens []toke
 		next := token{isQuoted: strings.HasPrefix(text, `"`)}
 		if next.isQuoted {
 			decoder := json.NewDecoder(strings.NewReader(text))
-			if decoder.Decode(&next.text) != nil {
+			var quoted json.RawMessage
+			if decoder.Decode(&quoted) != nil {
 				return nil, "", "has an invalid JSON string"
 			}
+			next.text = string(rows.DecodeString(quoted))
 			if rest = text[decoder.InputOffset():]; rest != "" && strings.IndexAny(rest, terminators) != 0 {
 				return nil, "", "has text after a closing quote"
 			}
 		} else {
-			length := strings.IndexAny(text+terminators, terminators)
+			length := strings.IndexAny(text, terminators)
+			if length < 0 {
+				length = len(text)
+			}
 			next.text, rest = text[:length], text[length:]
 			if next.text == "" || next.text != strings.TrimSpace(next.text) {
 				return nil, "", "has an item that is empty or has white space around it, which needs double quotes"

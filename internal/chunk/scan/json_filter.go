@@ -27,12 +27,15 @@ type jsonFilter struct {
 // jsonField is a field that the filter reads, or one that contains it.
 type jsonField struct {
 	index int
-	path  string
+	// path aliases that of the filter, so that the fields of a deep one take no quadratic memory.
+	path []string
 	// prefix is the name in JSON, and a colon.
 	prefix      []byte
 	children    map[string]*jsonField
 	hasOccurred atomic.Bool
 }
+
+func (f *jsonField) getName() string { return strings.Join(f.path, ".") }
 
 // jsonCondition has the values of a Condition for each type that a field may have.
 type jsonCondition struct {
@@ -74,7 +77,7 @@ func (f *jsonFilter) addField(path ...string) *jsonField {
 			field.children = map[string]*jsonField{}
 		}
 		if field.children[name] == nil {
-			child := &jsonField{index: len(f.fields), path: strings.Join(path[:depth+1], "."), prefix: append(appendString(nil, []byte(name)), ':')}
+			child := &jsonField{index: len(f.fields), path: path[:depth+1], prefix: append(appendString(nil, []byte(name)), ':')}
 			field.children[name], f.fields = child, append(f.fields, child)
 		}
 		field = field.children[name]
@@ -89,7 +92,7 @@ func (f *jsonFilter) findUnknownField() *string {
 	}
 	for _, field := range f.fields {
 		if !field.hasOccurred.Load() {
-			return &field.path
+			return new(field.getName())
 		}
 	}
 	return nil
@@ -159,10 +162,10 @@ func (m *jsonMatcher) readFields(parent *jsonField, object []byte) bool {
 		switch {
 		case field == nil:
 		case m.values[field.index] != nil:
-			m.defect = newError(ErrUnsupported, "field %.80q occurs twice", field.path)
+			m.defect = newError(ErrUnsupported, "field %.80q occurs twice", field.getName())
 		default:
 			if m.values[field.index] = value; field.children != nil && value[0] != 'n' && !m.readFields(field, value) {
-				m.defect = newError(ErrWrongType, "field %.80q is %.60s, expected an object", field.path, value)
+				m.defect = newError(ErrWrongType, "field %.80q is %.60s, expected an object", field.getName(), value)
 			}
 		}
 	})
@@ -188,7 +191,7 @@ func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
 			return condition.texts[string(value)]
 		}
 	case '{', '[':
-		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.field.path, value)
+		m.defect = newError(ErrWrongType, "field %.80q is %.60s, and where compares no lists or objects", condition.field.getName(), value)
 		return false
 	default:
 		if mismatch = condition.nonNumber; mismatch == nil {
@@ -196,7 +199,7 @@ func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
 			return condition.numbers[string(appendCanonicalNumber(buffer[:0], string(value)))]
 		}
 	}
-	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.field.path, value, *mismatch)
+	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.field.getName(), value, *mismatch)
 	return false
 }
 

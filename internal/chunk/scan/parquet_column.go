@@ -15,7 +15,6 @@ import (
 const (
 	// A column is read in windows. Those of one row group have windowBudget bytes together, within these sizes.
 	windowBudget, minWindowSize, maxWindowSize = 16 << 20, 64 << 10, 4 << 20
-	maxPageHeaderSize                          = 16 << 20
 )
 
 // Reading skipped pages is cheaper than another request up to maxGapSize, and
@@ -50,6 +49,8 @@ type columnReader struct {
 	description func() string
 	extent      span
 	rowCount    int64
+	// dictionaryHeaderSize is how far the last page may exceed extent. Old versions of parquet-mr omit that header from the size.
+	dictionaryHeaderSize int64
 	// pages are from the offset index, if that has been read.
 	pages []parquet.PageLocation
 	// needed are the bytes that a read may extend over.
@@ -119,6 +120,8 @@ func (c *columnReader) selectRows(rows []span) {
 	}
 }
 
+func (c *columnReader) getReadLimit() int64 { return c.extent.end + c.dictionaryHeaderSize }
+
 // getBuffered returns the bytes of the window from offset on.
 func (c *columnReader) getBuffered(offset int64) []byte {
 	if offset < c.windowOffset || offset >= c.windowOffset+int64(len(c.window)) {
@@ -133,7 +136,7 @@ func (c *columnReader) moveWindow(offset, length int64) ([]byteRead, error) {
 	if int64(len(buffered)) >= length {
 		return nil, nil
 	}
-	if length > c.extent.end-offset {
+	if length > c.getReadLimit()-offset {
 		return nil, c.newDefect("a page exceeds the column")
 	}
 	if index := findSpan(c.needed, offset); index < len(c.needed) {
@@ -169,14 +172,14 @@ func (c *columnReader) readPageHeader(offset int64) (header parquet.PageHeader, 
 		size, err := format.DecodeThrift(data, &header)
 		dataOffset = offset + int64(size)
 		switch available := int64(len(data)); {
-		case err == nil && (header.UncompressedPageSize < 0 || header.CompressedPageSize < 0 || int64(header.CompressedPageSize) > c.extent.end-dataOffset):
+		case err == nil && (header.UncompressedPageSize < 0 || header.CompressedPageSize < 0 || int64(header.CompressedPageSize) > c.getReadLimit()-dataOffset):
 			return header, 0, c.newDefect("a page header has an invalid size")
 		case err == nil:
 			return header, dataOffset, nil
-		case offset+available >= c.extent.end || available >= maxPageHeaderSize:
+		case offset+available >= c.getReadLimit() || available >= format.MaxPageHeaderSize:
 			return header, 0, c.newDefect("a page header cannot be decoded: %v", err)
 		default: // The window may end inside the header.
-			length = min(2*available, c.extent.end-offset)
+			length = min(2*available, c.getReadLimit()-offset)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/bits"
 	"slices"
 	"sort"
@@ -152,6 +153,9 @@ func (c *cursor) loadPage(row int64) error {
 	if err != nil {
 		return err
 	}
+	if c.offset == column.extent.start && header.Type == parquet.DictionaryPage {
+		column.dictionaryHeaderSize = dataOffset - c.offset
+	}
 	c.offset = dataOffset + int64(header.CompressedPageSize)
 	encoding, count := format.GetPageEncoding(&header)
 	switch {
@@ -172,7 +176,11 @@ func (c *cursor) loadPage(row int64) error {
 	if err != nil {
 		return err
 	}
-	if data = data[:header.CompressedPageSize]; header.Type == parquet.DictionaryPage {
+	data = data[:header.CompressedPageSize]
+	if err := format.CheckPageChecksum(&header, func() uint32 { return crc32.ChecksumIEEE(data) }); err != nil {
+		return column.newDefect("%v", err)
+	}
+	if header.Type == parquet.DictionaryPage {
 		return column.convertDecodingError(c.decodeDictionary(&header, data, encoding, int(count)))
 	}
 	return column.convertDecodingError(c.decodeDataPage(&header, data, encoding, int(count)))

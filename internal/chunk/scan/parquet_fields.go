@@ -77,7 +77,8 @@ func (b *fieldBuilder) buildValue(node format.SchemaNode, definition, repetition
 	}
 	hasRepeatedChild := len(node.Children) == 1 && node.Children[0].RepetitionType.V == parquet.Repeated
 	switch {
-	case annotation == "LIST" && hasRepeatedChild && node.HasListWrapper():
+	// Like Arrow, this reads a map without values as the list of its keys.
+	case annotation == "LIST" && hasRepeatedChild && node.HasListWrapper(), annotation == "MAP" && hasRepeatedChild && len(node.Children[0].Children) == 1:
 		return newList(definition, b.buildField(node.Children[0].Children[0], definition+1, repetition+1), repetition)
 	case annotation == "LIST" && hasRepeatedChild:
 		return newList(definition, b.buildValue(node.Children[0], definition+1, repetition+1), repetition)

@@ -33,9 +33,9 @@ type parquetFile struct {
 
 // columnCondition is a Condition in the encoding of its column.
 type columnCondition struct {
-	column                  *field
-	values                  map[string]bool
-	matchesNull, isTopLevel bool
+	column      *field
+	values      map[string]bool
+	matchesNull bool
 	// sorted has the values in the column's order, if it has one.
 	sorted [][]byte
 }
@@ -167,7 +167,7 @@ func convertCondition(condition *Condition, column *field) (*columnCondition, er
 	if t == nil {
 		return nil, newError(ErrWrongType, "field %.80q is a list, map or struct, which where does not compare", condition.getName())
 	}
-	converted := &columnCondition{column: column, values: map[string]bool{}, matchesNull: condition.MatchesNull, isTopLevel: len(condition.Path) == 1}
+	converted := &columnCondition{column: column, values: map[string]bool{}, matchesNull: condition.MatchesNull}
 	for _, text := range condition.Values {
 		if t.parse == nil {
 			return nil, newError(ErrWrongType, "field %.80q has the type %s, which where does not compare", condition.getName(), t.name)

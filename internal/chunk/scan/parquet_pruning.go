@@ -59,16 +59,19 @@ func (c *columnCondition) mayMatchBetween(lowest, highest []byte) bool {
 		return len(c.sorted) > 0
 	}
 	index, _ := slices.BinarySearchFunc(c.sorted, lowest, t.compare)
-	// A writer that truncates a maximum must round it up. This also holds if it has not.
+	return index < len(c.sorted) && t.isWithinMaximum(c.sorted[index], highest)
+}
+
+// isWithinMaximum also holds if a writer has truncated highest without rounding it up.
+func (t *valueType) isWithinMaximum(value, highest []byte) bool {
 	isBinary := t.physical == parquet.ByteArray || t.physical == parquet.FixedLenByteArray
-	return index < len(c.sorted) && (t.compare(c.sorted[index], highest) <= 0 || isBinary && bytes.HasPrefix(c.sorted[index], highest))
+	return t.compare(value, highest) <= 0 || isBinary && bytes.HasPrefix(value, highest)
 }
 
 func (p *parquetFile) isExcludedByStatistics(group *format.RowGroup) bool {
 	return slices.ContainsFunc(p.conditions, func(condition *columnCondition) bool {
-		// Writers differ in whether they count the nulls of an enclosing struct.
-		nullCount := group.Columns[condition.column.firstColumn].MetaData.Statistics.NullCount
-		hasNoNull := condition.column.definitionLevel == 0 || condition.isTopLevel && nullCount.Valid && nullCount.V == 0
+		// The null count is not used: some writers understate it, and nothing in the footer contradicts them.
+		hasNoNull := condition.column.definitionLevel == 0
 		return (!condition.matchesNull || hasNoNull) && !condition.mayMatchBetween(p.getBounds(group, condition.column))
 	})
 }
@@ -111,7 +114,8 @@ func (c *columnReader) newOffsetIndexRead() indexRead {
 func (g *groupScan) pruneRows() error {
 	var indexes []indexRead
 	addPageIndex := func(column *columnReader, mayMatchBetween func(lowest, highest []byte) bool) {
-		if column.isIndexUseful() && column.valueType.compare != nil && g.footer.HasTypeDefinedOrder(column.firstColumn) {
+		lowest, highest := g.getBounds(g.group, column.field)
+		if t := column.valueType; column.isIndexUseful() && t.isValidBound(lowest) && t.isValidBound(highest) && g.footer.HasTypeDefinedOrder(column.firstColumn) {
 			indexes = append(indexes, column.newOffsetIndexRead(), indexRead{column.metadata.ColumnIndexOffset, column.metadata.ColumnIndexLength, func(data []byte) error {
 				return g.applyColumnIndex(column, data, mayMatchBetween)
 			}})
@@ -144,13 +148,15 @@ func (g *groupScan) pruneRows() error {
 func (g *groupScan) applyColumnIndex(column *columnReader, data []byte, mayMatchBetween func(lowest, highest []byte) bool) error {
 	var index parquet.ColumnIndex
 	_, err := format.DecodeThrift(data, &index)
-	if pageCount := len(column.pages); err != nil || pageCount == 0 || len(index.MinValues) != pageCount || len(index.MaxValues) != pageCount {
+	if pageCount := len(column.pages); err != nil || pageCount == 0 || len(index.MinValues) != pageCount || len(index.MaxValues) != pageCount || len(index.NullPages) != pageCount {
 		return nil //nolint:nilerr // The pages themselves decide.
+	}
+	if lowest, highest := g.getBounds(g.group, column.field); !column.valueType.isInIndex(lowest, &index) || !column.valueType.isInIndex(highest, &index) {
+		return nil
 	}
 	var selection []span
 	for number := range column.pages {
-		// A page of nulls has empty bounds, and so is kept.
-		if !mayMatchBetween(index.MinValues[number], index.MaxValues[number]) {
+		if !index.NullPages[number] && !mayMatchBetween(index.MinValues[number], index.MaxValues[number]) {
 			continue
 		}
 		rows := column.getPageRows(number)
@@ -165,6 +171,17 @@ func (g *groupScan) applyColumnIndex(column *columnReader, data []byte, mayMatch
 	}
 	g.selection = selection
 	return nil
+}
+
+// isInIndex reports whether the bounds of some page enclose a bound of the column. Otherwise, they may be the placeholders of a writer that has computed none.
+func (t *valueType) isInIndex(bound []byte, index *parquet.ColumnIndex) bool {
+	for number, isNull := range index.NullPages {
+		lowest, highest := index.MinValues[number], index.MaxValues[number]
+		if !isNull && t.isValidBound(lowest) && t.isValidBound(highest) && t.compare(lowest, bound) <= 0 && t.isWithinMaximum(bound, highest) {
+			return true
+		}
+	}
+	return false
 }
 
 func isExcludedByBloomFilter(data []byte, values [][]byte) bool {

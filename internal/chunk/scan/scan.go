@@ -1,7 +1,8 @@
 // Package scan filters chunks in JSON Lines and Parquet, and writes the selected rows as JSON Lines in key order.
 //
 // The answer is exact, or the scan fails: no row is skipped because it cannot be read or compared. The package
-// trusts the bytes that it is given, and a Parquet file's statistics. journal/filters.md explains the design.
+// trusts the bytes that it is given, and those bounds and Bloom filters of a Parquet file that nothing in it contradicts.
+// journal/filters.md explains the design.
 package scan
 
 import (

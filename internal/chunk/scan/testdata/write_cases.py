@@ -2,8 +2,8 @@
 
     write_cases.py DIRECTORY SEED
 
-NAME.cases has all rows of the file NAME as DuckDB reads them, and the row numbers
-of each answer.
+DIRECTORY may have files of other writers. NAME.cases has all rows of the file NAME
+as DuckDB reads them, and the row numbers of each answer.
 """
 
 from __future__ import annotations
@@ -182,6 +182,15 @@ def write_files(
                 "compression": "none",
             },
         ),
+        "partial": (
+            table,
+            {
+                **paged,
+                "write_page_index": True,
+                "write_page_checksum": True,
+                "write_statistics": select("text", "int"),
+            },
+        ),
         "bloom": (
             table,
             {
@@ -233,6 +242,10 @@ def write_files(
         " (PARQUET_VERSION v2, COMPRESSION zstd, ROW_GROUP_SIZE 2048,"
         " DICTIONARY_SIZE_LIMIT 20)"
     )
+    database.sql(
+        f"COPY ({repeated} key) TO '{directory}/duckdb-unfiltered.parquet'"
+        " (WRITE_BLOOM_FILTER false, ROW_GROUP_SIZE 2048)"
+    )
 
     categories = pl.col("category").cast(pl.Enum(["z", "m", "b", "a"]))
     pl.DataFrame(table).write_parquet(directory / "polars-default.parquet")
@@ -243,6 +256,18 @@ def write_files(
             row_group_size=150,
             data_page_size=100,
             compression="snappy",
+        )
+    statistics_by_name: dict[str, Any] = {
+        "none": False,
+        "full": "full",
+        "counts": {"null_count": True},
+    }
+    for name, statistics in statistics_by_name.items():
+        pl.DataFrame(table).write_parquet(
+            directory / f"polars-statistics-{name}.parquet",
+            statistics=statistics,
+            row_group_size=400,
+            data_page_size=100,
         )
     textual = table.select(
         select("key", "boolean", "text", "hash", "int", "list", "struct")
