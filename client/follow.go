@@ -23,7 +23,7 @@ type FeedQuery struct {
 	// Cursor is the NextCursor of the previous Feed. If it is empty, Since names the snapshot.
 	Cursor string
 	Since  uint64
-	// Wait, of at most 5 minutes, delays the answer for as long as it would have no change.
+	// Wait, of at most 5 minutes, delays an answer that would have no change. A gateway answers after at most 45 s.
 	Wait time.Duration
 }
 

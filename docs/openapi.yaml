@@ -89,7 +89,7 @@ paths:
         - $ref: "#/components/parameters/AllowStale"
         - {name: since, in: query, schema: {$ref: "#/components/schemas/Number"}}
         - {name: cursor, in: query, description: "The next_cursor of the previous answer. Unlike since, it detects a rebuilt cluster.", schema: {type: string}}
-        - {name: wait, in: query, description: "Delay an empty answer until the dataset changes, for at most this duration, up to 5m.", schema: {type: string}, example: 30s}
+        - {name: wait, in: query, description: "Delay an empty answer until the dataset changes, for at most this duration or 45s. Up to 5m is accepted.", schema: {type: string}, example: 30s}
       responses:
         "200":
           description: The changed ranges, merged and in key order.

@@ -68,6 +68,16 @@ func (c *Config) identifyClient(request *http.Request) httpserver.Client {
 	return httpserver.Client(netip.AddrFrom16([16]byte(hash[:16])))
 }
 
+// reportUnnamedClient detects a proxy that does not set ClientHeader, and so also passes on a forged one.
+func (s *server) reportUnnamedClient(request *http.Request) {
+	if config := &s.config; len(config.TrustedProxies) > 0 && request.Header[config.ClientHeader] == nil && config.isTrustedProxy(parseAddress(request.RemoteAddr)) {
+		s.proxyLog.Do(func() {
+			config.Logger.Warn("a trusted proxy names no client, so its clients share one limit and can choose their identity: make it set the header",
+				"proxy", request.RemoteAddr, "header", config.ClientHeader)
+		})
+	}
+}
+
 // logAccess writes the record of Config.AccessLog. failure is nil for a complete answer.
 func (e *exchange) logAccess(endpointName string, failure *problem, startedAt time.Time) {
 	config := &e.server.config

@@ -12,6 +12,9 @@ import (
 
 const (
 	maxChangeWait = 5 * time.Minute
+	// maxHoldTime ends a longer wait early. By default, HAProxy on Debian allows 50 s of
+	// silence. nginx allows 60 s, and then withholds every client's requests from the gateway.
+	maxHoldTime = 45 * time.Second
 	// staleCheckInterval is how soon the followers of a stale gateway can fail over.
 	staleCheckInterval = time.Second
 	// maxFollowerCount leaves connections for other queries.
@@ -101,7 +104,7 @@ func (e *exchange) parseWait() (time.Duration, error) {
 	if err != nil || wait < 0 || wait > maxChangeWait {
 		return 0, newProblem(codeInvalidParameter, "invalid wait %q: expected a duration of at most 5m, such as 30s", e.parameters.Get(waitParameter))
 	}
-	return wait, nil
+	return min(wait, maxHoldTime), nil
 }
 
 // awaitChanges follows an empty feed. It returns a feed with a change, or the newest one after wait or at the shutdown.

@@ -62,11 +62,13 @@ type server struct {
 	drainCount atomic.Int64
 	// failureLog keeps an outage from logging every query.
 	failureLog rate.Sometimes
+	proxyLog   rate.Sometimes
 }
 
 func newServer(config Config, chunkRouter *router.Router, gate *admission.Gate, registry prometheus.Registerer) *server {
 	s := &server{config: config, router: chunkRouter, gate: gate, directories: newDirectoryCache(), failureLog: rate.Sometimes{Interval: time.Second}}
 	s.schemas, s.followers, s.scanProcessors = newSchemaCache(), newFollowers(chunkRouter), scan.NewProcessors(runtime.GOMAXPROCS(0))
+	s.proxyLog.Interval = time.Minute
 	s.querySlots = httpserver.NewClientLimit(config.MaxConcurrentQueries)
 	s.metrics = newMetrics(registry, &s.queryCount, &s.followers.count, gate)
 	return s
@@ -118,6 +120,7 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 		// HTTP/2 resets a stream at its deadline even when no write is in progress.
 		setWriteDeadline(writer, time.Time{})
 		current := &exchange{server: s, writer: writer, request: request, client: s.config.identifyClient(request), status: http.StatusOK}
+		s.reportUnnamedClient(request)
 		err := s.serveExchange(route, current)
 		if err == nil {
 			observe(codeOK, startedAt, current.sentBytes)

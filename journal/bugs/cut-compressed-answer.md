@@ -10,4 +10,4 @@
 
 **Cost.** One more small write for each streamed answer.
 
-**Tests.** `TestAnswerCutAtAnyOffsetIsIncomplete`, `TestRowsOfUnknownLengthEndWithTheRequestedMarker`.
+**Tests.** `TestAnswerCutAtAnyOffsetIsIncomplete`, `TestRowsOfUnknownLengthEndWithTheRequestedMarker`, `TestKilledGatewayLeavesNoPartialCompressedAnswerComplete`.
