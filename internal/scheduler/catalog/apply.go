@@ -114,7 +114,8 @@ func (c *Catalog) Replay(record *pb.CatalogRecord) error {
 		return fmt.Errorf("catalog record %d does not follow record %d", record.GetSequence(), c.sequence)
 	}
 	outcome := c.Apply(record.GetEffect(), Commit{record.GetNumber(), time.Duration(record.GetElapsedNanoseconds()), record.GetUnixMilliseconds()})
-	if outcome.Record == nil {
+	// A refusal is recorded as a record_outcome, so that of any other effect would drop an acknowledged change.
+	if outcome.Record == nil || outcome.Err != nil && record.GetEffect().GetRecordOutcome().GetErrorCode() == 0 {
 		return fmt.Errorf("catalog record %d cannot be applied: %w", record.GetSequence(), cmp.Or(outcome.Err, errors.New("its call already has an outcome")))
 	}
 	return nil

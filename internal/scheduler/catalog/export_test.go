@@ -7,3 +7,11 @@ func (c *Catalog) DivideLimits(divisor int) {
 		*limit /= divisor
 	}
 }
+
+// DivideEveryLimit also divides the limits on invitations, usage and drains. The texts of refusals keep theirs.
+func (c *Catalog) DivideEveryLimit(divisor int) {
+	c.DivideLimits(divisor)
+	for _, limit := range []*int{&c.limits.invitationWeight, &c.limits.usageAccounts, &c.limits.drainedNames} {
+		*limit /= divisor
+	}
+}
