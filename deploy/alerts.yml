@@ -131,7 +131,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The archive of the catalog is {{ $value | humanizeDuration }} behind, so no change is published"
+          summary: "The archive of the catalog has been behind or unreadable for {{ $value | humanizeDuration }}"
           runbook: docs/operations.md#chunkschedarchivelagging
 
       - alert: ChunkschedOriginFailing

@@ -48,6 +48,6 @@ A decision that is committed during another write waits for the rest of that wri
 ## Wrong guesses
 
 - **Polls and writes shared one queue,** on the guess that a collision is too rare to matter. At one poll in each heartbeat it affects a few percent of the corrections, and so the p99. A simulator test of a revert showed two write times. A write now overtakes a poll, and records for which nobody waits are held for up to 5 s.
-- **A denied listing counted as a read-only store.** With broken permissions, empty schedulers would have started a new cluster. They now wait, unless another origin is writable.
+- **A denied listing counted as a read-only store.** With broken permissions, empty schedulers would have started a new cluster. They now wait.
 - **The writer looked only at the last two segments.** After the checkpoint was deleted, as by a lifecycle rule, it acknowledged changes that no recovery could load. It now lists everything every ten heartbeats, and writes a new checkpoint.
 - **A move was treated as one step.** It is three: the checkpoint in the target, the pointer in the source, and the commit. Either end can be the newer one afterwards, so each names the other, and both are compared. `TestInterruptedOrForgottenMoveLosesNothing`

@@ -27,7 +27,9 @@ type directoryStore struct {
 }
 
 // NewDirectoryStore returns the store in root, which its first write creates.
-func NewDirectoryStore(root string) ArchiveStore { return &directoryStore{root: filepath.Clean(root)} }
+func NewDirectoryStore(root string) ArchiveStore {
+	return newDeadlineStore(&directoryStore{root: filepath.Clean(root)})
+}
 
 func (s *directoryStore) URL() string { return fileURLPrefix + s.root }
 
@@ -78,7 +80,7 @@ func (s *directoryStore) Read(_ context.Context, key string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return readArchiveObject(file)
+	return readArchiveObject(file, maxArchiveReadBytes)
 }
 
 func (s *directoryStore) List(_ context.Context, directory, after string) ([]string, error) {

@@ -77,7 +77,7 @@ func (s fileOriginStore) sendRequest(ctx context.Context, method, target string,
 	case interfaceVersion < archiveInterfaceVersion:
 		return nil, fmt.Errorf("%w: the file origin runs an earlier release: upgrade it first", ErrUnusableStore)
 	case status == http.StatusOK:
-		return readArchiveObject(response.Body)
+		return readArchiveObject(response.Body, maxArchiveReadBytes)
 	case status == http.StatusNotFound:
 		return nil, fs.ErrNotExist
 	case status == http.StatusPreconditionFailed:
@@ -123,7 +123,7 @@ func (h *objectHandler) accessArchive(request *http.Request, key string) ([]byte
 		}
 		return json.Marshal(names)
 	case http.MethodPut:
-		content, err := readArchiveObject(request.Body)
+		content, err := readArchiveObject(request.Body, MaxArchiveObjectBytes)
 		if err != nil {
 			return nil, fmt.Errorf("%w: read the body: %w", errInvalidUpload, err)
 		}

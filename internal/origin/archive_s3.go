@@ -45,7 +45,7 @@ func (s s3Store) Read(ctx context.Context, key string) ([]byte, error) {
 		return nil, s.classifyError(err)
 	}
 	defer body.Close()
-	return readArchiveObject(body)
+	return readArchiveObject(body, maxArchiveReadBytes)
 }
 
 func (s s3Store) List(ctx context.Context, directory, after string) ([]string, error) {
@@ -58,7 +58,10 @@ func (s s3Store) List(ctx context.Context, directory, after string) ([]string, e
 		if object.Err != nil {
 			return nil, s.classifyError(object.Err)
 		}
-		names = append(names, strings.TrimPrefix(object.Key, options.Prefix))
+		// A versioned bucket of SeaweedFS or Ceph can include StartAfter.
+		if name := strings.TrimPrefix(object.Key, options.Prefix); name > after {
+			names = append(names, name)
+		}
 	}
 	slices.Sort(names)
 	// The iterator ends without an error when ctx does.
@@ -77,10 +80,8 @@ func (s s3Store) classifyError(err error) error {
 		return fs.ErrExist
 	case response.StatusCode == http.StatusConflict, response.StatusCode == http.StatusTooManyRequests:
 		return fmt.Errorf("%w: %w", errContended, err)
-	case response.Code == minio.AccessDenied && !IsSignatureError(response.Code, response.Message):
+	case response.Code == minio.AccessDenied && !IsSignatureError(response.Code, response.Message), response.StatusCode == http.StatusNotImplemented:
 		return fmt.Errorf("%w: %w", ErrStoreDenied, s.backend.classifyError(err))
-	case response.StatusCode == http.StatusNotImplemented:
-		return fmt.Errorf("%w: %w", ErrUnusableStore, s.backend.classifyError(err))
 	}
 	return s.backend.classifyError(err)
 }

@@ -22,9 +22,11 @@ import (
 const ArchiveDirectory = "_chunksched-archive"
 
 const (
-	// maxArchiveObjectBytes exceeds the record of the largest submission.
-	maxArchiveObjectBytes = 256 << 20
-	fileURLPrefix         = "file://"
+	// MaxArchiveObjectBytes is the size that every store accepts, and every release reads.
+	MaxArchiveObjectBytes = 256 << 20
+	// maxArchiveReadBytes is higher, because release 0.4.0 could write larger segments.
+	maxArchiveReadBytes = 1<<31 - 2
+	fileURLPrefix       = "file://"
 	// The delays between createAttemptCount attempts double from firstCreateDelay. Their sum exceeds
 	// one second, because Cloudflare R2 admits one write a second to a key.
 	createAttemptCount = 6
@@ -34,14 +36,14 @@ const (
 // ErrUnusableStore means that a store has answered, and cannot hold an archive.
 var ErrUnusableStore = errors.New("unusable store")
 
-// ErrStoreDenied is the ErrUnusableStore of a store that may nevertheless have an archive.
-var ErrStoreDenied = fmt.Errorf("%w", ErrUnusableStore)
+// ErrStoreDenied means that a store has refused a request. It may nevertheless have an archive.
+var ErrStoreDenied = errors.New("the store refuses the request")
 
 // errContended is a status 409 or 429 for a write, which says nothing about the object's existence.
 var errContended = errors.New("concurrent writes to one key")
 
 // ArchiveStore holds a scheduler's small immutable objects, under keys of the form
-// DIRECTORY/NAME. Reads and listings show every completed write.
+// DIRECTORY/NAME. Reads show every completed write. A listing can omit objects.
 type ArchiveStore interface {
 	// URL is canonical.
 	URL() string
@@ -69,6 +71,15 @@ func isArchiveKey(key string) bool {
 // OpenArchiveStore returns the store BASE/ArchiveDirectory/name, or baseURL itself if that
 // already contains ArchiveDirectory. It follows a moved origin, and contacts no server.
 func (s *Set) OpenArchiveStore(baseURL, name string) (ArchiveStore, error) {
+	return s.openArchiveStore(baseURL, name, true)
+}
+
+// OpenFormerArchiveStore opens a result of ArchiveStore.URL, and does not follow a moved origin.
+func (s *Set) OpenFormerArchiveStore(storeURL string) (ArchiveStore, error) {
+	return s.openArchiveStore(storeURL, "", false)
+}
+
+func (s *Set) openArchiveStore(baseURL, name string, followsMoves bool) (ArchiveStore, error) {
 	storeURL := strings.TrimSuffix(baseURL, "/")
 	if !isArchiveKey(storeURL) {
 		storeURL += "/" + ArchiveDirectory + "/" + name
@@ -87,7 +98,7 @@ func (s *Set) OpenArchiveStore(baseURL, name string) (ArchiveStore, error) {
 		return nil, fmt.Errorf("invalid URL %q: %w", redactURL(baseURL), err)
 	}
 	found := s.findLongestPrefix(prefix).backend
-	if found == nil {
+	if found == nil || !followsMoves && isMovedBackend(found) {
 		if found, err = newBackend(prefix, s.config); err != nil {
 			return nil, fmt.Errorf("invalid URL %q: %w", redactURL(baseURL), err)
 		}
@@ -109,6 +120,14 @@ func (s *Set) ListArchiveStores(name string) []ArchiveStore {
 // ProbeStore returns ErrUnusableStore unless store refuses a second write of one key. Some
 // services ignore the condition. The probe leaves one small object.
 func ProbeStore(ctx context.Context, store ArchiveStore) error {
+	err := probeCondition(ctx, store)
+	if errors.Is(err, ErrStoreDenied) {
+		return fmt.Errorf("%w: %w", ErrUnusableStore, err)
+	}
+	return err
+}
+
+func probeCondition(ctx context.Context, store ArchiveStore) error {
 	const directory, name = "probes", "conditional-write"
 	key, second := directory+"/"+name, []byte(rand.Text())
 	if err := store.Create(ctx, key, []byte(rand.Text())); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -141,10 +160,10 @@ func retryContended(ctx context.Context, create func() error) error {
 	return err
 }
 
-func readArchiveObject(body io.Reader) ([]byte, error) {
-	content, err := io.ReadAll(io.LimitReader(body, maxArchiveObjectBytes+1))
-	if len(content) > maxArchiveObjectBytes {
-		return nil, fmt.Errorf("the object exceeds the limit of %d bytes", maxArchiveObjectBytes)
+func readArchiveObject(body io.Reader, maxBytes int) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(body, int64(maxBytes)+1))
+	if len(content) > maxBytes {
+		return nil, fmt.Errorf("the object exceeds the limit of %d bytes", maxBytes)
 	}
 	return content, err
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,7 +34,7 @@ const fileOriginHeader = "Chunksched-Origin"
 type objectHandler struct {
 	store *objectStore
 	// archives has the same keys as store.
-	archives ArchiveStore
+	archives *reservedStore
 	logger   *slog.Logger
 	// credentials and revocations are nil with plain HTTP.
 	credentials *pki.Credentials
@@ -115,6 +114,10 @@ func (h *objectHandler) servePut(writer http.ResponseWriter, request *http.Reque
 		http.Error(writer, fmt.Sprintf("size %d is above the limit of %d bytes", request.ContentLength, MaxObjectSize), http.StatusRequestEntityTooLarge)
 		return
 	}
+	if err := h.archives.fillReserve(); err != nil {
+		h.writeStoreError(writer, key, err)
+		return
+	}
 	created, err := h.store.put(key, digest, request.Body)
 	if err != nil {
 		h.writeStoreError(writer, key, err)
@@ -171,7 +174,7 @@ func (h *objectHandler) writeStoreError(writer http.ResponseWriter, key string, 
 		status = http.StatusBadRequest
 	case errors.Is(err, errConflict):
 		status = http.StatusConflict
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case isDiskFull(err):
 		status = http.StatusInsufficientStorage
 	}
 	if status != http.StatusBadRequest {

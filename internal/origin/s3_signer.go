@@ -16,8 +16,13 @@ import (
 	"golang.org/x/sync/singleflight"
 )
 
-// refreshTimeout is how long a signature waits for new keys while the last ones are valid.
-const refreshTimeout = 20 * time.Millisecond
+const (
+	// refreshTimeout is how long a signature waits for new keys while the last ones are valid.
+	refreshTimeout = 20 * time.Millisecond
+	// From expiryMargin before their expiry by the service's clock, keys are retrieved once in each forcedRefreshInterval.
+	expiryMargin          = time.Minute
+	forcedRefreshInterval = time.Second
+)
 
 // s3Signer signs with the S3 service's clock, which it learns from the Date of every
 // response. S3 refuses a signature that is 15 minutes off, whereas a scheduler's clock
@@ -32,6 +37,8 @@ type s3Signer struct {
 	// refresh shares one retrieval of the keys, whose last successful result is lastKeys.
 	refresh  singleflight.Group
 	lastKeys atomic.Pointer[aws.Credentials]
+	// forcedAt belongs to refreshKeys.
+	forcedAt time.Time
 }
 
 type observedDate struct {
@@ -83,6 +90,12 @@ func (s *s3Signer) waitForKeys(ctx context.Context) (aws.Credentials, error) {
 }
 
 func (s *s3Signer) refreshKeys() error {
+	// minio-go's cache expires by the local clock, which may be slow.
+	last := s.lastKeys.Load()
+	if last != nil && !last.Expires.IsZero() && last.Expires.Sub(s.getServiceTime()) < expiryMargin && time.Since(s.forcedAt) >= forcedRefreshInterval {
+		s.credentials.Expire()
+		s.forcedAt = time.Now()
+	}
 	value, err := s.credentials.GetWithContext(nil)
 	if err == nil {
 		s.lastKeys.Store(&aws.Credentials{

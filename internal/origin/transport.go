@@ -34,38 +34,40 @@ func NewHTTPClient(credentials *pki.Credentials) *http.Client {
 func NewProxiedHTTPClient(credentials *pki.Credentials, proxy *url.URL) *http.Client {
 	dialer := &net.Dialer{Timeout: dialTimeout}
 	sessions := tls.NewLRUClientSessionCache(8)
-	return &http.Client{
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		// The custom dialers select HTTP/1.1, where cancelling a request stops its transfer.
-		Transport: &http.Transport{
-			Proxy: func(request *http.Request) (*url.URL, error) {
-				if request.URL.Scheme == "https" {
-					// The transport's own tunnel would bypass DialTLSContext.
-					return nil, nil
-				}
-				return proxy, nil
-			},
-			DialContext: dialer.DialContext,
-			DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				host, _, err := net.SplitHostPort(address)
-				if err != nil {
-					return nil, err
-				}
-				config := &tls.Config{ServerName: host, ClientSessionCache: sessions}
-				if credentials != nil {
-					addClusterTrust(config, credentials)
-				}
-				if proxy != nil {
-					return dialTunnel(ctx, dialer, proxy, address, config)
-				}
-				return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, network, address)
-			},
-			DisableCompression:     true,
-			MaxIdleConnsPerHost:    MaxIdleConnections,
-			IdleConnTimeout:        90 * time.Second,
-			MaxResponseHeaderBytes: 64 << 10,
+	// The custom dialers select HTTP/1.1, where cancelling a request stops its transfer.
+	transport := &http.Transport{
+		Proxy: func(request *http.Request) (*url.URL, error) {
+			if request.URL.Scheme == "https" {
+				// The transport's own tunnel would bypass DialTLSContext.
+				return nil, nil
+			}
+			return proxy, nil
 		},
+		DialContext: dialer.DialContext,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			host, _, err := net.SplitHostPort(address)
+			if err != nil {
+				return nil, err
+			}
+			config := &tls.Config{ServerName: host, ClientSessionCache: sessions}
+			if credentials != nil {
+				addClusterTrust(config, credentials)
+			}
+			if proxy != nil {
+				return dialTunnel(ctx, dialer, proxy, address, config)
+			}
+			return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(ctx, network, address)
+		},
+		DisableCompression:     true,
+		MaxIdleConnsPerHost:    MaxIdleConnections,
+		IdleConnTimeout:        90 * time.Second,
+		MaxResponseHeaderBytes: 64 << 10,
 	}
+	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	if credentials != nil {
+		client.Transport = revocationTransport{transport, credentials}
+	}
+	return client
 }
 
 // dialTunnel opens a TLS connection to address through a CONNECT request.

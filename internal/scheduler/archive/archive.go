@@ -4,15 +4,18 @@
 //	log/NUMBER                  a signed segment, with the hash of its predecessor
 //	checkpoints/NUMBER-ID-PART  a checkpoint, which makes the segments below NUMBER unnecessary
 //	heads/NUMBER                shows that the log has reached NUMBER, and so reveals a deleted tail
+//	floors/INDEX                a signed segment number, below which a collection may have deleted
 //
 // Its rules:
 //
 //  1. No object is replaced, so of two writers of one segment, one fails.
-//  2. A write counts only if a listing afterwards shows its predecessor and no later
-//     segment. Otherwise it may have filled a slot that a collection had emptied.
+//  2. A write counts only if its predecessor exists afterwards, and neither a floor nor a listing
+//     shows a later segment. Otherwise it may have filled a slot that a collection had emptied.
 //  3. Only a seal changes the epoch. A writer of an earlier epoch can append nothing after it.
-//  4. Segments are collected in ascending order. Seals and the head never are.
+//  4. Segments are collected in ascending order, and only below a floor. Seals and the head never
+//     are, nor are floors, whose indexes are consecutive. Release 0.4.0 collects without floors.
 //  5. An archive exists once its first segment does, which follows its first checkpoint.
+//  6. A listing proves that an object exists, and never that it does not.
 package archive
 
 import (
@@ -45,6 +48,8 @@ const (
 	logDirectory        = "log"
 	checkpointDirectory = "checkpoints"
 	headDirectory       = "heads"
+	floorDirectory      = "floors"
+	probeDirectory      = "probes"
 	// numberDigits makes the order of names that of their numbers.
 	numberDigits = 20
 
@@ -78,6 +83,17 @@ func (a *Archive) Probe(ctx context.Context) error {
 	return a.addURL(origin.ProbeStore(ctx, a.store))
 }
 
+// CheckAccess is Probe for a store that must already have the records up to archivedSequence.
+func (a *Archive) CheckAccess(ctx context.Context, archivedSequence uint64) error {
+	head, err := a.ReadHead(ctx)
+	if err != nil {
+		return err
+	} else if head.LastSequence < archivedSequence {
+		return a.addURL(fmt.Errorf("%w: it ends at sequence %d, and had sequence %d", ErrDamaged, head.LastSequence, archivedSequence))
+	}
+	return a.Probe(ctx)
+}
+
 // addURL is applied once to each error that leaves the package.
 func (a *Archive) addURL(err error) error {
 	if err == nil {
@@ -87,6 +103,14 @@ func (a *Archive) addURL(err error) error {
 }
 
 func formatNumber(number uint64) string { return fmt.Sprintf("%0*d", numberDigits, number) }
+
+// formatNumberBefore returns the argument of a listing that starts at number.
+func formatNumberBefore(number uint64) string {
+	if number <= 1 {
+		return ""
+	}
+	return formatNumber(number - 1)
+}
 
 // parseNumber returns the number at the start of name, or 0.
 func parseNumber(name string) uint64 {
@@ -112,6 +136,13 @@ func (a *Archive) readObject(ctx context.Context, directory, name string) ([]byt
 	return a.store.Read(ctx, directory+"/"+name)
 }
 
+// readSmallObject reads a floor or a head number.
+func (a *Archive) readSmallObject(ctx context.Context, directory string, number uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return a.readObject(ctx, directory, formatNumber(number))
+}
+
 func (a *Archive) deleteObject(ctx context.Context, directory, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -126,11 +157,7 @@ func (a *Archive) listNames(ctx context.Context, directory, after string) ([]str
 
 // listNumbers returns the ascending numbers, from first on, that are names in directory.
 func (a *Archive) listNumbers(ctx context.Context, directory string, first uint64) ([]uint64, error) {
-	after := ""
-	if first > 1 {
-		after = formatNumber(first - 1)
-	}
-	names, err := a.listNames(ctx, directory, after)
+	names, err := a.listNames(ctx, directory, formatNumberBefore(first))
 	var numbers []uint64
 	for _, name := range names {
 		if number := parseNumber(name); number > 0 && len(name) == numberDigits {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,7 +44,6 @@ func TestDamagedOrForeignArchiveIsRefusedAndUnchanged(t *testing.T) {
 		{"segment 2 is missing", archive.ErrDamaged, func(f fixture) { f.deleteObjects(middleKey) }},
 		{"had 4 segments, and ends at segment 3", archive.ErrDamaged, func(f fixture) { f.deleteObjects(lastKey) }},
 		{"ends at segment 0", archive.ErrDamaged, func(f fixture) { f.deleteObjects(f.listKeys("log", "checkpoints")...) }},
-		{"-0 is missing", archive.ErrDamaged, func(f fixture) { f.deleteObjects(f.listKeys("checkpoints")...) }},
 		{"segment 4 is truncated", archive.ErrDamaged, func(f fixture) { f.replaceObject(lastKey, f.readObject(lastKey)[:60]) }},
 		{"later release", archive.ErrDamaged, func(f fixture) { f.replaceObject(lastKey, []byte("chunksched archive 2\n")) }},
 		{"contains segment 2", archive.ErrDamaged, func(f fixture) { f.replaceObject(lastKey, f.readObject(middleKey)) }},
@@ -106,13 +106,14 @@ func TestLargeContentIsSplitAndVerified(t *testing.T) {
 }
 
 func TestRecordsShareOneWriteUntilACheckpointIsDue(t *testing.T) {
-	f, records, requestCount := newDirectoryFixture(t), generateRecords(200_001), 0
-	f.Archive = f.interceptRequests(func(_ int, request func() error) error { requestCount++; return request() })
+	f, records := newDirectoryFixture(t), generateRecords(200_001)
+	var requestCount atomic.Int64
+	f.Archive = f.countRequests(&requestCount)
 	writer := f.writeRecords(records[:1])
 	require.False(t, writer.IsCheckpointDue())
-	requestCount = 0
+	requestCount.Store(0)
 	require.NoError(t, writer.Append(t.Context(), newState(records, 1)))
-	assert.Equal(t, 2, requestCount, "one write and one listing")
+	assert.EqualValues(t, 3, requestCount.Load(), "one write, one listing and one read of a floor")
 	require.True(t, writer.IsCheckpointDue())
 	require.NoError(t, writer.AddCheckpoint(t.Context(), func() archive.CheckpointSource { return listSource(records) }))
 	assert.False(t, writer.IsCheckpointDue())

@@ -28,7 +28,7 @@ func getPartName(checkpoint *pb.ArchiveCheckpoint, index int) string {
 }
 
 // WriteCheckpoint stores the output of encode, the catalog at sequence, to replace the
-// segments up to head. The checkpoint has no effect until a segment names it.
+// segments up to head, and reads it back. The checkpoint has no effect until a segment names it.
 func (a *Archive) WriteCheckpoint(ctx context.Context, head *Head, sequence uint64, encode func(io.Writer) error) (*pb.ArchiveCheckpoint, error) {
 	checkpoint := &pb.ArchiveCheckpoint{FirstSegment: head.Number + 1, Id: rand.Text(), Sequence: sequence}
 	buffer := bufio.NewWriterSize(&partWriter{ctx, a, checkpoint}, maxPartBytes)
@@ -37,6 +37,12 @@ func (a *Archive) WriteCheckpoint(ctx context.Context, head *Head, sequence uint
 		err = buffer.Flush()
 	}
 	if err != nil {
+		// No segment will name these parts, and a collection deletes those that remain.
+		for index := range checkpoint.PartHashes {
+			if a.deleteObject(ctx, checkpointDirectory, getPartName(checkpoint, index)) != nil {
+				break
+			}
+		}
 		return nil, a.addURL(fmt.Errorf("write a checkpoint: %w", err))
 	}
 	return checkpoint, nil
@@ -59,34 +65,33 @@ func (w *partWriter) Write(content []byte) (int, error) {
 		}
 		hash := sha256.Sum256(part)
 		w.checkpoint.PartHashes = append(w.checkpoint.PartHashes, hash[:])
+		if _, err := w.archive.readPart(w.ctx, w.checkpoint, len(w.checkpoint.PartHashes)-1); err != nil {
+			return 0, err
+		}
 	}
 	return len(content), nil
 }
 
-func newMissingPartError(name string) error {
-	return fmt.Errorf("%w: %s/%s is missing", ErrDamaged, checkpointDirectory, name)
-}
-
-func (a *Archive) checkPartsExist(ctx context.Context, checkpoint *pb.ArchiveCheckpoint) error {
-	names, err := a.listNames(ctx, checkpointDirectory, "")
-	if err != nil {
-		return err
+// checkCheckpointExists proves that no collection has passed head, because one deletes checkpoints first.
+func (a *Archive) checkCheckpointExists(ctx context.Context, head *Head) error {
+	if len(head.Checkpoint.GetPartHashes()) == 0 {
+		return nil
 	}
-	for index := range checkpoint.GetPartHashes() {
-		if name := getPartName(checkpoint, index); !slices.Contains(names, name) {
-			return newMissingPartError(name)
-		}
-	}
-	return nil
+	_, err := a.readPart(ctx, head.Checkpoint, 0)
+	return err
 }
 
 func (a *Archive) readPart(ctx context.Context, checkpoint *pb.ArchiveCheckpoint, index int) ([]byte, error) {
+	return retryRead(ctx, objectAttemptCount, func() ([]byte, error) { return a.readPartOnce(ctx, checkpoint, index) })
+}
+
+func (a *Archive) readPartOnce(ctx context.Context, checkpoint *pb.ArchiveCheckpoint, index int) ([]byte, error) {
 	name, expected := getPartName(checkpoint, index), checkpoint.GetPartHashes()[index]
 	content, err := a.readObject(ctx, checkpointDirectory, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, newMissingPartError(name)
+		return nil, fmt.Errorf("%w: %s/%s is missing", ErrDamaged, checkpointDirectory, name)
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read %s/%s: %w", checkpointDirectory, name, err)
 	}
 	if hash := sha256.Sum256(content); !bytes.Equal(hash[:], expected) {
 		return nil, fmt.Errorf("%w: %s/%s has %d bytes with SHA-256 %.8x, expected %.8x", ErrDamaged, checkpointDirectory, name, len(content), hash, expected)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -58,10 +59,9 @@ func (w *workload) runSteps(t *testing.T, writer *archive.Writer) error {
 
 func TestArchiveOnServers(t *testing.T) {
 	runOnServers(t, func(t *testing.T, createFixture func(*testing.T) fixture) {
-		requestCount := 0
-		counted := createFixture(t).interceptRequests(func(_ int, request func() error) error { requestCount++; return request() })
-		require.NoError(t, newWorkload().runSteps(t, counted.NewWriter()))
-		for faultIndex := range requestCount {
+		var requestCount atomic.Int64
+		require.NoError(t, newWorkload().runSteps(t, createFixture(t).countRequests(&requestCount).NewWriter()))
+		for faultIndex := range int(requestCount.Load()) {
 			for _, outcome := range []string{"lost request", "lost response", "delayed request"} {
 				for _, isCrash := range []bool{false, true} {
 					t.Run(fmt.Sprintf("%s %d crash=%t", outcome, faultIndex, isCrash), func(t *testing.T) {
@@ -79,7 +79,7 @@ func TestArchiveOnServers(t *testing.T) {
 // checkFault fails one request. A delayed one reaches the store after the collection.
 func checkFault(f fixture, faultIndex int, outcome string, isCrash bool) {
 	t, work := f.t, newWorkload()
-	delayedRequest := func() error { return nil }
+	delayedRequest, isInjected := func() error { return nil }, false
 	writer := f.interceptRequests(func(index int, request func() error) error {
 		switch {
 		case index != faultIndex:
@@ -89,9 +89,14 @@ func checkFault(f fixture, faultIndex int, outcome string, isCrash bool) {
 		case outcome == "delayed request":
 			delayedRequest = request
 		}
+		isInjected = true
 		return errInjected
 	}).NewWriter()
-	require.ErrorIs(t, work.runSteps(t, writer), errInjected)
+	// A repetition can mask the failure of a read.
+	if err := work.runSteps(t, writer); err != nil {
+		require.ErrorIs(t, err, errInjected)
+	}
+	require.True(t, isInjected)
 	loaded := f.loadRecords()
 	require.GreaterOrEqual(t, len(loaded), work.acknowledgedCount)
 	require.Equal(t, work.records[:len(loaded)], loaded)
@@ -218,7 +223,7 @@ func TestIdleWriterSeesASealAndRecordsAddresses(t *testing.T) {
 }
 
 func TestCollectionDuringALoadIsNoDamage(t *testing.T) {
-	for collectionIndex := range 7 {
+	for collectionIndex := range 13 {
 		f, records := newDirectoryFixture(t), generateRecords(3)
 		writer := f.writeRecords(records)
 		reader := f

@@ -149,6 +149,10 @@ func (f fixture) interceptRequests(intercept func(index int, request func() erro
 	return archive.New(&interceptedStore{ArchiveStore: f.store, intercept: intercept}, f.credentials)
 }
 
+func (f fixture) countRequests(requestCount *atomic.Int64) *archive.Archive {
+	return f.interceptRequests(func(_ int, request func() error) error { requestCount.Add(1); return request() })
+}
+
 type interceptedStore struct {
 	origin.ArchiveStore
 	intercept    func(index int, request func() error) error

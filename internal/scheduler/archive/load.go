@@ -5,12 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
-const maxConcurrentReads = 32
+const (
+	maxConcurrentReads = 32
+	// objectAttemptCount lets a load of 900 objects succeed although a third of all requests fail.
+	// The delays between the attempts double from firstReadRetryDelay.
+	objectAttemptCount  = 9
+	firstReadRetryDelay = 5 * time.Millisecond
+)
 
 // Contents is everything that reproduces the catalog.
 type Contents struct {
@@ -21,105 +29,86 @@ type Contents struct {
 	Records [][]byte
 }
 
-// ReadHead returns the last segment. It checks that every object that Load needs is
-// listed, and reads no other.
-func (a *Archive) ReadHead(ctx context.Context) (*Head, error) {
-	head, err := a.inspectHead(ctx, func(*Head) error { return nil })
-	return head, a.addURL(err)
-}
-
 // Load reads and verifies the archive. It writes nothing.
 func (a *Archive) Load(ctx context.Context) (*Contents, error) {
-	contents := &Contents{}
-	head, err := a.inspectHead(ctx, func(head *Head) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() (err error) {
-			contents.Checkpoint, err = a.readCheckpoint(ctx, head.Checkpoint)
-			return err
-		})
-		group.Go(func() (err error) {
-			contents.Records, err = a.readRecords(ctx, head)
-			return err
-		})
-		return group.Wait()
+	head, err := a.readHead(ctx)
+	for err == nil {
+		contents := &Contents{Head: head}
+		if err = a.readContents(ctx, contents); err == nil {
+			return contents, nil
+		}
+		// A concurrent collection looks like damage, but follows a new checkpoint.
+		if errors.Is(err, ErrDamaged) {
+			if newer, headErr := a.readHead(ctx); headErr != nil || newer.Checkpoint.GetId() != head.Checkpoint.GetId() {
+				head, err = newer, headErr
+			}
+		}
+	}
+	return nil, a.addURL(err)
+}
+
+// readContents completes contents, which has its head.
+func (a *Archive) readContents(ctx context.Context, contents *Contents) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		contents.Checkpoint, err = a.readCheckpoint(ctx, contents.Head.Checkpoint)
+		return err
 	})
-	if err != nil {
-		return nil, a.addURL(err)
-	}
-	contents.Head = head
-	return contents, nil
+	group.Go(func() (err error) {
+		contents.Records, err = a.readRecords(ctx, contents.Head)
+		return err
+	})
+	return group.Wait()
 }
 
-// inspectHead passes the head to inspect. A concurrent collection looks like damage,
-// but follows a new segment, so damage counts only if the head has not changed.
-func (a *Archive) inspectHead(ctx context.Context, inspect func(*Head) error) (*Head, error) {
-	// A head number is recorded after its segment, so those are listed first.
-	recordedNumbers, err := a.listNumbers(ctx, headDirectory, 1)
-	if err != nil {
-		return nil, err
-	}
-	var damage error
-	for damagedNumber := uint64(0); ; {
-		numbers, err := a.listNumbers(ctx, logDirectory, 1)
-		switch last := getLast(numbers); {
-		case err != nil:
-			return nil, err
-		case last < getLast(recordedNumbers):
-			return nil, fmt.Errorf("%w: it is truncated: it had %d segments, and ends at segment %d", ErrDamaged, getLast(recordedNumbers), last)
-		case damage != nil && last <= damagedNumber:
-			return nil, damage
-		case last == 0:
-			return nil, ErrNotFound
+// retryRead repeats read after a failure that is neither a verdict on the archive nor a timeout.
+func retryRead[T any](ctx context.Context, attemptCount int, read func() (T, error)) (T, error) {
+	for attempt := 0; ; attempt++ {
+		result, err := read()
+		isFinal := err == nil || attempt == attemptCount-1
+		for _, verdict := range []error{ErrNotFound, ErrDamaged, ErrForeign, ErrUnusable, context.DeadlineExceeded} {
+			isFinal = isFinal || errors.Is(err, verdict)
 		}
-		head, err := a.readListedHead(ctx, numbers)
-		if err == nil {
-			err = inspect(head)
+		if isFinal || !ctxtime.Sleep(ctx, firstReadRetryDelay<<attempt) {
+			return result, err
 		}
-		if err == nil {
-			return head, nil
-		} else if !errors.Is(err, ErrDamaged) {
-			return nil, err
-		}
-		damage, damagedNumber = err, getLast(numbers)
 	}
 }
 
-func (a *Archive) readListedHead(ctx context.Context, numbers []uint64) (*Head, error) {
-	head, err := a.readSegment(ctx, getLast(numbers))
-	if err != nil {
-		return nil, err
-	}
-	for number := head.Checkpoint.GetFirstSegment(); number < head.Number; number++ {
-		if _, isListed := slices.BinarySearch(numbers, number); !isListed {
-			return nil, newMissingSegmentError(number)
-		}
-	}
-	return head, a.checkPartsExist(ctx, head.Checkpoint)
-}
-
-// readRecords returns the records after the checkpoint of head.
-func (a *Archive) readRecords(ctx context.Context, head *Head) ([][]byte, error) {
-	first := head.Checkpoint.GetFirstSegment()
-	segments := make([]*Head, head.Number-first+1)
-	segments[len(segments)-1] = head
+// readSegments returns the segments from first to last, of the log that ends at head, and verifies the links between them.
+func (a *Archive) readSegments(ctx context.Context, head *Head, first, last uint64) ([]*Head, error) {
+	segments := make([]*Head, last-first+1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReads)
-	for index := range head.Number - first {
+	for number := first; number <= last; number++ {
+		if number == head.Number {
+			segments[number-first] = head
+			continue
+		}
 		group.Go(func() (err error) {
-			segments[index], err = a.readSegment(ctx, first+index)
+			segments[number-first], err = retryRead(ctx, objectAttemptCount, func() (*Head, error) { return a.readSegment(ctx, number) })
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	var records [][]byte
-	for index, segment := range segments {
-		if index > 0 {
-			if err := checkLink(segments[index-1], segment); err != nil {
-				return nil, err
-			}
+	for index := 1; index < len(segments); index++ {
+		if err := checkLink(segments[index-1], segments[index]); err != nil {
+			return nil, err
 		}
+	}
+	return segments, nil
+}
+
+// readRecords returns the records after the checkpoint of head.
+func (a *Archive) readRecords(ctx context.Context, head *Head) ([][]byte, error) {
+	segments, err := a.readSegments(ctx, head, head.Checkpoint.GetFirstSegment(), head.Number)
+	if err != nil {
+		return nil, err
+	}
+	var records [][]byte
+	for _, segment := range segments {
 		records = append(records, segment.Records...)
 	}
 	expectedCount := head.LastSequence - head.Checkpoint.GetSequence()

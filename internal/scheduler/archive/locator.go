@@ -51,6 +51,20 @@ func (l *Locator) OpenURL(archiveURL string) (*Archive, error) {
 	return l.newArchive(store), nil
 }
 
+// openOtherEnd is OpenURL for the other end of a move from or to current. After the move of an
+// origin, both URLs lead to current, so the other end is the location from before that move.
+func (l *Locator) openOtherEnd(current *Archive, archiveURL string) (*Archive, error) {
+	other, err := l.OpenURL(archiveURL)
+	if err != nil || other.URL() != current.URL() {
+		return other, err
+	}
+	store, err := l.origins.OpenFormerArchiveStore(archiveURL)
+	if err != nil {
+		return nil, err
+	}
+	return l.newArchive(store), nil
+}
+
 func (l *Locator) newArchive(store origin.ArchiveStore) *Archive {
 	return &Archive{store: store, credentials: l.credentials, locator: l}
 }
@@ -121,7 +135,7 @@ func (l *Locator) CheckStoreIsEmpty(ctx context.Context) error {
 }
 
 // findConfigured returns the first candidate that has an archive, or else the first usable one.
-// A candidate that does not answer may have the archive, so it prevents the second choice.
+// A candidate that does not answer, or denies a read, may have the archive, so it prevents the second choice.
 func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 	var emptyCandidates []*Archive
 	var refusals []string
@@ -146,7 +160,7 @@ func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 		}
 	}
 	for _, candidate := range emptyCandidates {
-		if failure != nil {
+		if failure != nil || deniedRead != nil {
 			break
 		}
 		err := candidate.Probe(ctx)
@@ -159,7 +173,6 @@ func (l *Locator) findConfigured(ctx context.Context) (*Archive, error) {
 		return nil, fmt.Errorf("%w (--archive selects the store)", failure)
 	}
 	if deniedRead != nil {
-		// ErrUnusable would let empty schedulers start a new cluster.
 		return nil, fmt.Errorf("%s: permit s3:ListBucket and s3:GetObject, or %s", deniedRead.Error(), flagAdvice)
 	}
 	return nil, fmt.Errorf("%w for the archive of the catalog: %s (%s)", ErrUnusable, flagAdvice, strings.Join(refusals, "; "))

@@ -44,11 +44,34 @@ func (w *Writer) AddCheckpoint(ctx context.Context, openSource func() Checkpoint
 	if content.Sequence() < head.LastSequence {
 		return w.addURL(newBehindError(head, content.Sequence()))
 	}
-	checkpoint, err := w.WriteCheckpoint(ctx, head, content.Sequence(), content.Encode)
+	checkpoint, err := w.writeConfirmedCheckpoint(ctx, head, content)
 	if err == nil {
 		w.pendingCheckpoint.Store(checkpoint)
 	}
 	return err
+}
+
+// writeConfirmedCheckpoint fails unless the store has head before and after the write. A checkpoint
+// and its segment would otherwise make an empty or rolled-back store look like the archive.
+func (w *Writer) writeConfirmedCheckpoint(ctx context.Context, head *Head, content CheckpointSource) (*pb.ArchiveCheckpoint, error) {
+	checkHeadExists := func() error {
+		listed, err := w.listNumbers(ctx, logDirectory, head.Number)
+		if err == nil {
+			err = w.checkSegmentsExist(ctx, listed, head.Number)
+		}
+		if errors.Is(err, ErrConflict) {
+			err = fmt.Errorf("%w: it is truncated: segment %d is missing", ErrDamaged, head.Number)
+		}
+		return w.addURL(err)
+	}
+	if err := checkHeadExists(); err != nil {
+		return nil, err
+	}
+	checkpoint, err := w.WriteCheckpoint(ctx, head, content.Sequence(), content.Encode)
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint, checkHeadExists()
 }
 
 // RecordHeadNumber records the number of the head outside the log, if it has changed.
@@ -61,8 +84,15 @@ func (w *Writer) RecordHeadNumber(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return w.addURL(fmt.Errorf("mark segment %d: %w", head.Number, err))
 	}
+	starts := []uint64{w.recordedNumber}
+	if w.recordedNumber == 0 {
+		starts = append(starts, head.Checkpoint.GetFirstSegment())
+	}
+	if err := w.deleteBelow(ctx, headDirectory, starts, head.Number, nil); err != nil {
+		return w.addURL(err)
+	}
 	w.recordedNumber = head.Number
-	return w.addURL(w.deleteBelow(ctx, headDirectory, head.Number, nil))
+	return nil
 }
 
 // Collect deletes what the archive's checkpoint has made unnecessary. It waits until the replicated
@@ -73,9 +103,13 @@ func (w *Writer) Collect(ctx context.Context, archivedSequence uint64) error {
 		return nil
 	}
 	first := head.Checkpoint.GetFirstSegment()
-	err := w.deleteBelow(ctx, logDirectory, first, head.Seals)
+	previousFirst, err := w.raiseFloor(ctx, head)
+	starts := []uint64{0, previousFirst}
 	if err == nil {
-		err = w.deleteBelow(ctx, checkpointDirectory, first, nil)
+		err = w.deleteBelow(ctx, checkpointDirectory, starts, first, nil)
+	}
+	if err == nil {
+		err = w.deleteBelow(ctx, logDirectory, starts, first, head.Seals)
 	}
 	if err == nil {
 		w.collectedNumber = first
@@ -84,16 +118,25 @@ func (w *Writer) Collect(ctx context.Context, archivedSequence uint64) error {
 }
 
 // deleteBelow deletes, in ascending order, the objects of directory whose numbers are below limit and not in keptNumbers.
-func (a *Archive) deleteBelow(ctx context.Context, directory string, limit uint64, keptNumbers []uint64) error {
-	names, err := a.listNames(ctx, directory, "")
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if number := parseNumber(name); number > 0 && number < limit && !slices.Contains(keptNumbers, number) {
-			if err := a.deleteObject(ctx, directory, name); err != nil {
-				return fmt.Errorf("delete %s/%s: %w", directory, name, err)
+// It lists from each of starts, because a listing can end at the objects that an earlier call has deleted.
+func (a *Archive) deleteBelow(ctx context.Context, directory string, starts []uint64, limit uint64, keptNumbers []uint64) error {
+	for _, start := range slices.Compact(starts) {
+		for after := formatNumberBefore(start); ; {
+			names, err := a.listNames(ctx, directory, after)
+			if err != nil {
+				return err
 			}
+			for _, name := range names {
+				if number := parseNumber(name); number > 0 && number < limit && !slices.Contains(keptNumbers, number) {
+					if err := a.deleteObject(ctx, directory, name); err != nil {
+						return fmt.Errorf("delete %s/%s: %w", directory, name, err)
+					}
+				}
+			}
+			if len(names) == 0 || parseNumber(names[len(names)-1]) >= limit {
+				break
+			}
+			after = names[len(names)-1]
 		}
 	}
 	return nil

@@ -3,8 +3,10 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -15,8 +17,8 @@ import (
 // MoveArchive makes target adopt content. The archive of formerURL, if there is one and it
 // answers, can fence state, and afterwards points to target.
 func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Writer, state State, content CheckpointSource) error {
-	former, err := l.OpenURL(formerURL)
-	if err != nil || former.URL() == target.URL() {
+	former, err := l.openOtherEnd(target.Archive, formerURL)
+	if err != nil || former.URL() == target.URL() || l.isMovedOrigin(formerURL, target.Archive) && !former.isWrittenBy(ctx, state.Schedulers) {
 		return target.Adopt(ctx, state, content)
 	}
 	source := former.NewWriter()
@@ -28,10 +30,50 @@ func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Wri
 	if err := target.adoptFrom(ctx, formerURL, state, content); err != nil || sourceErr != nil {
 		return err
 	}
+	// Two URLs can reach one store, which must not point to itself.
+	if isSame, err := target.IsSameStore(ctx, former); isSame || err != nil {
+		return nil
+	}
 	if err := source.recordMove(ctx, state, target.URL()); errors.Is(err, ErrFenced) || errors.Is(err, ErrDiverged) || errors.Is(err, ErrConflict) {
 		return err
 	}
 	return nil
+}
+
+// IsSameStore reports whether other shows an object that it writes to a. It does not write to other.
+func (a *Archive) IsSameStore(ctx context.Context, other *Archive) (bool, error) {
+	name := "identity-" + rand.Text()
+	if err := a.createObject(ctx, probeDirectory, name, []byte(name)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return false, a.addURL(err)
+	}
+	_, err := other.readObject(ctx, probeDirectory, name)
+	_ = a.deleteObject(ctx, probeDirectory, name) // Nothing reads a leftover.
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, other.addURL(err)
+}
+
+// isMovedOrigin reports whether the configuration relocates formerURL to target.
+func (l *Locator) isMovedOrigin(formerURL string, target *Archive) bool {
+	relocated, err := l.OpenURL(formerURL)
+	return err == nil && relocated.URL() == target.URL()
+}
+
+// isWrittenBy reports whether the head names most of schedulers. A copy of a cluster, whose origin
+// is a copy too, must neither write to the original's archive nor be fenced by it.
+func (a *Archive) isWrittenBy(ctx context.Context, schedulers map[string]string) bool {
+	head, err := a.readHead(ctx)
+	if err != nil {
+		return false
+	}
+	knownCount := 0
+	for name, address := range schedulers {
+		if head.Schedulers[name] == address {
+			knownCount++
+		}
+	}
+	return 2*knownCount > len(schedulers)
 }
 
 // Adopt makes content that of an archive that state does not record as its own. The
@@ -42,7 +84,7 @@ func (w *Writer) Adopt(ctx context.Context, state State, content CheckpointSourc
 }
 
 func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, content CheckpointSource) error {
-	head, err := w.inspectHead(ctx, func(head *Head) error { return w.checkAdoptable(ctx, head, state) })
+	head, err := w.inspectHead(ctx, nil, func(head *Head) error { return w.checkAdoptable(ctx, head, state) })
 	if errors.Is(err, ErrNotFound) {
 		head = &Head{ArchiveSegment: &pb.ArchiveSegment{ClusterId: state.ClusterID}}
 	} else if err != nil {
@@ -59,8 +101,8 @@ func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, c
 	segment.Epoch, segment.History, segment.Schedulers = state.Epoch, state.History, state.Schedulers
 	segment.MovedFrom = formerURL
 	replaceContent(segment, checkpoint)
-	head, err = w.appendSegment(ctx, segment)
-	if w.isHeadCurrent = err == nil; err == nil {
+	head, err = w.appendSegment(ctx, head, segment)
+	if w.isHeadCurrent.Store(err == nil); err == nil {
 		w.head.Store(head)
 	}
 	return w.addURL(err)
@@ -68,13 +110,13 @@ func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, c
 
 // recordMove ends the log with a segment that sends a recovery to targetURL.
 func (w *Writer) recordMove(ctx context.Context, state State, targetURL string) error {
-	head, err := w.inspectHead(ctx, func(head *Head) error { return w.reconcileHead(ctx, head, state) })
+	head, err := w.inspectHead(ctx, nil, func(head *Head) error { return w.reconcileHead(ctx, head, state) })
 	if err == nil && head.MovedTo != targetURL {
 		segment := head.newSuccessor()
 		segment.MovedTo = targetURL
-		_, err = w.appendSegment(ctx, segment)
+		_, err = w.appendSegment(ctx, head, segment)
 	}
-	w.isHeadCurrent = false
+	w.isHeadCurrent.Store(false)
 	return w.addURL(err)
 }
 
@@ -86,13 +128,16 @@ func (l *Locator) followMoves(ctx context.Context, first *Archive) (*Archive, er
 		switch {
 		case errors.Is(err, ErrNotFound) && len(visitedURLs) > 0, slices.Contains(visitedURLs, current.URL()):
 			return nil, current.addURL(fmt.Errorf("%w: %q continues at this URL, which does not have its end", ErrDamaged, visitedURLs))
+		case errors.Is(err, ErrUnusable) && len(visitedURLs) > 0:
+			// The cause is not wrapped, because the pointer proves that an archive exists.
+			return nil, fmt.Errorf("%q continues at another URL: %s", visitedURLs, err.Error())
 		case err == nil && head.MovedFrom != "":
 			return l.selectNewerEnd(ctx, current, head)
 		case err != nil || head.MovedTo == "":
 			return current, err
 		}
 		visitedURLs = append(visitedURLs, current.URL())
-		if current, err = l.OpenURL(head.MovedTo); err != nil {
+		if current, err = l.openOtherEnd(current, head.MovedTo); err != nil {
 			return nil, err
 		}
 	}
@@ -100,7 +145,7 @@ func (l *Locator) followMoves(ctx context.Context, first *Archive) (*Archive, er
 
 // selectNewerEnd returns the source of an uncommitted move if a leader has continued there, and otherwise target.
 func (l *Locator) selectNewerEnd(ctx context.Context, target *Archive, adoption *Head) (*Archive, error) {
-	source, head, err := l.readOtherEnd(ctx, adoption.MovedFrom)
+	source, head, err := l.readOtherEnd(ctx, target, adoption.MovedFrom)
 	switch {
 	case err != nil:
 		return nil, err
@@ -119,7 +164,7 @@ func (a *Archive) checkMoveTarget(ctx context.Context, head *Head, state State) 
 	if a.locator == nil {
 		return fmt.Errorf("it has moved to %s", head.MovedTo)
 	}
-	target, targetHead, err := a.locator.readOtherEnd(ctx, head.MovedTo)
+	target, targetHead, err := a.locator.readOtherEnd(ctx, a, head.MovedTo)
 	if targetHead == nil {
 		return err
 	}
@@ -127,8 +172,8 @@ func (a *Archive) checkMoveTarget(ctx context.Context, head *Head, state State) 
 }
 
 // readOtherEnd returns neither a head nor an error for an archive from which nothing can be recovered.
-func (l *Locator) readOtherEnd(ctx context.Context, archiveURL string) (*Archive, *Head, error) {
-	other, err := l.OpenURL(archiveURL)
+func (l *Locator) readOtherEnd(ctx context.Context, current *Archive, archiveURL string) (*Archive, *Head, error) {
+	other, err := l.openOtherEnd(current, archiveURL)
 	var head *Head
 	if err == nil {
 		head, err = other.ReadHead(ctx)

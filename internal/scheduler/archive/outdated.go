@@ -50,7 +50,7 @@ func (l *Locator) RedirectOutdated(ctx context.Context, current *Writer) error {
 		if err == nil && head.MovedTo != current.URL() && head.ClusterId == newest.ClusterId && head.Epoch <= newest.Epoch && head.LastSequence < newest.LastSequence {
 			segment := head.newSuccessor()
 			segment.MovedTo = current.URL()
-			_, err = candidate.appendSegment(ctx, segment)
+			_, err = candidate.appendSegment(ctx, head, segment)
 		}
 		if !provesAbsence(err) {
 			errs = append(errs, err)

@@ -2,6 +2,9 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -14,43 +17,99 @@ const (
 )
 
 type scrubProgress struct {
-	// nextIndex counts the parts of the checkpoint, and then the segments that follow it, cyclically.
+	// nextIndex counts the parts of the checkpoint, and then the segments that follow it. It stays at an object that fails.
 	nextIndex   uint64
+	hasStarted  bool
 	creditBytes int
 }
 
-// FindDamage returns the error of Load if an object that a recovery needs is missing or corrupted. Each call
-// lists all of them, and reads the next few. A checkpoint makes a damaged object unnecessary.
+// FindDamage is Load in slices: each call finds the head as a recovery does, and reads the next few objects.
+// Any error means that a recovery may fail. Unless it is ErrFenced, the remedy is AddCheckpoint.
 func (w *Writer) FindDamage(ctx context.Context) error {
-	head := w.head.Load()
-	if head == nil || w.getPendingCheckpoint(head) != nil {
+	confirmed := w.head.Load()
+	if confirmed == nil {
 		return nil
 	}
-	if _, err := w.ReadHead(ctx); err != nil {
-		return err
-	}
-	objectCount := uint64(len(head.Checkpoint.GetPartHashes())) + head.Number - head.Checkpoint.GetFirstSegment()
-	w.scrub.creditBytes = min(w.scrub.creditBytes, 0) + scrubBytesPerCall
-	for readCount := uint64(0); readCount < objectCount && w.scrub.creditBytes > 0; readCount++ {
-		size, err := w.verifyObject(ctx, head, w.scrub.nextIndex%objectCount)
-		w.scrub.nextIndex++
-		if err != nil {
-			return w.addURL(err)
+	head, err := w.readHead(ctx)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		err = newTruncationError(confirmed.Number, 0)
+	case err != nil:
+	case head.Epoch > confirmed.Epoch:
+		w.isHeadCurrent.Store(false)
+		err = ErrFenced
+	case head.Number < confirmed.Number:
+		err = newTruncationError(confirmed.Number, head.Number)
+	case head.Number == confirmed.Number && head.Hash != confirmed.Hash:
+		err = fmt.Errorf("%w: segment %d was replaced", ErrDamaged, head.Number)
+	default:
+		if head.floor.firstSegment < confirmed.Checkpoint.GetFirstSegment() {
+			w.collectedNumber = 0 // Collect replaces a missing or damaged floor.
 		}
-		w.scrub.creditBytes -= max(size, minScrubCharge)
+		if err = w.readUnlistedObjects(ctx, head); err == nil {
+			err = w.readNextObjects(ctx, head)
+		}
+	}
+	return w.addURL(err)
+}
+
+// readUnlistedObjects reads the first part and the first segment that the listings omit, which finds a missing object before its turn.
+func (a *Archive) readUnlistedObjects(ctx context.Context, head *Head) error {
+	first := head.Checkpoint.GetFirstSegment()
+	// A failed listing omits everything.
+	names, _ := a.listNames(ctx, checkpointDirectory, formatNumberBefore(first))
+	for index := range head.Checkpoint.GetPartHashes() {
+		if !slices.Contains(names, getPartName(head.Checkpoint, index)) {
+			if _, err := a.readPart(ctx, head.Checkpoint, index); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	numbers, _ := a.listNumbers(ctx, logDirectory, first)
+	for number := first; number < head.Number; number++ {
+		if _, isListed := slices.BinarySearch(numbers, number); !isListed {
+			_, err := a.readSegments(ctx, head, number, number)
+			return err
+		}
 	}
 	return nil
 }
 
-func (a *Archive) verifyObject(ctx context.Context, head *Head, index uint64) (size int, err error) {
-	partCount := uint64(len(head.Checkpoint.GetPartHashes()))
-	if index < partCount {
-		content, err := a.readPart(ctx, head.Checkpoint, int(index))
-		return len(content), err
+func (w *Writer) readNextObjects(ctx context.Context, head *Head) error {
+	progress, first, partCount := &w.scrub, head.Checkpoint.GetFirstSegment(), uint64(len(head.Checkpoint.GetPartHashes()))
+	objectCount := partCount + head.Number - first + 1
+	if !progress.hasStarted {
+		progress.nextIndex, progress.hasStarted = progress.nextIndex%objectCount, true
 	}
-	segment, err := a.readSegment(ctx, head.Checkpoint.GetFirstSegment()+index-partCount)
-	if err != nil {
-		return 0, err
+	progress.creditBytes = min(progress.creditBytes, 0) + scrubBytesPerCall
+	for readCount := uint64(0); readCount < objectCount && progress.creditBytes > 0; {
+		if progress.nextIndex >= objectCount {
+			progress.nextIndex = 0
+		}
+		var sizes []int
+		if progress.nextIndex < partCount {
+			content, err := w.readPart(ctx, head.Checkpoint, int(progress.nextIndex))
+			if err != nil {
+				return err
+			}
+			sizes = append(sizes, len(content))
+		} else {
+			// The slice overlaps the preceding one, so that each link is verified.
+			next := first + progress.nextIndex - partCount
+			segments, err := w.readSegments(ctx, head, max(next-1, first), min(next+uint64(progress.creditBytes-1)/minScrubCharge, head.Number))
+			if err != nil {
+				return err
+			}
+			for _, segment := range segments[min(next-first, 1):] {
+				sizes = append(sizes, proto.Size(segment.ArchiveSegment))
+			}
+		}
+		for _, size := range sizes {
+			progress.creditBytes -= max(size, minScrubCharge)
+			progress.nextIndex++
+			readCount++
+		}
 	}
-	return proto.Size(segment.ArchiveSegment), nil
+	return nil
 }

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,15 +12,16 @@ import (
 )
 
 func TestWriterFindsEachCorruptedObjectWithBoundedRequests(t *testing.T) {
-	f, records, requestCount := newDirectoryFixture(t), generateRecords(20), 0
+	f, records := newDirectoryFixture(t), generateRecords(20)
+	var requestCount atomic.Int64
 	counted := f
-	counted.Archive = f.interceptRequests(func(_ int, request func() error) error { requestCount++; return request() })
+	counted.Archive = f.countRequests(&requestCount)
 	writer := counted.writeRecords(records)
 	findDamage := func() (err error) {
 		for range 2 {
-			requestCount = 0
+			requestCount.Store(0)
 			err = errors.Join(err, writer.FindDamage(t.Context()))
-			assert.LessOrEqual(t, requestCount, 20)
+			assert.LessOrEqual(t, requestCount.Load(), int64(30), "a slice of 16 objects, its overlap, and the search for the head")
 		}
 		return err
 	}

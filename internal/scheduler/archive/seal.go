@@ -45,7 +45,7 @@ func (a *Archive) Seal(ctx context.Context, head *Head, seal Seal) (*Head, error
 	}
 	segment.Records = seal.Records
 	segment.LastSequence += uint64(len(seal.Records))
-	sealed, writeErr := a.appendSegment(ctx, segment)
+	sealed, writeErr := a.appendSegment(ctx, head, segment)
 	if writeErr == nil {
 		return sealed, nil
 	}

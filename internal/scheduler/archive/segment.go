@@ -11,16 +11,26 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // formatLine starts each segment's object, and the statement that is signed.
 const formatLine = "chunksched archive 1\n"
 
+// errMissingSegment accompanies ErrDamaged.
+var errMissingSegment = errors.New("is missing")
+
 // Head is a verified segment. It must not be modified.
 type Head struct {
 	*pb.ArchiveSegment
 	Hash [sha256.Size]byte
+	// floor was the newest when this segment was the head.
+	floor floor
+}
+
+func (h *Head) copyWithFloor(newest floor) *Head {
+	return &Head{ArchiveSegment: h.ArchiveSegment, Hash: h.Hash, floor: newest}
 }
 
 // newSuccessor returns the next segment, without records.
@@ -37,56 +47,59 @@ func (h *Head) getPreviousSequence() uint64 { return h.LastSequence - uint64(len
 
 func (h *Head) getStatement() []byte { return append([]byte(formatLine), h.Hash[:]...) }
 
-// appendSegment returns ErrConflict unless segment has become the head. After any
-// error, only a new read of the head shows whether segment is part of the log.
-func (a *Archive) appendSegment(ctx context.Context, segment *pb.ArchiveSegment) (*Head, error) {
-	head, content, err := a.encodeSegment(segment)
+// encodedSegment is a segment with the content of its object.
+type encodedSegment struct {
+	head    *Head
+	content []byte
+}
+
+// appendSegment returns ErrConflict unless segment, the successor of previous, has become the head.
+// After any error, only a new read of the head shows whether segment is part of the log.
+func (a *Archive) appendSegment(ctx context.Context, previous *Head, segment *pb.ArchiveSegment) (*Head, error) {
+	encoded, err := a.encodeSegment(segment)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.createObject(ctx, logDirectory, formatNumber(segment.Number), content); errors.Is(err, fs.ErrExist) {
+	return a.appendEncodedSegment(ctx, previous, encoded)
+}
+
+func (a *Archive) appendEncodedSegment(ctx context.Context, previous *Head, segment *encodedSegment) (*Head, error) {
+	number := segment.head.Number
+	if err := a.createObject(ctx, logDirectory, formatNumber(number), segment.content); errors.Is(err, fs.ErrExist) {
 		return nil, ErrConflict
 	} else if err != nil {
-		return nil, fmt.Errorf("write segment %d: %w", segment.Number, err)
+		return nil, fmt.Errorf("write segment %d: %w", number, err)
 	}
-	if err := a.checkLogEnd(ctx, max(segment.Number-1, 1), segment.Number); err != nil {
+	newest, err := a.checkLogEnd(ctx, previous, number)
+	if err != nil {
 		return nil, err
 	}
-	return head, nil
+	return segment.head.copyWithFloor(newest), nil
 }
 
-// checkLogEnd returns ErrConflict unless segment first exists, and last is the highest.
-func (a *Archive) checkLogEnd(ctx context.Context, first, last uint64) error {
-	numbers, err := a.listNumbers(ctx, logDirectory, first)
-	if err != nil {
-		return fmt.Errorf("list the segments: %w", err)
-	}
-	if getLast(numbers) != last || numbers[0] != first {
-		return ErrConflict
-	}
-	return nil
-}
-
-func (a *Archive) encodeSegment(segment *pb.ArchiveSegment) (*Head, []byte, error) {
+func (a *Archive) encodeSegment(segment *pb.ArchiveSegment) (*encodedSegment, error) {
 	encoded, err := proto.Marshal(segment)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	head, fingerprint := &Head{ArchiveSegment: segment, Hash: sha256.Sum256(encoded)}, a.credentials.CAFingerprint()
 	signature, err := a.credentials.Authority().SignStatement(head.getStatement())
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	signed := &pb.SignedArchiveSegment{Segment: encoded, Signature: signature, CaFingerprint: fingerprint[:]}
 	content, err := proto.MarshalOptions{}.MarshalAppend([]byte(formatLine), signed)
-	return head, content, err
+	if len(content) > origin.MaxArchiveObjectBytes {
+		return nil, fmt.Errorf("segment %d has %d bytes, above the limit of %d", segment.Number, len(content), origin.MaxArchiveObjectBytes)
+	}
+	return &encodedSegment{head, content}, err
 }
 
 // readSegment returns ErrDamaged for a missing segment too.
 func (a *Archive) readSegment(ctx context.Context, number uint64) (*Head, error) {
 	content, err := a.readObject(ctx, logDirectory, formatNumber(number))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, newMissingSegmentError(number)
+		return nil, fmt.Errorf("%w: segment %d %w", ErrDamaged, number, errMissingSegment)
 	} else if err != nil {
 		return nil, fmt.Errorf("read segment %d: %w", number, err)
 	}
@@ -108,10 +121,6 @@ func (a *Archive) readSegment(ctx context.Context, number uint64) (*Head, error)
 		return nil, fmt.Errorf("%w: the object of segment %d contains segment %d", ErrDamaged, number, head.Number)
 	}
 	return head, nil
-}
-
-func newMissingSegmentError(number uint64) error {
-	return fmt.Errorf("%w: segment %d is missing", ErrDamaged, number)
 }
 
 // checkLink verifies that segment follows previous.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -68,19 +69,14 @@ func (a *Archive) reconcileHead(ctx context.Context, head *Head, state State) er
 				return fmt.Errorf("%w: record %d differs", ErrDiverged, sequence)
 			}
 		}
-		switch {
-		case segment.getPreviousSequence() <= state.ArchivedSequence, segment.ReplacesContent:
+		if segment.getPreviousSequence() <= state.ArchivedSequence || segment.ReplacesContent {
 			return nil
-		case segment.Number <= head.Checkpoint.GetFirstSegment():
-			// The predecessor may exist still. If it is collected, its history had committed a higher ArchivedSequence.
-			if numbers, err := a.listNumbers(ctx, logDirectory, segment.Number-1); err != nil {
-				return err
-			} else if len(numbers) > 0 && numbers[0] >= segment.Number {
-				return fmt.Errorf("%w: the records after sequence %d are already collected", ErrDiverged, state.ArchivedSequence)
-			}
 		}
 		previous, err := a.readSegment(ctx, segment.Number-1)
-		if err == nil {
+		if errors.Is(err, errMissingSegment) && segment.Number <= head.Checkpoint.GetFirstSegment() {
+			// The history that has collected it had committed a higher ArchivedSequence.
+			return fmt.Errorf("%w: the records after sequence %d are already collected", ErrDiverged, state.ArchivedSequence)
+		} else if err == nil {
 			err = checkLink(previous, segment)
 		}
 		if err != nil {

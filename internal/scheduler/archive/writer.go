@@ -9,15 +9,21 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 const (
 	// fullSegmentBytes is the size above which no further record is added to a segment.
 	fullSegmentBytes = 8 << 20
+	// maxRecordBytes leaves room in an object for a full segment before the record.
+	maxRecordBytes = origin.MaxArchiveObjectBytes - 2*fullSegmentBytes
 	// maxConflictCount bounds the attempts of one call. A former leader has few records left to write.
 	maxConflictCount = 8
 )
+
+// ErrRecordTooLarge means that no segment can hold the next record. ReplaceContent passes over it.
+var ErrRecordTooLarge = errors.New("a record is too large for a segment")
 
 // CheckpointSource is a catalog at one sequence.
 type CheckpointSource interface {
@@ -26,13 +32,15 @@ type CheckpointSource interface {
 }
 
 // Writer extends an archive during one term of leadership. One goroutine may call
-// Adopt and Append while another calls the methods of maintenance.go and scrub.go.
+// Adopt, Append and ReplaceContent while another calls the methods of maintenance.go and scrub.go.
 type Writer struct {
 	*Archive
 	// head is the last segment that is known to agree with the state, or nil.
 	head atomic.Pointer[Head]
 	// isHeadCurrent is false after an error, which leaves the end of the log unknown.
-	isHeadCurrent bool
+	isHeadCurrent atomic.Bool
+	// unfinished is the last segment whose write has failed, or nil. It belongs to Append.
+	unfinished *encodedSegment
 	// pendingCheckpoint is complete, and is not yet named by a segment.
 	pendingCheckpoint atomic.Pointer[pb.ArchiveCheckpoint]
 	// These belong to the maintenance.
@@ -47,30 +55,55 @@ func (a *Archive) NewWriter() *Writer {
 }
 
 // Append returns nil once the archive has every record of state, and its head was in state's epoch
-// at some time during the call. It takes one write and one listing, or without new records one listing.
+// at some time during the call. With new records it takes one write, and then one listing beside one read.
 func (w *Writer) Append(ctx context.Context, state State) error {
 	err := ErrConflict
 	for count := 0; count < maxConflictCount && errors.Is(err, ErrConflict); count++ {
 		err = w.appendRecords(ctx, state)
-		w.isHeadCurrent = err == nil
+		w.isHeadCurrent.Store(err == nil)
 	}
 	return w.addURL(err)
 }
 
-// ConfirmHead is Append without new records, in one listing. It returns ErrConflict if only Append
+// ConfirmHead is Append without new records, in one listing and two reads. It returns ErrConflict if only Append
 // can proceed. It must follow a success, and may overlap any other call.
 func (w *Writer) ConfirmHead(ctx context.Context, schedulers map[string]string) error {
 	head := w.head.Load()
-	if w.getPendingCheckpoint(head) != nil || !maps.Equal(schedulers, head.Schedulers) {
+	if !w.isHeadCurrent.Load() || w.getPendingCheckpoint(head) != nil || !maps.Equal(schedulers, head.Schedulers) {
 		return ErrConflict
 	}
-	return w.addURL(w.checkLogEnd(ctx, head.Number, head.Number))
+	return w.addURL(w.checkIsHead(ctx, head))
+}
+
+func (w *Writer) checkIsHead(ctx context.Context, head *Head) error {
+	newest, err := w.checkLogEnd(ctx, head, head.Number)
+	if err == nil && newest != head.floor {
+		w.head.CompareAndSwap(head, head.copyWithFloor(newest))
+	}
+	return err
+}
+
+// ReplaceContent follows ErrRecordTooLarge from Append. It archives content, which has at least the
+// records of that call, as a checkpoint, whose size has no limit.
+func (w *Writer) ReplaceContent(ctx context.Context, content CheckpointSource) error {
+	head := w.head.Load()
+	checkpoint, err := w.writeConfirmedCheckpoint(ctx, head, content)
+	if err != nil {
+		return err
+	}
+	segment := head.newSuccessor()
+	replaceContent(segment, checkpoint)
+	head, err = w.appendSegment(ctx, head, segment)
+	if w.isHeadCurrent.Store(err == nil); err == nil {
+		w.head.Store(head)
+	}
+	return w.addURL(err)
 }
 
 func (w *Writer) appendRecords(ctx context.Context, state State) error {
-	isConfirmed := !w.isHeadCurrent
-	if !w.isHeadCurrent {
-		head, err := w.inspectHead(ctx, func(head *Head) error {
+	isConfirmed := !w.isHeadCurrent.Load()
+	if isConfirmed {
+		head, err := w.inspectHead(ctx, w.head.Load(), func(head *Head) error {
 			if err := w.reconcileHead(ctx, head, state); err != nil {
 				return err
 			}
@@ -92,24 +125,31 @@ func (w *Writer) appendRecords(ctx context.Context, state State) error {
 		case segment == nil && isConfirmed:
 			return nil
 		case segment == nil:
-			return w.checkLogEnd(ctx, head.Number, head.Number)
+			return w.checkIsHead(ctx, head)
 		}
-		if head, err = w.appendSegment(ctx, segment); err != nil {
+		if head, err = w.appendEncodedSegment(ctx, head, segment); err != nil {
+			w.unfinished = segment
 			return err
 		}
 		w.head.Store(head)
-		isConfirmed = true
+		w.unfinished, isConfirmed = nil, true
 	}
 }
 
 // buildSegment returns nil if head lacks nothing.
-func (w *Writer) buildSegment(head *Head, state State) (*pb.ArchiveSegment, error) {
+func (w *Writer) buildSegment(head *Head, state State) (*encodedSegment, error) {
+	// Some stores let a delayed write replace its repetition, which is harmless only if both are equal.
+	if w.unfinished != nil && checkLink(head, w.unfinished.head) == nil {
+		return w.unfinished, nil
+	}
 	segment := head.newSuccessor()
 	segment.Schedulers = state.Schedulers
 	for size := 0; segment.LastSequence < state.getLastSequence() && size < fullSegmentBytes; segment.LastSequence++ {
 		record, err := state.Records.Encode(int(segment.LastSequence - state.ArchivedSequence))
 		if err != nil {
 			return nil, err
+		} else if len(record) > maxRecordBytes {
+			return nil, fmt.Errorf("%w: record %d has %d bytes, and the limit is %d", ErrRecordTooLarge, segment.LastSequence+1, len(record), maxRecordBytes)
 		}
 		segment.Records, size = append(segment.Records, record), size+len(record)
 	}
@@ -119,5 +159,5 @@ func (w *Writer) buildSegment(head *Head, state State) (*pb.ArchiveSegment, erro
 	if len(segment.Records) == 0 && segment.Checkpoint == head.Checkpoint && maps.Equal(segment.Schedulers, head.Schedulers) && head.MovedTo == "" {
 		return nil, nil
 	}
-	return segment, nil
+	return w.encodeSegment(segment)
 }

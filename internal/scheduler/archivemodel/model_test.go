@@ -54,6 +54,7 @@ func TestEachPartOfTheProtocolIsNecessary(t *testing.T) {
 		{"write only an absent key", checkSegments, omitCondition, epochRepeated},
 		{"read back after an unknown outcome", checkSegments, omitReadBack, epochRepeated},
 		{"list no later segment", checkSegments, omitSuccessorCheck, acknowledgedRecordLost},
+		{"record a floor before a collection", checkSegments, omitFloor, acknowledgedRecordLost},
 		{"never collect the head", checkSegments, omitHeadRetention, acknowledgedRecordLost},
 		{"seal the next slot", checkSegments, omitSeal, epochRepeated},
 		{"stop at a higher epoch", checkSegments, omitEpochCheck, visibleChangeUndone},

@@ -8,6 +8,7 @@ const (
 	omitPredecessorRules
 	omitSuccessorCheck
 	omitHeadRetention
+	omitFloor
 	omitSeal
 	omitEpochCheck
 	omitRecordComparison
@@ -81,6 +82,8 @@ type segmentState struct {
 	slots     [maxSlotCount]segment
 	histories [historyCount]history
 	delayed   delayedWrite
+	// floor is the slot above the highest that was collected, which is the lowest floor that the protocol permits.
+	floor uint8
 	// faultCount counts timeouts and rewound machines.
 	faultCount uint8
 
@@ -95,6 +98,20 @@ func (s *segmentState) findHead() (slot uint8) {
 		if s.slots[index].isPresent {
 			slot = uint8(index)
 		}
+	}
+	return slot
+}
+
+// readHead starts at the floor or at first, whichever is higher, and stops at an empty slot. No listing shows more.
+func (m segmentModel) readHead(s *segmentState, first uint8) (slot uint8) {
+	if slot = first; m.omission != omitFloor {
+		slot = max(first, min(s.floor, maxSlotCount-1))
+	}
+	for !s.slots[slot].isPresent && slot+1 < maxSlotCount {
+		slot++
+	}
+	for slot+1 < maxSlotCount && s.slots[slot+1].isPresent {
+		slot++
 	}
 	return slot
 }
@@ -163,7 +180,7 @@ func (m segmentModel) visitSuccessors(current segmentState, visit func(string, s
 	for slot, stored := range current.slots {
 		isRetained := stored.isSeal && m.omission != omitPredecessorRules || uint8(slot) == current.findHead() && m.omission != omitHeadRetention
 		if next := current; stored.isPresent && !isRetained {
-			next.slots[slot] = segment{}
+			next.slots[slot], next.floor = segment{}, max(next.floor, uint8(slot)+1)
 			visit("the oldest segment is collected", next)
 			break
 		}
@@ -178,7 +195,7 @@ func (m segmentModel) storeSegment(s *segmentState, slot uint8, request segment)
 
 // visitRecoveries starts a history from the archive alone, or with the disk of an earlier history.
 func (m segmentModel) visitRecoveries(current *segmentState, index uint8, step stepFunc) {
-	headSlot := current.findHead()
+	headSlot := m.readHead(current, 0)
 	if current.histories[index].phase != unstarted || current.histories[index-1].phase == unstarted || headSlot+1 == m.slotCount {
 		return
 	}
@@ -217,7 +234,7 @@ func (m segmentModel) visitWrites(current *segmentState, index uint8, step stepF
 		}
 	})
 	step("lists the segments", own.phase == written, func(s *segmentState, h *history) {
-		hasPredecessor, isHead := s.slots[h.slot-1].isPresent, s.findHead() <= h.slot
+		hasPredecessor, isHead := s.slots[h.slot-1].isPresent, m.readHead(s, h.slot) <= h.slot
 		if (hasPredecessor || m.omission == omitPredecessorRules) && (isHead || m.omission == omitSuccessorCheck) {
 			m.finishWrite(s, h)
 		} else {
@@ -225,8 +242,8 @@ func (m segmentModel) visitWrites(current *segmentState, index uint8, step stepF
 		}
 	})
 	step("reads the head", own.phase == unsynchronized, func(s *segmentState, h *history) {
-		head := s.slots[s.findHead()]
-		h.phase, h.slot, h.archived = synchronized, s.findHead(), head.records&h.records
+		head := s.slots[m.readHead(s, 0)]
+		h.phase, h.slot, h.archived = synchronized, m.readHead(s, 0), head.records&h.records
 		if head.epoch > h.epoch && m.omission != omitEpochCheck || !h.records.containsAll(head.records) && m.omission != omitRecordComparison {
 			*h = history{phase: stopped}
 		}

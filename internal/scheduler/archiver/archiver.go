@@ -56,10 +56,9 @@ type archiveSession struct {
 	termContext context.Context
 	cancel      context.CancelFunc
 	// writer is nil until the archive is located. It is set under the driver's mutex.
-	writer    *archive.Writer
-	isFailing bool
-	// maintenanceCount belongs to runMaintenance.
-	maintenanceCount int
+	writer       *archive.Writer
+	isFailing    bool
+	verification verification
 }
 
 // WriteArchive implements schedulercore.Output.
@@ -109,7 +108,13 @@ func (s *archiveSession) executeRequest(ctx context.Context, request *schedulerc
 		ArchivedSequence: request.ArchivedSequence, Records: Records(request.Records),
 	}
 	if s.writer.URL() == request.URL {
-		return schedulercore.ArchiveResult{Err: s.writer.Append(ctx, state)}
+		err := s.writer.Append(ctx, state)
+		if errors.Is(err, archive.ErrRecordTooLarge) {
+			checkpoint := s.driver.BeginCheckpoint()
+			defer checkpoint.Release()
+			err = s.writer.ReplaceContent(ctx, checkpoint)
+		}
+		return schedulercore.ArchiveResult{Err: err}
 	}
 	checkpoint := s.driver.BeginCheckpoint()
 	defer checkpoint.Release()
@@ -177,14 +182,7 @@ func (s *archiveSession) maintainArchive(ctx context.Context) error {
 		return nil
 	}
 	err := writer.RecordHeadNumber(ctx)
-	isDue := writer.IsCheckpointDue()
-	if s.maintenanceCount++; s.maintenanceCount%archiveCheckPeriod == 0 {
-		if damage := writer.FindDamage(ctx); errors.Is(damage, archive.ErrDamaged) || errors.Is(damage, archive.ErrForeign) {
-			s.process.Logger.Error("an object of the archive is missing or corrupted, so a new checkpoint replaces it", "error", damage)
-			isDue = true
-		}
-	}
-	if isDue {
+	if s.verifyArchive(ctx, writer) || writer.IsCheckpointDue() {
 		var checkpoint driver.Checkpoint
 		err = errors.Join(err, writer.AddCheckpoint(ctx, func() archive.CheckpointSource {
 			checkpoint = s.driver.BeginCheckpoint()

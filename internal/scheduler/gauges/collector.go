@@ -89,7 +89,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		{"relayed_workers", "Workers that are not dead, and that only relays reach.", float64(status.RelayedWorkers)},
 		{"silent_gateways", "Gateways that have stopped reporting.", float64(len(status.SilentGateways))},
 		{"origin_failing", "1 while so many workers fail to download from the origin that the fault is not theirs.", convertBool(status.OriginProblem != "")},
-		{"archive_lag_seconds", "Time since the archive last had every record of the catalog and no failure.", status.GetArchive().GetLagSeconds()},
+		{"archive_lag_seconds", "Time since the archive last had every record of the catalog, and no failed request or verification.", status.GetArchive().GetLagSeconds()},
 		{"unarchived_records", "Committed records of the catalog that the archive is not known to have.", float64(status.GetArchive().GetUnarchivedRecords())},
 		{"wrong_objects", "Visible versions whose object in the origin is missing or wrong.", float64(len(status.WrongObjects))},
 		{"unverified_objects", "Objects in the origin that await a scheduler's check.", float64(unverifiedCount)},

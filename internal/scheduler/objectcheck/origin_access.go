@@ -93,5 +93,11 @@ func (c *Checker) probeArchive(ctx context.Context, recordedURL string) error {
 	if err != nil {
 		return err
 	}
-	return target.Probe(ctx)
+	if target.URL() != recordedURL {
+		return target.Probe(ctx)
+	}
+	view := c.driver.Lock()
+	archivedSequence := view.State.ArchivedSequence()
+	view.Unlock()
+	return target.CheckAccess(ctx, archivedSequence)
 }

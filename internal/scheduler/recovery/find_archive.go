@@ -75,7 +75,8 @@ func (m *Manager) findArchive(ctx context.Context) (found *archive.Archive, head
 	switch {
 	case !isMissing(""):
 	case reference.URL == "":
-		return nil, nil, archive.ErrNotFound
+		// An unusable store, such as a proxy that answers instead of the origin, does not prove that no archive exists.
+		return nil, nil, err
 	case isMissing(reference.URL):
 		return nil, nil, fmt.Errorf("archive %s is missing (%s)", reference.URL, err.Error())
 	}

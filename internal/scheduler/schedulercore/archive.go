@@ -68,6 +68,9 @@ type archiveProgress struct {
 	isConfirmed bool
 	// failure is the error of the last request.
 	failure error
+	// damage is the error of the last verification. Each one since damagedAt has failed.
+	damage    error
+	damagedAt time.Duration
 	// currentAt is the last time at which the archive lacked no record and had no failure.
 	currentAt       time.Duration
 	unarchivedBytes int
@@ -205,6 +208,18 @@ func (c *Core) GetArchiveFailure() error {
 	return c.leader.archive.failure
 }
 
+// SetArchiveDamage records the result of a leader's verification of the archive, for the status.
+func (c *Core) SetArchiveDamage(damage error, now time.Duration) {
+	if c.leader == nil {
+		return
+	}
+	progress := &c.leader.archive
+	if progress.damage == nil {
+		progress.damagedAt = now
+	}
+	progress.damage = damage
+}
+
 // CheckArchiveBacklog returns an error if the unarchived records have reached their limit.
 func (c *Core) CheckArchiveBacklog() error {
 	if l := c.leader; l != nil && (len(l.listUnarchivedRecords()) >= maxUnarchivedRecords || l.archive.unarchivedBytes >= maxUnarchivedBytes) {
@@ -222,6 +237,10 @@ func (l *leader) describeArchive(now time.Duration) *pb.ArchiveStatus {
 	status.Problem = joinReasons(status.Problem, l.explainFence(now))
 	if status.UnarchivedRecords > 0 || status.Problem != "" {
 		status.LagSeconds = (now - l.archive.currentAt).Seconds()
+	}
+	if l.archive.damage != nil {
+		status.Problem = joinReasons(status.Problem, "a recovery could fail: "+l.archive.damage.Error())
+		status.LagSeconds = max(status.LagSeconds, (now - l.archive.damagedAt).Seconds())
 	}
 	return status
 }
