@@ -18,6 +18,7 @@ import (
 // releaseBuilders has each released commit.
 var releaseBuilders = map[string]func() (string, error){
 	"b376605": newReleaseBuilder("b376605"), "673dc45": newReleaseBuilder("673dc45"), "43b8777": newReleaseBuilder("43b8777"),
+	"14252be6": newReleaseBuilder("14252be6"),
 }
 
 // newReleaseBuilder builds a commit once, from an archive, so that it needs no Git history:
@@ -76,12 +77,18 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 	release.runCommand("dataset create events")
 	release.putRows(1000, 0)
 	w.writeFile("rows.jsonl", buildRows(0, 1000, 1))
-	const keyedPut = "chunk put events rows.jsonl --range 0:1000 --wait --idempotency-key job"
-	keyed := runJSONCommand[changeStatus](release, keyedPut)
+	keyedPut := "chunk put events rows.jsonl --range 0:1000 --wait --idempotency-key job"
+	// The releases with preconditions need a base for a correction.
+	baseFlag := ""
+	if commit == "14252be6" {
+		baseFlag = " --force"
+	}
+	keyedPut += baseFlag
+	keyed := runJSONCommand[changeStatus](release, "%s", keyedPut)
 	w.writeFile("deleted.jsonl", buildRows(1000, 1010, 0))
 	const deletedPut = "chunk put events deleted.jsonl --range 1000:1010 --wait"
 	release.runCommand(deletedPut)
-	release.runCommand("chunk delete events --range 1000:1010 --wait")
+	release.runCommand("chunk delete events --range 1000:1010 --wait%s", baseFlag)
 	release.runCommand("backup release.backup")
 	expected := release.listChunks()
 	dev.stop(t, syscall.SIGTERM)
@@ -95,7 +102,7 @@ func openDirectoriesAndBackup(t *testing.T, commit string) {
 		assert.Equal(t, expected[0].Version, w.listChunks()[0].Version)
 		assert.ElementsMatch(t, expected[0].Replicas, w.listChunks()[0].Replicas)
 		assert.Equal(t, buildRows(0, 1000, 1), w.runCommand("query events --from 0 --to 1000"))
-		assert.Equal(t, keyed.ID, runJSONCommand[changeStatus](w, keyedPut).ID)
+		assert.Equal(t, keyed.ID, runJSONCommand[changeStatus](w, "%s", keyedPut).ID)
 		assert.Contains(t, w.runCommand("chunk put events rows.jsonl --range 0:1000"), "changes nothing")
 		w.writeFile("outdated.jsonl", buildRows(0, 1000, 0))
 		assert.Contains(t, w.runConflictingCommand("chunk put events outdated.jsonl --range 0:1000"), "--based-on")
