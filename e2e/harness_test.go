@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	// The import makes go test discard cached results when the binary changes.
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 	_ "github.com/fathom-archive/chunksched/internal/cli"
 )
 
@@ -141,7 +142,7 @@ func (w workspace) startProcess(argv ...string) *process {
 	require.NoError(w.t, err)
 	defer output.Close()
 	started := &process{w.newCommand(context.Background(), argv...), make(chan struct{}), output.Name()}
-	started.Stdout, started.Stderr = output, output
+	started.Stdout, started.Stderr, started.SysProcAttr = output, output, childprocess.NewAttributes()
 	require.NoError(w.t, started.Start())
 	go func() {
 		_ = started.Wait()

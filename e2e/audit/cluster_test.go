@@ -25,6 +25,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 )
 
 const waitTimeout, pollInterval = 2 * time.Minute, 50 * time.Millisecond
@@ -293,7 +295,7 @@ func (c *cluster) startNode(n *node) {
 	}
 	defer log.Close()
 	process := exec.Command(n.Command[0], n.Command[1:]...)
-	process.Dir, process.Stderr = c.directory, log
+	process.Dir, process.Stderr, process.SysProcAttr = c.directory, log, childprocess.NewAttributes()
 	c.checkError(process.Start())
 	if process.Process != nil {
 		n.process, n.PID = process, process.Process.Pid

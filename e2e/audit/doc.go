@@ -15,7 +15,7 @@
 //   - overload, surge, flood, downloads (need -gateway-cpus): a rate above capacity; eight times
 //     the rate; 15 times, from a second address; answers of 150 MB.
 //
-// It uses only the binary, HTTP and files, and shares no code with the product or
+// It uses only the binary, HTTP and files, and shares no logic with the product or
 // with internal/lab/checker, so that one mistake cannot hide in both.
 //
 //	go test ./e2e/audit                                              # one seed

@@ -16,7 +16,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -24,6 +23,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 	"github.com/fathom-archive/chunksched/internal/base/ports"
 	"github.com/fathom-archive/chunksched/internal/origin/origintest"
 )
@@ -226,7 +226,7 @@ func (c *cluster) runProgram(directory string, timeout time.Duration, arguments 
 	defer cancel()
 	command := exec.CommandContext(ctx, c.program, strings.Fields(arguments)...)
 	var stderr strings.Builder
-	command.Dir, command.Stderr, command.SysProcAttr = directory, &stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Dir, command.Stderr, command.SysProcAttr = directory, &stderr, childprocess.NewAttributes()
 	command.Env = append(buildEnvironment(directory), "CHUNKSCHED_CONFIG=pki/client.yaml")
 	start := c.getTime()
 	stdout, _ := command.Output()

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 )
 
 const roleScheduler, roleWorker, roleGateway, roleOrigin = "scheduler", "worker", "gateway", "origin"
@@ -65,7 +67,7 @@ func (c *cluster) startNodes(nodes ...*node) {
 		if n.role == roleScheduler {
 			n.process.Env = append(n.process.Env, c.s3Environment...)
 		}
-		n.process.Dir, n.process.Stderr, n.process.SysProcAttr = n.getPath("disk"), log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		n.process.Dir, n.process.Stderr, n.process.SysProcAttr = n.getPath("disk"), log, childprocess.NewAttributes()
 		if err := n.process.Start(); err != nil {
 			c.checkError(err)
 			n.process = nil

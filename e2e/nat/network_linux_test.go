@@ -9,13 +9,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	// The import makes go test discard cached results when the binary changes.
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 	_ "github.com/fathom-archive/chunksched/internal/cli"
 	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
@@ -60,7 +60,7 @@ func runInHub(t *testing.T, body func(hub *host)) {
 	}
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	child := exec.Command("unshare", "-rn", os.Args[0], "-test.v", "-test.run", pattern, "-measure="+flag.Lookup("measure").Value.String())
-	child.Env, child.SysProcAttr = append(os.Environ(), binaryVariable+"="+binaryPath), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	child.Env, child.SysProcAttr = append(os.Environ(), binaryVariable+"="+binaryPath), childprocess.NewAttributes()
 	output, err := child.CombinedOutput()
 	t.Logf("%s", output)
 	require.NoError(t, err)
@@ -78,7 +78,7 @@ type host struct {
 
 func (h *host) newCommand(argv ...string) *exec.Cmd {
 	command := exec.Command("nsenter", append([]string{"--net", "--target", fmt.Sprint(h.pid)}, argv...)...)
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = childprocess.NewAttributes()
 	return command
 }
 

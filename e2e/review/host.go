@@ -16,6 +16,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 	"github.com/fathom-archive/chunksched/internal/lab/workerfiles"
 )
 
@@ -111,7 +112,7 @@ func (p *process) startProcess() error {
 	}
 	defer logFile.Close()
 	command, exited := exec.Command(binary, arguments...), make(chan struct{})
-	command.Stderr = logFile
+	command.Stderr, command.SysProcAttr = logFile, childprocess.NewAttributes()
 	command.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID="+s3AccessKey, "AWS_SECRET_ACCESS_KEY="+s3SecretKey)
 	if p.Overloads && p.Role == "gateway" {
 		command.Env = append(command.Env, "GOMAXPROCS=1")

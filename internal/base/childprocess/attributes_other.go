@@ -1,9 +1,10 @@
 //go:build !linux
 
-package localcluster
+// Package childprocess ties a child to its parent, and to no other process.
+package childprocess
 
 import "syscall"
 
-// newProcessAttributes leaves the child in the parent's process group. Only Linux
+// NewAttributes leaves the child in the parent's process group. Only Linux
 // has a parent-death signal, so here the children outlive a parent's SIGKILL.
-func newProcessAttributes() *syscall.SysProcAttr { return nil }
+func NewAttributes() *syscall.SysProcAttr { return nil }

@@ -5,6 +5,8 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 )
 
 // process is one run of a node.
@@ -39,7 +41,7 @@ func startProcess(argv, environment []string, logPath string) (*process, error) 
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Env = environment
 	command.Stdout, command.Stderr = logFile, logFile
-	command.SysProcAttr = newProcessAttributes()
+	command.SysProcAttr = childprocess.NewAttributes()
 	started := make(chan error)
 	getSpawnQueue() <- func() { started <- command.Start() }
 	if err := <-started; err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fathom-archive/chunksched/internal/base/childprocess"
 	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/origin"
 )
@@ -55,7 +56,7 @@ func StartSeaweedFS(t *testing.T) (origin.S3Config, *minio.Client) {
 	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Dir, command.Stdout, command.Stderr = directory, logFile, logFile
 	command.Env = []string{"HOME=" + directory, "TMPDIR=" + directory}
-	command.SysProcAttr = getProcessAttributes()
+	command.SysProcAttr = childprocess.NewAttributes()
 	require.NoError(t, command.Start())
 	exited := make(chan struct{})
 	go func() { _ = command.Wait(); close(exited) }()
