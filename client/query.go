@@ -96,14 +96,6 @@ func quoteItems(items []string) string {
 	return strings.Join(quoted, ",")
 }
 
-// getTimeoutFactor allows for a filter that finds no row for a long time.
-func (q Query) getTimeoutFactor() time.Duration {
-	if q.Table != "" || len(q.Where) > 0 || len(q.Fields) > 0 {
-		return stallTimeoutFactor
-	}
-	return 1
-}
-
 // QueryError is a gateway's refusal, an RFC 9457 problem document.
 type QueryError struct {
 	Status int `json:"status"`
@@ -261,12 +253,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 	}
 	request.Header.Set("Accept-Encoding", chooseEncoding(request.URL))
 	request.Header.Set(endMarkerHeader, "true")
-	timeout *= query.getTimeoutFactor()
-	if query.metadata != nil {
-		timeout += query.metadata.wait
-	}
-	headerTimer := time.AfterFunc(timeout, cancel)
-	defer headerTimer.Stop()
+	headerTimer := c.startHeaderTimer(ctx, gatewayIndex, query, timeout, cancel)
 	response, err := c.gatewayHTTP.Do(request)
 	if err == nil {
 		err = decompressBody(response)
@@ -276,8 +263,8 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 		defer response.Body.Close()
 		problem = readProblem(response)
 	}
-	if !headerTimer.Stop() && problem == nil {
-		return gatewayResponse{err: transientError{error: fmt.Errorf("no answer within %s", timeout), timedOut: true}}
+	if !headerTimer.stop() && problem == nil {
+		return gatewayResponse{err: transientError{error: fmt.Errorf("no answer within %s", headerTimer.getFactor()*headerTimer.timeout), timedOut: true}}
 	}
 	if err != nil {
 		return gatewayResponse{err: classifyTransportError(err)}
@@ -296,7 +283,7 @@ func (c *Client) requestRows(ctx context.Context, gatewayIndex int, query Query,
 		return gatewayResponse{err: transientError{error: fmt.Errorf("header Chunksched-Snapshot is %q: expected at least %d", header, query.MinSnapshot)}}
 	}
 	if problem == nil {
-		stallTimeout := query.getTimeoutFactor() * stallTimeoutFactor * c.config.AttemptTimeout
+		stallTimeout := headerTimer.getFactor() * stallTimeoutFactor * c.config.AttemptTimeout
 		result.answer = &Answer{Snapshot: snapshot, Stale: result.isStale, body: response.Body, cancel: cancel, stallTimeout: stallTimeout}
 		result.answer.needsEndMarker = response.Header.Get(endMarkerHeader) == "true"
 		return result

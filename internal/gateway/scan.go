@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -82,7 +83,7 @@ func (e *exchange) scanRows(dataset *router.Dataset, keys keyRange) error {
 	stream := rowStream{exchange: e}
 	err = scan.Run(e.request.Context(), scan.Request{
 		Resources: scan.Resources{
-			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime,
+			Processors: e.server.scanProcessors, Budget: &e.server.memory, MaxCPUTime: e.server.config.MaxScanTime, Client: netip.Addr(e.client).String(),
 			RequiredScopes: listScopes(scanScope, e.client), ReadAheadScopes: listScopes(scanReadAheadScope, e.client),
 		},
 		Filter: filter, From: keys.Start, To: keys.End, KeyField: dataset.KeyField, QueuedTime: time.Since(queuedAt), Write: stream.sendRows,

@@ -15,8 +15,10 @@ const (
 	timeSlice = time.Millisecond
 	// maxShortScanTime is the CPU time up to which a scan precedes the others.
 	maxShortScanTime = 50 * time.Millisecond
-	// maxQueuedBatchCount is how far a job computes ahead of the client.
-	maxQueuedBatchCount = 32
+	// maxSliceCharge limits the CPU time that one slice counts as. A longer one has probably spanned a pause of the process.
+	maxSliceCharge = 100 * time.Millisecond
+	// A job computes ahead of the client by at most maxQueuedBatchCount batches, and maxQueuedBytes or one batch.
+	maxQueuedBatchCount, maxQueuedBytes = 32, 32 * fullBatchCapacity
 )
 
 // job is a goroutine that plans a chunk, or scans one piece of it. Jobs run concurrently, and their output is used in order.
@@ -33,10 +35,12 @@ type job struct {
 
 	// sliceStart is zero while the job has no processor.
 	sliceStart time.Time
-	// usedBytes is covered by the job's reservations in the two kinds of scopes.
+	// usedBytes and queuedBytes are covered by the job's reservations in the two kinds of scopes.
 	usedBytes, requiredBytes, readAheadBytes int
-	// consumedBytes is the part of usedBytes that belongs to batches which have left output.
-	consumedBytes atomic.Int64
+	// queuedBytes belongs to the batches that have been sent, until the merger has passed them. consumed signals that.
+	queuedBytes atomic.Int64
+	consumed    chan struct{}
+	load        readLoad
 	// buffers are the results of allocateBytes, by their first byte.
 	buffers map[*byte][]byte
 }
@@ -45,7 +49,10 @@ type job struct {
 type task func(*job) error
 
 func (s *scan) newJob(chunk *Chunk, share *readAheadShare) *job {
-	return &job{scan: s, chunk: chunk, share: share, isCurrent: make(chan struct{}), output: make(chan *batch, maxQueuedBatchCount), buffers: map[*byte][]byte{}}
+	return &job{
+		scan: s, chunk: chunk, share: share, buffers: map[*byte][]byte{},
+		isCurrent: make(chan struct{}), output: make(chan *batch, maxQueuedBatchCount), consumed: make(chan struct{}, 1),
+	}
 }
 
 func (j *job) runTask(work task) {
@@ -74,7 +81,7 @@ func (j *job) acquireProcessor() error {
 	if usedTime > s.MaxCPUTime {
 		return newError(ErrLimit, "it has used %s of CPU time; request a smaller key range", s.MaxCPUTime)
 	}
-	if err := s.Processors.acquire(s.ctx, usedTime < maxShortScanTime); err != nil {
+	if err := s.Processors.acquire(s.ctx, s.Client, usedTime < maxShortScanTime); err != nil {
 		return err
 	}
 	j.sliceStart = time.Now()
@@ -83,7 +90,7 @@ func (j *job) acquireProcessor() error {
 
 func (j *job) releaseProcessor() {
 	if !j.sliceStart.IsZero() {
-		j.scan.cpuTime.Add(int64(time.Since(j.sliceStart)))
+		j.scan.cpuTime.Add(int64(min(time.Since(j.sliceStart), maxSliceCharge)))
 		j.sliceStart = time.Time{}
 		j.scan.Processors.release()
 	}
@@ -128,13 +135,12 @@ func (j *job) readRanges(file *io.SectionReader, reads ...byteRead) error {
 	return j.runBlocking(func() error {
 		var group errgroup.Group
 		for _, read := range reads {
-			select {
-			case j.scan.readSlots <- struct{}{}:
-			case <-j.scan.ctx.Done():
-				return cmp.Or(group.Wait(), j.scan.ctx.Err())
+			if err := j.startRead(int64(len(read.buffer))); err != nil {
+				return cmp.Or(group.Wait(), err)
 			}
 			group.Go(func() error {
-				defer func() { <-j.scan.readSlots }()
+				startedAt := time.Now()
+				defer func() { j.finishRead(int64(len(read.buffer)), time.Since(startedAt)) }()
 				_, err := io.ReadFull(io.NewSectionReader(file, read.offset, int64(len(read.buffer))), read.buffer)
 				return err
 			})
@@ -143,25 +149,58 @@ func (j *job) readRanges(file *io.SectionReader, reads ...byteRead) error {
 	})
 }
 
-// sendBatch passes rows on, and resets them.
-func (j *job) sendBatch(rows *batch, watermark int64) error {
-	sent := *rows
-	*rows, sent.watermark = batch{}, watermark
-	sent.sortRows()
-	if err := j.addMemory(sent.getSize()); err != nil {
+// growBatch makes room for byteCount more bytes, and reserves the memory before it allocates it.
+func (j *job) growBatch(rows *batch, byteCount int) error {
+	length := len(rows.data) + byteCount
+	if length <= rows.size {
+		return nil
+	}
+	capacity := max(length, rows.size*3/2)
+	// A batch that has outgrown a few rows is likely to fill.
+	if length > batchSize/16 {
+		capacity = max(capacity, fullBatchCapacity)
+	}
+	if err := j.addMemory(capacity - rows.size); err != nil {
 		return err
 	}
+	rows.data, rows.size = append(make([]byte, 0, capacity), rows.data...), capacity
+	return nil
+}
+
+// sendBatch passes rows on, and resets them.
+func (j *job) sendBatch(rows *batch, watermark int64) error {
+	sent, size := *rows, rows.measureSize()
+	*rows, sent.watermark = batch{}, watermark
+	sent.sortRows()
+	if err := j.addMemory(size - sent.size); err != nil {
+		return err
+	}
+	sent.size = size
+	for queuedBytes := j.queuedBytes.Load(); len(j.output) == maxQueuedBatchCount || queuedBytes > 0 && queuedBytes+int64(size) > maxQueuedBytes; queuedBytes = j.queuedBytes.Load() {
+		if err := j.runBlocking(j.awaitConsumer); err != nil {
+			return err
+		}
+	}
+	j.usedBytes -= size
+	j.queuedBytes.Add(int64(size))
+	j.output <- &sent
+	return nil
+}
+
+func (j *job) awaitConsumer() error {
 	select {
-	case j.output <- &sent:
+	case <-j.consumed:
 		return nil
+	case <-j.scan.ctx.Done():
+		return j.scan.ctx.Err()
+	}
+}
+
+// recordConsumption is called by the consumer of output, with the size that a batch was sent with.
+func (j *job) recordConsumption(size int) {
+	j.queuedBytes.Add(int64(-size))
+	select {
+	case j.consumed <- struct{}{}:
 	default:
 	}
-	return j.runBlocking(func() error {
-		select {
-		case j.output <- &sent:
-			return nil
-		case <-j.scan.ctx.Done():
-			return j.scan.ctx.Err()
-		}
-	})
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 )
@@ -108,7 +109,7 @@ func (f *jsonFilter) recordAllFields() {
 // jsonMatcher applies a jsonFilter in one goroutine.
 type jsonMatcher struct {
 	*jsonFilter
-	chunk    *Chunk
+	job      *job
 	from, to int64
 	// values has those of the current row by field. A missing one is nil.
 	values [][]byte
@@ -116,8 +117,12 @@ type jsonMatcher struct {
 	defect error
 }
 
-func (f *jsonFilter) newMatcher(chunk *Chunk, from, to int64) *jsonMatcher {
-	return &jsonMatcher{jsonFilter: f, chunk: chunk, from: from, to: to, values: make([][]byte, len(f.fields))}
+func (f *jsonFilter) newMatcher(j *job) (*jsonMatcher, error) {
+	if err := j.addMemory(len(f.fields) * int(unsafe.Sizeof([]byte{}))); err != nil {
+		return nil, err
+	}
+	from, to := j.getKeyRange()
+	return &jsonMatcher{jsonFilter: f, job: j, from: from, to: to, values: make([][]byte, len(f.fields))}, nil
 }
 
 // addRow appends a row to output, if it is selected.
@@ -130,7 +135,7 @@ func (m *jsonMatcher) addRow(output *batch, row []byte) error {
 	case !isObject || err != nil:
 		return newInvalidRowError(row)
 	case key < m.from || key >= m.to:
-		return m.chunk.checkKey(key)
+		return m.job.chunk.checkKey(key)
 	}
 	for index, field := range m.fields {
 		if m.values[index] != nil && !field.hasOccurred.Load() {
@@ -148,10 +153,14 @@ func (m *jsonMatcher) addRow(output *batch, row []byte) error {
 	if m.defect != nil {
 		return fmt.Errorf("%w, in a row with the key %d", m.defect, key)
 	}
-	if isSelected {
-		m.appendRow(output, row)
-		output.endRow(key)
+	if !isSelected {
+		return nil
 	}
+	if err := m.job.growBatch(output, m.measureRow(row)); err != nil {
+		return err
+	}
+	m.appendRow(output, row)
+	output.endRow(key)
 	return nil
 }
 
@@ -201,6 +210,18 @@ func (m *jsonMatcher) matchCondition(condition *jsonCondition) bool {
 	}
 	m.defect = newError(ErrWrongType, "field %.80q is %.60s, which cannot be compared with %.80q", condition.field.getName(), value, *mismatch)
 	return false
+}
+
+// measureRow returns the size of the output, with its line feed.
+func (m *jsonMatcher) measureRow(row []byte) int {
+	if len(m.outputs) == 0 {
+		return len(row) + 1
+	}
+	size := len("}\n")
+	for _, field := range m.outputs {
+		size += 1 + len(field.prefix) + len(m.getValue(field))
+	}
+	return size
 }
 
 func (m *jsonMatcher) appendRow(output *batch, row []byte) {

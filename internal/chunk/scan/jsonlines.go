@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"math"
+	"time"
 
 	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/chunk/rows"
@@ -31,7 +32,9 @@ func planJSONLines(j *job, source Source) (tasks []task, err error) {
 		step := (keyCount-1)/(uint64(size)/uint64(segmentSize)+1) + 1
 		for start := from; start < to; {
 			segmentStart, segmentEnd := start, start+int64(min(step, uint64(to-start)))
-			tasks = append(tasks, func(j *job) error { return scanRowStream(j, source, segmentStart, segmentEnd) })
+			tasks = append(tasks, func(j *job) error {
+				return scanRowStream(j, source, segmentStart, segmentEnd, min(int64(size), segmentSize))
+			})
 			start = segmentEnd
 		}
 		return tasks, nil
@@ -83,12 +86,23 @@ func scanSegment(j *job, file *io.SectionReader, start, end int64) error {
 	return filterRows(j, func(visit rowVisitor) error { return readLines(j, file, start, end, readSize, visit) })
 }
 
-func scanRowStream(j *job, source Source, from, to int64) error {
+func scanRowStream(j *job, source Source, from, to, estimatedSize int64) error {
 	if err := j.reserveMemory(streamMemory + lineBlockSize + batchSize); err != nil {
 		return err
 	}
+	j.releaseProcessor()
+	if err := j.startRead(estimatedSize); err != nil {
+		return err
+	}
+	var readTime time.Duration
+	defer func() { j.finishRead(estimatedSize, readTime) }()
+	if err := j.acquireProcessor(); err != nil {
+		return err
+	}
+	addReadTime := func(startedAt time.Time) { readTime += time.Since(startedAt) }
 	var stream io.ReadCloser
 	err := j.runBlocking(func() (err error) {
+		defer addReadTime(time.Now())
 		stream, err = source.OpenRows(memorybudget.WithAccount(j.scan.ctx, j), from, to)
 		return err
 	})
@@ -100,6 +114,7 @@ func scanRowStream(j *job, source Source, from, to int64) error {
 	}
 	read := func(buffer []byte) (count int, isEnd bool, err error) {
 		err = j.runBlocking(func() (err error) {
+			defer addReadTime(time.Now())
 			count, err = stream.Read(buffer)
 			if isEnd = err == io.EOF; isEnd { // A wrapped EOF is a broken connection.
 				return nil
@@ -184,9 +199,12 @@ func splitLines(j *job, bufferSize int64, read func([]byte) (count int, isEnd bo
 
 // filterRows sends the selected rows among those that readRows visits.
 func filterRows(j *job, readRows func(rowVisitor) error) error {
-	from, to := j.getKeyRange()
-	matcher, output, unyieldedSize := j.scan.jsonFilter.newMatcher(j.chunk, from, to), &batch{}, 0
-	err := readRows(func(row []byte) (_ bool, err error) {
+	matcher, err := j.scan.jsonFilter.newMatcher(j)
+	if err != nil {
+		return err
+	}
+	output, unyieldedSize := &batch{}, 0
+	err = readRows(func(row []byte) (_ bool, err error) {
 		if err = matcher.addRow(output, row); err == nil && len(output.data) >= batchSize {
 			err = j.sendBatch(output, math.MaxInt64)
 		}

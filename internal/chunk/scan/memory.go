@@ -1,15 +1,22 @@
 package scan
 
 import (
+	"context"
+	"errors"
 	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 )
 
 // This file accounts for the memory of jobs. A job that runs ahead takes memory only from the
 // scopes for read-ahead, or waits until it is current. So it never blocks a job that the client waits for.
+//
+// Scans that waited for required memory while they held some would deadlock. So a scan that cannot
+// grow ends its pass, waits for all that it needs with nothing held, and resumes after its last row.
 
 const (
 	// MaxJobMemory limits the memory for one footer or row group, and for the rows that await their turn in key order.
@@ -19,6 +26,10 @@ const (
 	// memoryTimeout limits the sum of a scan's waits before its first write, and between two writes.
 	memoryTimeout      = 15 * time.Second
 	memoryPollInterval = 10 * time.Millisecond
+	// maxHoldingWait is how long a scan waits for memory before it releases its own.
+	maxHoldingWait = 100 * time.Millisecond
+	// A scan that resumes asks for twice what it has needed, but at most maxSpareMemory more.
+	maxSpareMemory = 64 << 20
 	// Buffers between these sizes are rounded up to a power of two, and reused.
 	minPooledBits, maxPooledBits = 12, 23
 )
@@ -38,48 +49,109 @@ func newReadAheadShare(limit int64) *readAheadShare {
 	return share
 }
 
-// reserveMemory raises the reservations to size bytes. A job first reserves all that it expects to
-// use, so that it seldom waits while it holds any.
+// memoryShortage ends a pass that needs neededBytes of required memory.
+type memoryShortage struct{ neededBytes int }
+
+func (*memoryShortage) Error() string { return ErrNoMemory.Error() }
+func (*memoryShortage) Unwrap() error { return ErrNoMemory }
+
+// requiredMemory is a scan's reservation in RequiredScopes, of max(usedBytes, minBytes).
+type requiredMemory struct {
+	mutex               sync.Mutex
+	usedBytes, minBytes int
+}
+
+// changeRequiredMemory adds to both counts, and reports whether the scopes allow that.
+func (s *scan) changeRequiredMemory(usedGrowth, minGrowth int) bool {
+	m := &s.required
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	usedBytes, minBytes := m.usedBytes+usedGrowth, m.minBytes+minGrowth
+	if s.Budget.AddBytes(s.RequiredScopes, max(usedBytes, minBytes)-max(m.usedBytes, m.minBytes)) != nil {
+		return false
+	}
+	m.usedBytes, m.minBytes = usedBytes, minBytes
+	return true
+}
+
+// pollMemory calls tryReserve until it succeeds, for at most maxWait and the rest of memoryTimeout. That gets the fraction of this time that remains.
+func (s *scan) pollMemory(ctx context.Context, maxWait time.Duration, tryReserve func(remainingFraction float64) bool) error {
+	startedAt, timeout := time.Now(), min(maxWait, memoryTimeout-time.Duration(s.waitedTime.Load()))
+	defer func() { s.waitedTime.Add(int64(time.Since(startedAt))) }()
+	for {
+		remainingTime := max(timeout-time.Since(startedAt), 0)
+		switch {
+		case tryReserve(float64(remainingTime) / float64(max(timeout, 1))):
+			return nil
+		case remainingTime == 0:
+			return ErrNoMemory
+		case !ctxtime.Sleep(ctx, memoryPollInterval):
+			return ctx.Err()
+		}
+	}
+}
+
+// awaitMemory is called between passes. It settles for less spare memory as the timeout approaches.
+func (s *scan) awaitMemory(ctx context.Context, neededBytes int) error {
+	s.releaseMinimum()
+	return s.pollMemory(ctx, memoryTimeout, func(remainingFraction float64) bool {
+		return s.changeRequiredMemory(0, neededBytes+int(remainingFraction*float64(min(neededBytes, maxSpareMemory))))
+	})
+}
+
+func (s *scan) releaseMinimum() { s.changeRequiredMemory(0, -s.required.minBytes) }
+
+// reserveMemory raises the reservations to size bytes, and those for the queued batches. A job
+// first reserves all that it expects to use, so that it seldom fails after it has read anything.
 func (j *job) reserveMemory(size int) error {
-	growth := size - j.requiredBytes - j.readAheadBytes
+	growth := size + int(j.queuedBytes.Load()) - j.requiredBytes - j.readAheadBytes
 	if growth <= 0 || j.tryReserveMemory(growth) {
 		return nil
 	}
 	return j.runBlocking(func() error {
-		select {
-		case j.share.pollTurn <- struct{}{}:
-			defer func() { <-j.share.pollTurn }()
-		case <-j.isCurrent:
-		case <-j.scan.ctx.Done():
-			return j.scan.ctx.Err()
+		if isReserved, err := j.awaitReadAheadMemory(growth); isReserved || err != nil {
+			return err
 		}
-		ticker := time.NewTicker(memoryPollInterval)
-		defer ticker.Stop()
-		var startedAt time.Time
-		var deadline <-chan time.Time
-		for isCurrent := j.isCurrent; !j.tryReserveMemory(growth); {
-			select {
-			case <-isCurrent:
-				isCurrent, startedAt, deadline = nil, time.Now(), time.After(memoryTimeout-time.Duration(j.scan.waitedTime.Load()))
-			case <-ticker.C:
-			case <-deadline:
-				return ErrNoMemory
-			case <-j.scan.ctx.Done():
-				return j.scan.ctx.Err()
-			}
+		err := j.scan.pollMemory(j.scan.ctx, maxHoldingWait, func(float64) bool { return j.tryReserveMemory(growth) })
+		if !errors.Is(err, ErrNoMemory) {
+			return err
 		}
-		if deadline != nil {
-			j.scan.waitedTime.Add(int64(time.Since(startedAt)))
-		}
-		return nil
+		required := &j.scan.required
+		required.mutex.Lock()
+		defer required.mutex.Unlock()
+		return &memoryShortage{required.usedBytes + j.readAheadBytes + growth}
 	})
+}
+
+// awaitReadAheadMemory returns false once the job is current.
+func (j *job) awaitReadAheadMemory(byteCount int) (isReserved bool, _ error) {
+	select {
+	case j.share.pollTurn <- struct{}{}:
+		defer func() { <-j.share.pollTurn }()
+	case <-j.isCurrent:
+		return false, nil
+	case <-j.scan.ctx.Done():
+		return false, j.scan.ctx.Err()
+	}
+	ticker := time.NewTicker(memoryPollInterval)
+	defer ticker.Stop()
+	for !j.tryReserveMemory(byteCount) {
+		select {
+		case <-j.isCurrent:
+			return false, nil
+		case <-ticker.C:
+		case <-j.scan.ctx.Done():
+			return false, j.scan.ctx.Err()
+		}
+	}
+	return true, nil
 }
 
 func (j *job) tryReserveMemory(byteCount int) bool {
 	s := j.scan
 	select {
 	case <-j.isCurrent:
-		if s.Budget.AddBytes(s.RequiredScopes, byteCount) != nil {
+		if !s.changeRequiredMemory(byteCount, 0) {
 			return false
 		}
 		j.requiredBytes += byteCount
@@ -95,17 +167,16 @@ func (j *job) tryReserveMemory(byteCount int) bool {
 
 // addMemory records a change of the memory in use.
 func (j *job) addMemory(byteCount int) error {
-	j.usedBytes += byteCount - int(j.consumedBytes.Swap(0))
-	if j.usedBytes > MaxJobMemory {
+	if j.usedBytes += byteCount; j.usedBytes > MaxJobMemory {
 		return newError(ErrLimit, "a footer or row group needs over %d MiB of memory; request fewer fields, or write smaller row groups and pages", MaxJobMemory>>20)
 	}
 	return j.reserveMemory(j.usedBytes)
 }
 
 func (j *job) releaseUnusedMemory() {
-	s, unusedCount := j.scan, max(j.requiredBytes+j.readAheadBytes-j.usedBytes, 0)
+	s, unusedCount := j.scan, max(j.requiredBytes+j.readAheadBytes-j.usedBytes-int(j.queuedBytes.Load()), 0)
 	requiredCount := min(unusedCount, j.requiredBytes)
-	s.Budget.RemoveBytes(s.RequiredScopes, requiredCount)
+	s.changeRequiredMemory(-requiredCount, 0)
 	s.Budget.RemoveBytes(s.ReadAheadScopes, unusedCount-requiredCount)
 	j.share.freeBytes.Add(int64(unusedCount - requiredCount))
 	j.requiredBytes, j.readAheadBytes = j.requiredBytes-requiredCount, j.readAheadBytes-(unusedCount-requiredCount)
@@ -114,6 +185,7 @@ func (j *job) releaseUnusedMemory() {
 // releaseMemory follows the last use of the job's results.
 func (j *job) releaseMemory() {
 	j.usedBytes = 0
+	j.queuedBytes.Store(0)
 	j.releaseUnusedMemory()
 }
 
@@ -188,7 +260,7 @@ func (j *job) ResizeBuffer(oldSize, newSize int) error { return j.addMemory(newS
 // TryResizeBuffer implements memorybudget.Account.
 func (j *job) TryResizeBuffer(oldSize, newSize int) bool {
 	usedCount := j.usedBytes + newSize - oldSize
-	if growth := usedCount - j.requiredBytes - j.readAheadBytes; newSize > oldSize && growth > 0 && !j.tryReserveMemory(growth) {
+	if growth := usedCount + int(j.queuedBytes.Load()) - j.requiredBytes - j.readAheadBytes; newSize > oldSize && growth > 0 && !j.tryReserveMemory(growth) {
 		return false
 	}
 	j.usedBytes = usedCount

@@ -7,8 +7,11 @@ import (
 	"unsafe"
 )
 
-// batchSize is the number of bytes from which a job passes its rows on.
-const batchSize = 256 << 10
+const (
+	// batchSize is the number of bytes from which a job passes its rows on.
+	batchSize         = 256 << 10
+	fullBatchCapacity = batchSize + batchSize/16
+)
 
 // batch has rows in JSON Lines.
 type batch struct {
@@ -19,6 +22,8 @@ type batch struct {
 	watermark int64
 	// sequence orders the batches of a scan.
 	sequence int
+	// size is the memory that its owner has recorded for it.
+	size int
 }
 
 type rowLocation struct {
@@ -34,10 +39,6 @@ func (b *batch) endRow(key int64) {
 	}
 	b.data = append(b.data, '\n')
 	b.rows = append(b.rows, rowLocation{key, start, int32(len(b.data))})
-	// A batch that has outgrown a few rows is likely to fill, and append would copy it five times.
-	if len(b.data) > batchSize/16 && cap(b.data) < batchSize {
-		b.data = slices.Grow(b.data, batchSize+batchSize/16-len(b.data))
-	}
 }
 
 func (b *batch) sortRows() {
@@ -47,7 +48,7 @@ func (b *batch) sortRows() {
 	}
 }
 
-func (b *batch) getSize() int { return cap(b.data) + cap(b.rows)*int(unsafe.Sizeof(rowLocation{})) }
+func (b *batch) measureSize() int { return cap(b.data) + cap(b.rows)*int(unsafe.Sizeof(rowLocation{})) }
 
 // merger orders the rows of batches by key, and equal keys as in the file. It holds
 // a row until a watermark shows that no lower key follows, so a sorted file needs no memory.
@@ -61,11 +62,13 @@ type merger struct {
 }
 
 // addBatch calls writeRow for the rows whose turn has come.
-func (m *merger) addBatch(added *batch, writeRow func([]byte) error) error {
+func (m *merger) addBatch(added *batch, writeRow func(key int64, row []byte) error) error {
+	if m.account.usedBytes+len(added.data) > MaxJobMemory {
+		return newError(ErrLimit, "the file is not sorted by key, and its selected rows exceed %d MiB; request a smaller key range, or fewer rows or fields", MaxJobMemory>>20)
+	}
 	m.batchCount++
-	if added.sequence = m.batchCount; len(added.rows) > 0 {
-		m.account.usedBytes += added.getSize()
-		heap.Push(&m.pending, heldBatch{added, added.getSize()})
+	if added.sequence, added.size = m.batchCount, 0; len(added.rows) > 0 {
+		heap.Push(&m.pending, added)
 	}
 	for len(m.pending) > 0 && m.pending[0].rows[0].key <= added.watermark {
 		first := m.pending[0]
@@ -74,7 +77,7 @@ func (m *merger) addBatch(added *batch, writeRow func([]byte) error) error {
 			return newError(ErrUnsupported, "key %d follows key %d, so its rows are unsorted or its statistics are wrong", row.key, m.lastKey)
 		}
 		m.lastKey = row.key
-		if err := writeRow(first.data[row.start:row.end]); err != nil {
+		if err := writeRow(row.key, first.data[row.start:row.end]); err != nil {
 			return err
 		}
 		if first.rows = first.rows[1:]; len(first.rows) == 0 {
@@ -84,24 +87,22 @@ func (m *merger) addBatch(added *batch, writeRow func([]byte) error) error {
 			heap.Fix(&m.pending, 0)
 		}
 	}
-	if m.account.usedBytes > MaxJobMemory {
-		return newError(ErrLimit, "the file is not sorted by key, and its selected rows exceed %d MiB; request a smaller key range, or fewer rows or fields", MaxJobMemory>>20)
+	if len(added.rows) > 0 {
+		// The spare capacity must not count toward the limit.
+		added.data, added.rows = slices.Clip(slices.Clone(added.data)), slices.Clip(slices.Clone(added.rows))
+		added.size = added.measureSize()
+		m.account.usedBytes += added.size
 	}
 	m.account.releaseUnusedMemory()
 	return m.account.reserveMemory(m.account.usedBytes)
 }
 
-type heldBatch struct {
-	*batch
-	size int
-}
-
 // batchHeap implements heap.Interface, by the first remaining row of each batch.
-type batchHeap []heldBatch
+type batchHeap []*batch
 
 func (h batchHeap) Len() int        { return len(h) }
 func (h batchHeap) Swap(a, b int)   { h[a], h[b] = h[b], h[a] }
-func (h *batchHeap) Push(added any) { *h = append(*h, added.(heldBatch)) }
+func (h *batchHeap) Push(added any) { *h = append(*h, added.(*batch)) }
 
 func (h batchHeap) Less(a, b int) bool {
 	return cmp.Or(cmp.Compare(h[a].rows[0].key, h[b].rows[0].key), cmp.Compare(h[a].sequence, h[b].sequence)) < 0

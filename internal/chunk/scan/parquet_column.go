@@ -58,6 +58,8 @@ type columnReader struct {
 	// window has the bytes from windowOffset on.
 	window                   []byte
 	windowOffset, windowSize int64
+	// isLastUse means that no further cursor will read the column.
+	isLastUse bool
 }
 
 func (c *columnReader) newDefect(message string, arguments ...any) error {
@@ -150,6 +152,14 @@ func (c *columnReader) moveWindow(offset, length int64) ([]byteRead, error) {
 	c.job.freeBytes(c.window)
 	c.window, c.windowOffset = window, offset
 	return []byteRead{{window[keptCount:], offset + int64(keptCount)}}, nil
+}
+
+// releaseWindow frees a window that is not needed from offset on, so that a large page is not held both stored and decoded.
+func (c *columnReader) releaseWindow(offset int64) {
+	if c.isLastUse && c.getBuffered(offset) == nil {
+		c.job.freeBytes(c.window)
+		c.window = nil
+	}
 }
 
 // readAt returns at least length bytes, which are valid until the next call.

@@ -176,6 +176,7 @@ func (c *cursor) loadPage(row int64) error {
 	if err != nil {
 		return err
 	}
+	defer column.releaseWindow(c.offset)
 	data = data[:header.CompressedPageSize]
 	if err := format.CheckPageChecksum(&header, func() uint32 { return crc32.ChecksumIEEE(data) }); err != nil {
 		return column.newDefect("%v", err)

@@ -29,6 +29,8 @@ type field struct {
 	valueType *valueType
 	children  []*field
 	element   *field
+	// childrenByName has nil for a name that several children have.
+	childrenByName map[string]*field
 	// defect says why the field cannot be read.
 	defect error
 }
@@ -96,18 +98,26 @@ func (b *fieldBuilder) buildValue(node format.SchemaNode, definition, repetition
 }
 
 func (b *fieldBuilder) buildStruct(node format.SchemaNode, definition, repetition uint8) *field {
-	built, names := &field{definitionLevel: definition, repetitionLevel: repetition, firstColumn: len(b.columns)}, map[string]bool{}
+	built := &field{definitionLevel: definition, repetitionLevel: repetition, firstColumn: len(b.columns)}
 	for _, childNode := range node.Children {
-		child := b.buildField(childNode, definition, repetition)
-		if names[child.name] {
-			built.defect = fmt.Errorf("two fields have the name %.80q", child.name)
-		}
-		names[child.name], built.children, built.defect = true, append(built.children, child), cmp.Or(built.defect, child.defect)
+		built.addChild(b.buildField(childNode, definition, repetition))
 	}
 	if built.endColumn = len(b.columns); len(built.children) == 0 {
 		built.defect = fmt.Errorf("the struct %.80q has no field", node.Name)
 	}
 	return built
+}
+
+func (f *field) addChild(child *field) {
+	if f.childrenByName == nil {
+		f.childrenByName = map[string]*field{}
+	}
+	if _, isRepeated := f.childrenByName[child.name]; isRepeated {
+		f.childrenByName[child.name], f.defect = nil, fmt.Errorf("two fields have the name %.80q", child.name)
+	} else {
+		f.childrenByName[child.name] = child
+	}
+	f.children, f.defect = append(f.children, child), cmp.Or(f.defect, child.defect)
 }
 
 // findField follows path through structs.
@@ -116,15 +126,11 @@ func (f *field) findField(path ...string) (*field, error) {
 		if f.children == nil {
 			return nil, newError(ErrWrongType, "field %.80q is no struct, so it has no field %.80q", strings.Join(path[:depth], "."), name)
 		}
-		var found *field
-		for _, child := range f.children {
-			if child.name == name && found != nil {
-				return nil, newError(ErrUnsupported, "two fields have the name %.80q", name)
-			} else if child.name == name {
-				found = child
-			}
+		found, isKnown := f.childrenByName[name]
+		if isKnown && found == nil {
+			return nil, newError(ErrUnsupported, "two fields have the name %.80q", name)
 		}
-		if found == nil {
+		if !isKnown {
 			return nil, newError(ErrUnknownField, "%.80q is none of %.1000s", strings.Join(path[:depth+1], "."), f.formatChildNames())
 		}
 		f = found
@@ -146,9 +152,39 @@ func (f *field) formatChildNames() string {
 // assembler writes rows from the cursors of their columns, which it has by column index.
 type assembler struct {
 	cursors []*cursor
-	output  []byte
+	job     *job
+	// output is the data of batch, which lags behind it.
+	batch  *batch
+	output []byte
 	// rowStart is the offset of the current row in output.
 	rowStart int
+}
+
+// maxScalarSize exceeds the JSON of any value of a fixed size, with the punctuation that follows it.
+const maxScalarSize = 256
+
+// growOutput makes room for a value of f.
+func (a *assembler) growOutput(f *field, value []byte) error {
+	const maxEscapeSize = len(`\u0000`)
+	size := maxScalarSize + len(f.prefix)
+	if len(a.output)+size+maxEscapeSize*len(value) <= a.batch.size {
+		return nil
+	}
+	if f.valueType != nil && f.valueType.isText {
+		size += len(value)
+		for _, character := range value {
+			// U+2028 and U+2029 start with 0xe2.
+			if character < ' ' || character == '"' || character == '\\' || character == '<' || character == '>' || character == '&' || character == 0xe2 {
+				size += maxEscapeSize - 1
+			}
+		}
+	} else {
+		size += 2 * len(value)
+	}
+	a.batch.data = a.output
+	err := a.job.growBatch(a.batch, size)
+	a.output = a.batch.data
+	return err
 }
 
 func (a *assembler) appendStruct(fields []*field) error {
@@ -177,6 +213,9 @@ func (a *assembler) appendField(f *field) (err error) {
 		value := first.getValue()
 		if len(value) > rows.MaxLineSize {
 			return errLongRow
+		}
+		if err := a.growOutput(f, value); err != nil {
+			return err
 		}
 		if a.output, err = f.valueType.appendJSON(a.output, value); err != nil {
 			return first.column.newDefect("%v", err)
@@ -214,6 +253,9 @@ func (a *assembler) appendList(f *field, first *cursor) error {
 
 // appendEmpty consumes the one entry that each column has for a null or an empty list.
 func (a *assembler) appendEmpty(f *field, text string) error {
+	if err := a.growOutput(f, nil); err != nil {
+		return err
+	}
 	a.output = append(a.output, text...)
 	for _, column := range a.cursors[f.firstColumn:f.endColumn] {
 		if err := column.requireEntry(); err != nil {

@@ -70,27 +70,41 @@ func (g *groupScan) scanGroup() error {
 	return g.job.sendBatch(&output, g.watermark)
 }
 
+func (p *parquetFile) openColumn(j *job, groupIndex int, column *field, windowSize int64) (*columnReader, error) {
+	group := &p.footer.RowGroups[groupIndex]
+	metadata := group.Columns[column.firstColumn]
+	start, size := format.GetColumnStart(&metadata.MetaData), metadata.MetaData.TotalCompressedSize
+	reader := &columnReader{
+		field: column, job: j, file: p.file, metadata: metadata, extent: span{start, start + size}, rowCount: group.NumRows, windowSize: windowSize,
+		description: func() string {
+			return fmt.Sprintf("row group %d, column %d (%.80q)", groupIndex, column.firstColumn, column.name)
+		},
+	}
+	if metadata.FilePath != "" || start <= 0 || size <= 0 || size > p.file.Size()-start {
+		return nil, reader.newDefect("its %d bytes at offset %d are not in this file", size, start)
+	}
+	return reader, nil
+}
+
 func (g *groupScan) openColumns(columns []*field) error {
+	const pointerSize, readerSize = int(unsafe.Sizeof(&cursor{})), int(unsafe.Sizeof(columnReader{}) + unsafe.Sizeof(cursor{}))
+	if err := g.job.addMemory(2*len(g.columns)*pointerSize + len(columns)*readerSize); err != nil {
+		return err
+	}
 	g.readers = make([]*columnReader, len(g.columns))
 	windowSize, expectedMemory := min(max(windowBudget/int64(len(columns)), minWindowSize), maxWindowSize), int64(0)
 	for _, column := range columns {
 		if g.readers[column.firstColumn] != nil {
 			continue
 		}
-		metadata := g.group.Columns[column.firstColumn]
-		start, size := format.GetColumnStart(&metadata.MetaData), metadata.MetaData.TotalCompressedSize
-		reader := &columnReader{
-			field: column, job: g.job, file: g.file, metadata: metadata, extent: span{start, start + size}, rowCount: g.group.NumRows, windowSize: windowSize,
-			description: func() string {
-				return fmt.Sprintf("row group %d, column %d (%.80q)", g.index, column.firstColumn, column.name)
-			},
+		reader, err := g.openColumn(g.job, g.index, column, windowSize)
+		if err != nil {
+			return err
 		}
-		if metadata.FilePath != "" || start <= 0 || size <= 0 || size > g.file.Size()-start {
-			return reader.newDefect("its %d bytes at offset %d are not in this file", size, start)
-		}
+		metadata := &reader.metadata.MetaData
 		g.readers[column.firstColumn] = reader
 		// Buffers are rounded up to a power of two.
-		expectedMemory += 2 * (min(size, windowSize) + min(max(metadata.MetaData.TotalUncompressedSize, 0), typicalPageSize))
+		expectedMemory += 2 * (min(metadata.TotalCompressedSize, windowSize) + min(max(metadata.TotalUncompressedSize, 0), typicalPageSize))
 	}
 	expectedMemory += min(g.group.NumRows*int64(len(columns))*typicalValueSize, batchSize)
 	return g.job.reserveMemory(int(min(expectedMemory, MaxJobMemory/4)))
@@ -204,11 +218,11 @@ func (g *groupScan) readKeys() error {
 
 // writeRows sends each full batch, and leaves the last rows in output.
 func (g *groupScan) writeRows(output *batch, columns []*field) error {
-	writer := assembler{cursors: make([]*cursor, len(g.columns))}
+	writer := assembler{cursors: make([]*cursor, len(g.columns)), job: g.job, batch: output}
 	for _, column := range columns {
 		reader := g.readers[column.firstColumn]
 		reader.selectRows(g.selection)
-		writer.cursors[column.firstColumn] = reader.newCursor()
+		writer.cursors[column.firstColumn], reader.isLastUse = reader.newCursor(), true
 	}
 	keys, isSorted, lowestKey := g.keys, slices.IsSorted(g.keys), slices.Min(g.keys)
 	for _, rows := range g.selection {

@@ -68,9 +68,50 @@ func planParquet(j *job, file *io.SectionReader) ([]task, error) {
 	}
 	j.scan.jsonFilter.recordAllFields()
 	p.keyRange.start, p.keyRange.end = j.getKeyRange()
+	groups, err := p.listGroups(j)
+	if err != nil {
+		return nil, err
+	}
 	var tasks []task
 	lowestLaterKey := int64(math.MaxInt64)
-	for index := range slices.Backward(p.footer.RowGroups) {
+	for _, group := range slices.Backward(groups) {
+		if err := group.checkBounds(j.chunk); err != nil {
+			return nil, err
+		}
+		if group.highestKey < p.keyRange.start || group.lowestKey >= p.keyRange.end {
+			continue
+		}
+		index, watermark, isKeyRangePartial := group.index, lowestLaterKey, group.lowestKey < p.keyRange.start || group.highestKey >= p.keyRange.end
+		tasks = append(tasks, func(j *job) error {
+			return (&groupScan{parquetFile: p, job: j, index: index, group: &p.footer.RowGroups[index], watermark: watermark, isKeyRangePartial: isKeyRangePartial}).scanGroup()
+		})
+		lowestLaterKey = min(lowestLaterKey, max(group.lowestKey, p.keyRange.start))
+	}
+	slices.Reverse(tasks)
+	return tasks, nil
+}
+
+// groupPlan has the bounds of a row group's keys, or the extreme keys if they are unknown.
+type groupPlan struct {
+	index                 int
+	lowestKey, highestKey int64
+}
+
+func (g *groupPlan) hasBounds() bool {
+	return g.lowestKey != math.MinInt64 || g.highestKey != math.MaxInt64
+}
+
+func (g *groupPlan) checkBounds(chunk *Chunk) error {
+	if !g.hasBounds() {
+		return nil
+	}
+	return cmp.Or(chunk.checkKey(g.lowestKey), chunk.checkKey(g.highestKey))
+}
+
+// listGroups returns the row groups that may have a row for which the conditions hold.
+func (p *parquetFile) listGroups(j *job) (groups []*groupPlan, err error) {
+	var unbounded []*groupPlan
+	for index := range p.footer.RowGroups {
 		group := &p.footer.RowGroups[index]
 		if group.NumRows == 0 {
 			continue
@@ -78,23 +119,19 @@ func planParquet(j *job, file *io.SectionReader) ([]task, error) {
 		if group.NumRows < 0 || group.NumRows > math.MaxInt32 || len(group.Columns) != len(p.columns) {
 			return nil, newError(ErrUnsupported, "row group %d has %d rows and %d of %d columns", index, group.NumRows, len(group.Columns), len(p.columns))
 		}
-		lowestKey, highestKey := p.findKeyBounds(group)
-		if hasBounds := lowestKey != math.MinInt64 || highestKey != math.MaxInt64; hasBounds {
-			if err := cmp.Or(j.chunk.checkKey(lowestKey), j.chunk.checkKey(highestKey)); err != nil {
-				return nil, err
-			}
-		}
-		if highestKey < p.keyRange.start || lowestKey >= p.keyRange.end || p.isExcludedByStatistics(group) {
+		if p.isExcludedByStatistics(group) {
 			continue
 		}
-		watermark, isKeyRangePartial := lowestLaterKey, lowestKey < p.keyRange.start || highestKey >= p.keyRange.end
-		tasks = append(tasks, func(j *job) error {
-			return (&groupScan{parquetFile: p, job: j, index: index, group: group, watermark: watermark, isKeyRangePartial: isKeyRangePartial}).scanGroup()
-		})
-		lowestLaterKey = min(lowestLaterKey, max(lowestKey, p.keyRange.start))
+		plan := &groupPlan{index: index}
+		if plan.lowestKey, plan.highestKey = p.findKeyBounds(group); !plan.hasBounds() {
+			unbounded = append(unbounded, plan)
+		}
+		groups = append(groups, plan)
 	}
-	slices.Reverse(tasks)
-	return tasks, nil
+	if len(groups) > 1 {
+		err = p.readKeyBounds(j, unbounded)
+	}
+	return groups, err
 }
 
 func openParquet(j *job, file *io.SectionReader) (*parquetFile, format.SchemaNode, error) {

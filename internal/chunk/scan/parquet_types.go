@@ -52,6 +52,7 @@ type valueType struct {
 	isUnsigned bool
 	scale      int
 	isDecimal  bool
+	isText     bool
 }
 
 // newValueType returns nil for an unsupported type.
@@ -83,7 +84,7 @@ func newValueType(element format.SchemaNode) *valueType {
 			return nil
 		}
 	case isBinary && (kind == "STRING" || kind == "ENUM" || kind == "JSON"):
-		t.appendJSON, t.compare = appendText, bytes.Compare
+		t.appendJSON, t.compare, t.isText = appendText, bytes.Compare, true
 		t.parse = func(text string) ([][]byte, bool) { return [][]byte{[]byte(text)}, true }
 	case isBinary && (kind == "" || kind == "BSON"):
 		t.appendJSON, t.parse, t.compare, t.example = appendBinary, t.parseBinary, bytes.Compare, "0x01ab"
@@ -292,7 +293,10 @@ func appendUUID(output, value []byte) ([]byte, error) {
 // decodeKey reports whether the value is a 64-bit integer. Like the validator, it reads a timestamp as its number.
 func (t *valueType) decodeKey(value []byte) (int64, bool) {
 	switch {
-	case t.isDecimal && (t.scale != 0 || t.compare == nil):
+	case t.isDecimal && t.scale == 0 && t.compare == nil && len(value) > 0:
+		number := format.DecodeBigEndian(value)
+		return number.Int64(), number.IsInt64()
+	case t.isDecimal && t.scale != 0:
 		text, _ := t.appendDecimal(nil, value)
 		if number := parseScaled(string(text), 0); number != nil {
 			return number.Int64(), number.IsInt64()

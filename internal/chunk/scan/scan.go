@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// A scan plans up to maxPlanCount chunks ahead, and runs up to maxJobCount jobs and maxReadCount reads.
-	maxPlanCount, maxJobCount, maxReadCount = 32, 64, 64
+	// A scan plans up to maxPlanCount chunks ahead, and runs up to maxJobCount jobs.
+	maxPlanCount, maxJobCount = 32, 64
 	// Rows are written once they have outputSize bytes, or after outputInterval.
 	outputSize, outputInterval = 120 << 10, time.Second
 )
@@ -47,6 +47,8 @@ type Resources struct {
 	Budget     *memorybudget.Budget
 	// RequiredScopes limit the memory that a scan needs to advance, and ReadAheadScopes that which only makes it faster.
 	RequiredScopes, ReadAheadScopes []memorybudget.Scope
+	// Client names the share of Processors.
+	Client string
 	// MaxCPUTime limits the time for which one scan holds processors.
 	MaxCPUTime time.Duration
 }
@@ -55,29 +57,34 @@ type Resources struct {
 type Request struct {
 	Resources
 	Filter
-	// Chunks are in key order, and overlap [From, To). They may be iterated twice.
+	// Chunks are in key order, and overlap [From, To). They are iterated once for each pass.
 	Chunks   iter.Seq[Chunk]
 	From, To int64
 	KeyField string
 	// QueuedTime is how long the query has waited for its start. It counts toward the timeout for memory.
 	QueuedTime time.Duration
-	// Write receives whole rows. isLast is set in the call that completes the answer, which may have none.
+	// Write receives the answer in pieces of bounded size. isLast is set in the call that completes the answer, which may have none.
 	Write func(rows []byte, isLast bool) error
 }
 
-// scan is one pass over the chunks of a request.
+// scan makes one or more passes over the chunks of a request.
 type scan struct {
 	*Request
+	// ctx is that of the current pass.
 	ctx        context.Context
-	readSlots  chan struct{}
-	cpuTime    *atomic.Int64
+	readWindow readWindow
+	required   requiredMemory
+	cpuTime    atomic.Int64
 	jsonFilter *jsonFilter
 	// waitedTime sums the waits for required memory since the last write.
-	waitedTime *atomic.Int64
+	waitedTime atomic.Int64
 
 	// The fields below belong to the goroutine of Run.
 	merger merger
 	output []byte
+	// The answer so far ends with lastKeyCount rows of lastKey. The current pass has yet to repeat repeatedCount of those.
+	lastKey                     int64
+	lastKeyCount, repeatedCount int
 	// isSearching means that output has been discarded, and that the pass continues only until each field has occurred.
 	isSearching bool
 }
@@ -86,15 +93,25 @@ var errFieldsFound = errors.New("every field has occurred")
 
 // Run writes the complete answer, or returns an error. Errors of the request's functions are wrapped.
 func Run(ctx context.Context, request Request) error {
-	filter, cpuTime, waitedTime := newJSONFilter(request.Filter, request.KeyField), new(atomic.Int64), new(atomic.Int64)
-	waitedTime.Store(int64(request.QueuedTime))
+	s := &scan{Request: &request, jsonFilter: newJSONFilter(request.Filter, request.KeyField), lastKey: request.From}
+	firstKey := request.From
+	s.waitedTime.Store(int64(request.QueuedTime))
+	defer s.releaseMinimum()
 	// JSON Lines has no schema, so only the whole range shows that a field is unknown. No row
 	// is written before each field has occurred. If that takes long, a second pass follows.
 	for {
-		s := &scan{Request: &request, readSlots: make(chan struct{}, maxReadCount), cpuTime: cpuTime, jsonFilter: filter, waitedTime: waitedTime}
-		if err := s.runPass(ctx); !errors.Is(err, errFieldsFound) {
+		err := s.runPass(ctx)
+		if shortage, isShortage := errors.AsType[*memoryShortage](err); isShortage {
+			if err := s.awaitMemory(ctx, shortage.neededBytes); err != nil {
+				return err
+			}
+		} else if !errors.Is(err, errFieldsFound) {
 			return err
 		}
+		if s.isSearching {
+			s.isSearching, s.lastKey, s.lastKeyCount = false, firstKey, 0
+		}
+		s.From, s.repeatedCount = s.lastKey, s.lastKeyCount
 	}
 }
 
@@ -172,6 +189,9 @@ func (s *scan) startJobs(steps chan<- step) {
 		if s.ctx.Err() != nil {
 			break
 		}
+		if chunk.End <= s.From {
+			continue // An earlier pass has written its rows.
+		}
 		if plans = append(plans, startJob(&chunk, planShare, planChunk)); len(plans) == maxPlanCount {
 			startOldestPlan()
 		}
@@ -219,12 +239,13 @@ func (s *scan) consumeJob(current *job, ticks <-chan time.Time) (err error) {
 			if !isOpen {
 				return current.annotateError(current.err)
 			}
-			current.consumedBytes.Add(int64(rows.getSize()))
+			size := rows.size
 			if !s.isSearching {
 				err = current.annotateError(s.merger.addBatch(rows, s.writeRow))
 			} else if s.jsonFilter.findUnknownField() == nil {
 				err = errFieldsFound
 			}
+			current.recordConsumption(size)
 		}
 	}
 	return err
@@ -240,26 +261,34 @@ func (j *job) annotateError(err error) error {
 	return err
 }
 
-func (s *scan) writeRow(row []byte) error {
-	if s.isSearching {
+func (s *scan) writeRow(key int64, row []byte) error {
+	if s.repeatedCount > 0 {
+		s.repeatedCount--
 		return nil
 	}
-	if s.output = append(s.output, row...); len(s.output) < outputSize {
-		return nil
+	if key != s.lastKey {
+		s.lastKey, s.lastKeyCount = key, 0
 	}
-	if s.jsonFilter.findUnknownField() != nil {
-		s.isSearching, s.output = true, nil
-		return nil
+	s.lastKeyCount++
+	// output has no reservation, so a long row passes through it in pieces.
+	for len(row) > 0 && !s.isSearching {
+		count := min(len(row), outputSize)
+		if s.output, row = append(s.output, row[:count]...), row[count:]; len(s.output) < outputSize {
+			break
+		}
+		if s.jsonFilter.findUnknownField() != nil {
+			s.isSearching, s.output = true, nil
+		} else if err := s.flushOutput(); err != nil {
+			return err
+		}
 	}
-	return s.flushOutput()
+	return nil
 }
 
 func (s *scan) flushOutput() error {
 	err := s.Write(s.output, false)
 	s.waitedTime.Store(0)
-	if s.output = s.output[:0]; cap(s.output) > 2*outputSize {
-		s.output = nil
-	}
+	s.output = s.output[:0]
 	return err
 }
 

@@ -159,12 +159,12 @@ func TestWaitsForMemoryShareOneTimeout(t *testing.T) {
 func TestShortScansGetAProcessorFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		processors, order := NewProcessors(2), ""
-		require.NoError(t, processors.acquire(t.Context(), false))
+		require.NoError(t, processors.acquire(t.Context(), "", false))
 		cancelled, cancel := context.WithCancel(t.Context())
-		go func() { assert.Error(t, processors.acquire(cancelled, true)) }()
+		go func() { assert.Error(t, processors.acquire(cancelled, "", true)) }()
 		for _, name := range []string{"L", "M", "s", "t"} {
 			go func() {
-				assert.NoError(t, processors.acquire(t.Context(), name > "Z"))
+				assert.NoError(t, processors.acquire(t.Context(), "", name > "Z"))
 				order += name
 				processors.release()
 			}()
