@@ -12,7 +12,7 @@ The gateway filters bytes that it has verified, so the proofs cover the answer. 
 - **A row group** is pruned by statistics, then by Bloom filters and page indexes. The conditions' columns give the selection, then the keys are read, and only pages with a selected row are decompressed.
 - **Key order.** The validator never required sorted Parquet, and the layout that is best for filters is not. Each batch carries a watermark: the lowest key that any later batch can have, from the statistics. A heap of batches emits rows up to it. A sorted file needs no memory, and another one at most 256 MiB.
 - **Memory.** A job that runs ahead takes memory from its own budget, or waits until it is current. So read-ahead cannot block the job that the client waits for.
-- **Processors.** Jobs share three quarters of them, in slices of 1 ms. Scans that have used under 50 ms go first. Strict least-attained-service was rejected on paper: under lasting load, old scans would hold memory and never finish.
+- **Processors.** Jobs share three quarters of them, in slices of 1 ms. Scans that have used under 50 ms get [three slices in four](bugs/starved-scans.md). Strict least-attained-service was rejected on paper: under lasting load, old scans would hold memory and never finish.
 
 ## Why not parquet-go's reader
 

@@ -77,7 +77,7 @@ def read_file(file: BinaryIO, key_field: str, start: int, end: int) -> pa.Table:
     """Reads only the row groups whose statistics overlap [start, end)."""
     # pq.read_table would release the file on one of Arrow's threads, which aborts the
     # process if Python is exiting: https://github.com/apache/arrow/issues/34314.
-    reader = pq.ParquetFile(file, pre_buffer=False)
+    reader = pq.ParquetFile(file, pre_buffer=False, page_checksum_verification=True)
     names = reader.schema_arrow.names
     if len(set(names)) < len(names):
         raise ValueError(f"two of the columns {names} have the same name")

@@ -32,6 +32,9 @@ func (e *exchange) listTables(ctx context.Context, chunk *router.Chunk) ([]forma
 	}
 	tables, err := format.ListTables(file)
 	if err == nil {
+		err = format.CheckSingleArchive(file)
+	}
+	if err == nil {
 		e.server.directories.Add(chunk.Root, tables)
 	}
 	return tables, err

@@ -6,8 +6,8 @@
 
 **Cause.** No code read the CRCs, and package zip skips whatever precedes an archive.
 
-**Fix.** Publishers and workers check every CRC, and refuse bytes before or after an archive. A scan checks each page that it loads. It cannot check a ZIP member, of which it reads ranges.
+**Fix.** Publishers and workers check every CRC, and refuse bytes before or after an archive. A scan checks each page that it loads. A gateway refuses the tables of concatenated archives that an earlier release has published. It cannot check a ZIP member's CRC, because it reads ranges.
 
 **Cost.** A validation reads a ZIP file, or a Parquet file whose first column has checksums, a second time.
 
-**Tests.** `TestPageWithAWrongChecksumIsRefused`, `TestParquetThatContradictsItselfIsInvalid`, `TestDamagedOrConcatenatedZipIsInvalid`.
+**Tests.** `TestPageWithAWrongChecksumIsRefused`, `TestParquetThatContradictsItselfIsInvalid`, `TestDamagedOrConcatenatedZipIsInvalid`, `TestPublishedZipServesAllOfItsRowsOrNone`.

@@ -10,4 +10,4 @@
 
 **Cost.** Deeper fields cannot be filtered.
 
-**Tests.** `TestLongFilterPathIsRefused`.
+**Tests.** `TestLongFilterPathIsRefused`, `FuzzFilterTakesLinearMemory`.

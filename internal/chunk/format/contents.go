@@ -33,7 +33,10 @@ const (
 	zip64LocatorMagic, zip64LocatorSize, zip64EndSize = "PK\x06\x07", 20, 56
 )
 
-var errPageChecksum = errors.New("a page differs from its checksum")
+var (
+	errPageChecksum    = errors.New("a page differs from its checksum")
+	errConcatenatedZip = fmt.Errorf("%w: other bytes precede or follow the archive: merge files with a ZIP writer, not by concatenation", ErrInvalidZip)
+)
 
 // CheckPageChecksum calls computeChecksum for the CRC-32 of a page's stored bytes, if the header has one.
 func CheckPageChecksum(header *parquet.PageHeader, computeChecksum func() uint32) error {
@@ -193,8 +196,10 @@ func checkZipContents(file *io.SectionReader, chunk *pb.ChunkSpec, keyField stri
 	if err != nil {
 		return err
 	}
-	if err := checkSingleArchive(file, len(archive.Comment)); err != nil {
+	if hasPrefix, hasSuffix, err := findOtherBytes(file, len(archive.Comment)); err != nil {
 		return err
+	} else if hasPrefix || hasSuffix {
+		return errConcatenatedZip
 	}
 	for _, member := range archive.File {
 		if err := checkMemberChecksum(member); errors.Is(err, zip.ErrChecksum) {
@@ -225,13 +230,33 @@ func checkMemberChecksum(member *zip.File) error {
 	return err
 }
 
-// checkSingleArchive requires a last end record that directly follows what it points to. Package zip
-// skips any bytes before and after an archive, with the rows in them.
-func checkSingleArchive(file *io.SectionReader, commentSize int) error {
+// CheckSingleArchive follows ListTables for a chunk that an earlier release may have published. It refuses
+// an archive that follows another, whose rows the tables lack. Other bytes around an archive hide no table.
+func CheckSingleArchive(file *io.SectionReader) error {
+	hasPrefix, hasSuffix, err := findOtherBytes(file, 0)
+	if err == nil && hasSuffix {
+		var archive *zip.Reader
+		if archive, err = zip.NewReader(file, file.Size()); err == nil {
+			hasPrefix, _, err = findOtherBytes(file, len(archive.Comment))
+		}
+	}
+	if err != nil || !hasPrefix {
+		return err
+	}
+	var start [len(zipMagic)]byte
+	if err := readSection(file, start[:], 0); err != nil || !IsZipFile(start[:]) {
+		return err
+	}
+	return errConcatenatedZip
+}
+
+// findOtherBytes compares the position of the end record with the end of the file, and then with what
+// it points to. Package zip skips any bytes before and after an archive.
+func findOtherBytes(file *io.SectionReader, commentSize int) (hasPrefix, hasSuffix bool, _ error) {
 	var records [zip64LocatorSize + zipEndSize]byte
 	endOffset := file.Size() - int64(zipEndSize+commentSize)
 	if err := readSection(file, records[:], endOffset-zip64LocatorSize); err != nil {
-		return err
+		return false, false, err
 	}
 	locator, end := records[:zip64LocatorSize], records[zip64LocatorSize:]
 	directorySize, directoryOffset := binary.LittleEndian.Uint32(end[12:]), binary.LittleEndian.Uint32(end[16:])
@@ -239,8 +264,6 @@ func checkSingleArchive(file *io.SectionReader, commentSize int) error {
 	if bytes.HasPrefix(locator, []byte(zip64LocatorMagic)) {
 		expectedOffset = int64(binary.LittleEndian.Uint64(locator[8:])) + zip64EndSize + zip64LocatorSize
 	}
-	if !bytes.HasPrefix(end, []byte(zipEndMagic)) || endOffset != expectedOffset {
-		return fmt.Errorf("%w: other bytes precede or follow the archive: merge files with a ZIP writer, not by concatenation", ErrInvalidZip)
-	}
-	return nil
+	hasSuffix = !bytes.HasPrefix(end, []byte(zipEndMagic))
+	return !hasSuffix && endOffset != expectedOffset, hasSuffix, nil
 }
