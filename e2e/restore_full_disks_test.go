@@ -47,25 +47,58 @@ func countCopiesWithinCapacity(t *testing.T, dev *devCluster, revision int) (cou
 	return count
 }
 
-func TestRestoreOntoFullDisksKeepsServingUntilThereIsSpace(t *testing.T) {
+func TestRestoreOntoFullDisksProceedsInSteps(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startFullCluster()
+	assert.Contains(t, w.runCommand("restore cluster.backup --wait=false"), "change 6 of events")
+	waitUntil(t, "revision 0 is served", func() bool {
+		countCopiesWithinCapacity(t, dev, 0)
+		rows := w.runCommand("query events")
+		for first := range 2 {
+			for second := range 2 {
+				if rows == buildRows(0, fullDiskChunkKeys, first)+buildRows(fullDiskChunkKeys, fullDiskKeys, second) {
+					return first+second == 0
+				}
+			}
+		}
+		require.Fail(t, "a chunk of the answer is neither revision")
+		return false
+	})
+}
+
+func TestRestoreThatFitsInNoStepKeepsServingUntilThereIsSpace(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startFullCluster()
+	setCapacity := func(capacity string) {
+		for _, worker := range dev.listNodes("worker") {
+			w.runCommand("worker set --data-dir %s --capacity %s", worker.DataDirectory, capacity)
+		}
+	}
+	// One chunk replaces both, so they return in one step.
+	setCapacity("1MB")
+	w.writeFile("rows.jsonl", buildRows(0, fullDiskKeys, 2))
+	w.runCommand("chunk put events rows.jsonl --range 0:%d --replace 0:%[1]d --force --no-patch --wait", fullDiskKeys)
+	waitUntil(t, "revision 1 is deleted", func() bool { return strings.Contains(w.runCommand("status"), " 0 B retired") })
+	setCapacity(strconv.Itoa(fullDiskCapacity) + "B")
+	waitUntil(t, "the leader has the capacities", func() bool {
+		return runJSONCommand[struct {
+			CapacityBytes int `json:"capacity_bytes"`
+		}](w, "status").CapacityBytes == 2*fullDiskCapacity
+	})
 	restore := w.startProcess(binaryPath, "restore", "cluster.backup")
 	waitUntil(t, "the restore is pending", func() bool {
 		return strings.Contains(w.runCommand("change list events"), "pending")
 	})
 	for end := time.Now().Add(retentionMargin); time.Now().Before(end); time.Sleep(5 * pollInterval) {
 		restore.requireRunning(t)
-		require.Equal(t, 4, countCopiesWithinCapacity(t, dev, 1))
-		require.True(t, buildRows(0, fullDiskKeys, 1) == w.runCommand("query events"), "the answer is not revision 1")
+		require.Equal(t, 2, countCopiesWithinCapacity(t, dev, 2))
+		require.True(t, buildRows(0, fullDiskKeys, 2) == w.runCommand("query events"), "the answer is not revision 2")
 	}
-	for _, worker := range dev.listNodes("worker") {
-		w.runCommand("worker set --data-dir %s --capacity 1MB", worker.DataDirectory)
-	}
+	setCapacity("1MB")
 	waitUntil(t, "revision 0 is served", func() bool {
 		rows := w.runCommand("query events")
 		isRestored := rows == buildRows(0, fullDiskKeys, 0)
-		require.True(t, isRestored || rows == buildRows(0, fullDiskKeys, 1), "the answer is neither revision")
+		require.True(t, isRestored || rows == buildRows(0, fullDiskKeys, 2), "the answer is neither revision")
 		return isRestored
 	})
 }

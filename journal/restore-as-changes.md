@@ -28,6 +28,7 @@ Only the last was built. The backup's cluster ID selects the path, and no flag d
 - **A missing object leaves its keys as they are** under `--force`. Adding it would fail the whole dataset's change, and removing the current chunk would destroy a good copy.
 - **A backup that fills a new cluster cancels its undecided changes.** They may have been cancelled after the backup (row 11). Failing them would stamp nothing, so their jobs' retries would publish them.
 - **`backup` does not wait for the archive.** It is most useful while the archive is down.
+- **A change that does not fit is divided;** see [that note](bugs/restore-never-fits-on-full-fleet.md).
 
 ## Limits
 

@@ -100,6 +100,14 @@ func (c *Catalog) recordEndedChange(change Change, status *pb.Change) {
 
 // GetChange returns a new message with the committed status of a change.
 func (c *Catalog) GetChange(id uint64) (*pb.Change, error) {
+	status, err := c.getStoredChange(id)
+	if status.GetReverts() == backupChangeID {
+		status.Reverts = 0
+	}
+	return status, err
+}
+
+func (c *Catalog) getStoredChange(id uint64) (*pb.Change, error) {
 	if change := c.findPendingChange(id); !change.IsZero() {
 		status := change.ToProto()
 		status.Id = id

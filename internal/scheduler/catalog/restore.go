@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
@@ -8,8 +10,12 @@ import (
 
 // This file resolves the return of a running cluster to one of its backups into ordinary changes.
 
+// backupChangeID is the change that a rollback counts as a revert of. Its chunks have been visible,
+// so every node exempts them from the checks of new chunks. The API does not show it.
+const backupChangeID = math.MaxUint64
+
 // Rollback returns each dataset to the chunks that it has in a backup. It requests
-// only the keys whose contents differ, so it stamps no others.
+// only the keys whose contents differ or whose stamps are lost, so it stamps no others.
 type Rollback struct {
 	Backup *Catalog
 	// Base is the snapshot at which the rollback began.
@@ -17,6 +23,11 @@ type Rollback struct {
 	Author string
 	// MissingVersions holds the IDs of the backup's versions that cannot be restored. Their keys stay as they are.
 	MissingVersions map[uint64]bool
+	// Formats holds, by ID, the detected formats of the backup's versions that have none. A
+	// detection after the submission would refuse any other format than the dataset's.
+	Formats map[uint64]pb.ChunkFormat
+	// SpareBytes holds the space of each operator beside its listed replicas.
+	SpareBytes []int64
 }
 
 // PublishDecidedChanges completes the catalog of a backup, which no state machine holds.
@@ -78,27 +89,43 @@ func (c *Catalog) ResolveRollbackDataset(rollback Rollback, name string) (*pb.Ca
 	return c.ResolveCreateDataset(definition)
 }
 
-// ResolveRollback returns the change of one dataset. The resolution is empty if the dataset does not exist or needs none.
-func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64) (resolution Resolution, err error) {
+// ResolveRollback returns the changes of one dataset: none, one, or several steps.
+func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64) ([]*pb.CatalogEffect, error) {
 	dataset := c.Dataset(name)
 	if dataset.IsZero() || dataset.deletedBy != 0 {
-		return Resolution{}, nil
+		return nil, nil
 	}
-	request := &pb.ChangeRequest{Dataset: name, AllowEmpty: true, AllowShrink: true, NewObjects: true}
-	r := &resolver{catalog: c, dataset: dataset, request: request, number: number}
-	if restorable := c.listRestorableContents(rollback, dataset); len(restorable.replace) > 0 {
-		if resolution, err = r.resolveEffect(restorable, min(rollback.Base, number), rollback.Author); err != nil {
-			return resolution, err
+	whole := c.listRestorableContents(rollback, dataset)
+	preferred, other := []contents{whole}, whole.divideIntoSteps(rollback.Backup.Dataset(name))
+	if len(whole.replace) == 0 || c.needsSteps(rollback, dataset, whole) {
+		preferred, other = other, preferred
+	}
+	effects, err := c.resolveRollbackSteps(rollback, dataset, preferred, number)
+	if pending := c.PendingChange(GetConflict(err).GetChange()); !pending.IsZero() && pending.reverts == backupChangeID && len(whole.replace) > 0 {
+		// An earlier attempt may have found other spare bytes.
+		return c.resolveRollbackSteps(rollback, dataset, other, number)
+	}
+	return effects, err
+}
+
+func (c *Catalog) resolveRollbackSteps(rollback Rollback, dataset Dataset, steps []contents, number uint64) (effects []*pb.CatalogEffect, err error) {
+	r := &resolver{catalog: c, dataset: dataset, request: &pb.ChangeRequest{Dataset: dataset.name, RevertChange: backupChangeID}, number: number}
+	isJoined := map[uint64]bool{}
+	for _, step := range steps {
+		resolution, err := r.resolveEffect(step, min(rollback.Base, number), rollback.Author)
+		if err != nil {
+			return nil, err
 		}
 		resolution.EncodeAdditions()
+		effects, isJoined[resolution.Change.GetId()] = append(effects, resolution.Effect), true
 	}
 	// A later change that is still pending would survive the rollback, although its keys do not differ yet.
 	for pending := range iterateOverlapping(&dataset.pendingRanges, allKeys) {
-		if id := pending.change.id; id != resolution.Change.GetId() && rollback.Backup.findPendingChange(id).IsZero() {
-			return Resolution{}, r.newPendingConflict(pending)
+		if id := pending.change.id; !isJoined[id] && rollback.Backup.findPendingChange(id).IsZero() {
+			return nil, r.newPendingConflict(pending)
 		}
 	}
-	return resolution, nil
+	return effects, nil
 }
 
 func (c *Catalog) listRestorableContents(rollback Rollback, dataset Dataset) contents {
@@ -106,7 +133,7 @@ func (c *Catalog) listRestorableContents(rollback Rollback, dataset Dataset) con
 	for _, version := range slices.Concat(whole.adds, listDifferingVersions(dataset, rollback.Backup.Dataset(dataset.name))) {
 		whole.replace = append(whole.replace, version.getKeys())
 	}
-	whole.replace = mergeOverlapping(whole.replace)
+	whole.replace = mergeOverlapping(append(whole.replace, listLostStamps(rollback.Backup.Dataset(dataset.name), dataset)...))
 	var restorable contents
 	for group := range whole.iterateGroups {
 		if !slices.ContainsFunc(group.adds, func(version Version) bool { return rollback.MissingVersions[version.id] }) {
@@ -115,6 +142,29 @@ func (c *Catalog) listRestorableContents(rollback Rollback, dataset Dataset) con
 	}
 	for index, version := range restorable.adds {
 		restorable.adds[index] = version.buildRestoredVersion(dataset)
+		restorable.adds[index].format = packEnum(cmp.Or(version.Format(), rollback.Formats[version.id]))
 	}
 	return restorable
+}
+
+// listLostStamps returns the empty keys that have a stamp in former, and none in the dataset that was created after its deletion.
+func listLostStamps(former, dataset Dataset) keySet {
+	if former.IsZero() || former.id == dataset.id {
+		return nil
+	}
+	var deleted, stamped []keyRange
+	for _, entry := range former.deletedRanges.Values() {
+		// A merged range can span visible chunks.
+		for segment, version := range former.iterateSegments(entry.keyRange) {
+			if version.IsZero() {
+				deleted = append(deleted, segment)
+			}
+		}
+	}
+	deletedKeys := joinRanges(deleted)
+	stamps, _ := dataset.listStampsAbove(deletedKeys, 0)
+	for _, entry := range stamps {
+		stamped = append(stamped, entry.keyRange)
+	}
+	return deletedKeys.subtractSet(joinRanges(stamped))
 }

@@ -11,19 +11,33 @@ import (
 
 func (f *fixture) publishRollback(rollback Rollback) *pb.Change {
 	f.t.Helper()
+	changes := f.submitRollback(rollback)
+	require.Len(f.t, changes, 1)
+	return f.completeChange(changes[0].GetId())
+}
+
+func (f *fixture) submitRollback(rollback Rollback) (changes []*pb.Change) {
+	f.t.Helper()
 	creation, err := f.ResolveRollbackDataset(rollback, datasetName)
 	require.NoError(f.t, err)
 	if creation != nil {
 		f.mustApply(creation)
 	}
-	resolution, err := f.ResolveRollback(rollback, datasetName, f.number)
+	effects, err := f.ResolveRollback(rollback, datasetName, f.number)
 	require.NoError(f.t, err)
-	return f.completeChange(f.mustApply(resolution.Effect).Change.GetId())
+	for _, effect := range effects {
+		changes = append(changes, f.mustApply(effect).Change)
+	}
+	return changes
+}
+
+func newScript(t *testing.T) script {
+	return script{newFixture(t), map[string]*pb.ChangeRequest{}, map[string]*pb.Change{}}
 }
 
 func TestRollbackIsAnOrdinaryChangeOfTheKeysThatDiffer(t *testing.T) {
 	t.Parallel()
-	s := script{newFixture(t), map[string]*pb.ChangeRequest{}, map[string]*pb.Change{}}
+	s := newScript(t)
 	s.runStatements(`a = A@0:10 B@10:20 C@20:30 -> visible; d = D@30:40 -> pending; decide d`)
 	backup := s.copyCatalog()
 	backup.PublishDecidedChanges()
@@ -35,7 +49,7 @@ func TestRollbackIsAnOrdinaryChangeOfTheKeysThatDiffer(t *testing.T) {
 	s.runStatements(`shows A-moved@0:10 B@10:20 C@20:30 D@30:40; merged -> decided; appended -> decided; late -> decided`)
 	repetition, err := s.ResolveRollback(Rollback{Backup: backup, Base: s.number}, datasetName, s.number)
 	require.NoError(t, err)
-	assert.Nil(t, repetition.Effect)
+	assert.Empty(t, repetition)
 	s.runStatements(`unaffected -> visible; next = I@50:60 -> visible; undo = revert=rollback -> visible
 		shows A-moved@0:10 E@10:30 H@30:40 F@40:50 I@50:60`)
 

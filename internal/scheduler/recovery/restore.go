@@ -94,59 +94,71 @@ func (c *restoreCall) rollBackDatasets(ctx context.Context) (*pb.RestoreResponse
 	}
 	var reasons []string
 	c.rollback.MissingVersions, reasons = c.findMissingObjects(ctx, restored)
+	var err error
+	if c.rollback.Formats, err = c.detectFormats(ctx, restored); err != nil {
+		reasons = append(reasons, err.Error())
+	}
 	if err := cmp.Or(ctx.Err(), c.checkReasons(reasons, "restores all but the chunks that are known to be missing")); err != nil {
 		return nil, err
 	}
 	// Only a concurrent change can refuse a dataset after this pass.
 	for _, name := range names {
-		if _, err := c.resolveNextEffect(name); err != nil {
+		if _, err := c.resolveNextEffects(name); err != nil {
 			return nil, describeRestoreFailure(err, nil)
 		}
 	}
 	response := &pb.RestoreResponse{MissingCount: uint32(len(c.rollback.MissingVersions))}
 	for _, name := range names {
-		change, err := c.rollBackDataset(ctx, name)
-		if err != nil {
-			return nil, describeRestoreFailure(err, response.GetChanges())
-		}
-		if change != nil {
+		changes, err := c.rollBackDataset(ctx, name)
+		for _, change := range changes {
 			change.ClusterId = c.rollback.Backup.ClusterID()
-			response.Changes = append(response.Changes, change)
+		}
+		if response.Changes = append(response.Changes, changes...); err != nil {
+			return nil, describeRestoreFailure(err, response.GetChanges())
 		}
 	}
 	response.Snapshot, _ = driver.ReadLocal(c.driver, func(view driver.View) (uint64, error) { return view.State.Number(), nil })
 	return response, c.driver.WaitForArchive(ctx)
 }
 
-// resolveNextEffect returns the creation of the dataset, or else its change, or nil if it needs neither.
-func (c *restoreCall) resolveNextEffect(name string) (*pb.CatalogEffect, error) {
-	return driver.ReadAsLeader(c.driver, func(view driver.View) (*pb.CatalogEffect, error) {
+// resolveNextEffects returns the creation of the dataset, or else its changes, or nil if it needs neither.
+func (c *restoreCall) resolveNextEffects(name string) ([]*pb.CatalogEffect, error) {
+	return driver.ReadAsLeader(c.driver, func(view driver.View) ([]*pb.CatalogEffect, error) {
 		if creation, err := view.Catalog().ResolveRollbackDataset(c.rollback, name); creation != nil || err != nil {
-			return creation, err
+			return []*pb.CatalogEffect{creation}, err
 		}
-		resolution, err := view.Catalog().ResolveRollback(c.rollback, name, view.State.Number())
-		return resolution.Effect, err
+		c.rollback.SpareBytes = listSpareBytes(view)
+		return view.Catalog().ResolveRollback(c.rollback, name, view.State.Number())
 	})
 }
 
-// rollBackDataset returns nil if the dataset has the chunks of the backup.
-func (c *restoreCall) rollBackDataset(ctx context.Context, name string) (*pb.Change, error) {
+// rollBackDataset returns no change if the dataset has the chunks of the backup. With an error, it returns those that it has submitted.
+func (c *restoreCall) rollBackDataset(ctx context.Context, name string) (changes []*pb.Change, err error) {
 	for range driver.MaxStaleCommits {
-		effect, err := c.resolveNextEffect(name)
-		if effect == nil {
-			return nil, err
+		effects, err := c.resolveNextEffects(name)
+		if len(effects) == 0 || err != nil {
+			return changes, err
 		}
-		var outcomes []catalog.Outcome
-		for _, command := range placement.BuildEffectCommands([]*pb.CatalogEffect{effect}, process.NewRandomID()) {
-			if outcomes, err = c.driver.ProposeCommand(ctx, command); err != nil {
-				return nil, err
+		// This resolution joins the pending changes of the previous one.
+		changes = nil
+		for _, command := range placement.BuildEffectCommands(effects, process.NewRandomID()) {
+			outcomes, err := c.driver.ProposeCommand(ctx, command)
+			for _, outcome := range outcomes {
+				if outcome.Change != nil {
+					changes = append(changes, outcome.Change)
+				} else if !catalog.HasErrorCode(outcome.Err, catalog.Stale) {
+					err = cmp.Or(err, outcome.Err)
+				}
+			}
+			if err != nil {
+				return changes, err
 			}
 		}
-		if outcome := outcomes[0]; outcome.Change != nil || outcome.Err != nil && !catalog.HasErrorCode(outcome.Err, catalog.Stale) {
-			return outcome.Change, outcome.Err
+		if len(changes) == len(effects) {
+			return changes, nil
 		}
 	}
-	return nil, driver.ErrContention
+	return changes, driver.ErrContention
 }
 
 // describeRestoreFailure replaces the remedy of a conflict, which names flags that `restore` lacks.

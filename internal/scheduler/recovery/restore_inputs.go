@@ -1,0 +1,57 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file computes the fields of a catalog.Rollback that no catalog has.
+
+// restorableFill leaves the planner's headroom for repairs, and a margin for the rounding to whole chunks.
+const restorableFill = 0.95
+
+// detectFormats returns catalog.Rollback.Formats.
+func (c *restoreCall) detectFormats(ctx context.Context, versions []catalog.Version) (map[uint64]pb.ChunkFormat, error) {
+	var mutex sync.Mutex
+	formats := map[uint64]pb.ChunkFormat{}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentSizeChecks)
+	for _, version := range versions {
+		if version.Format() != format.Unspecified || c.rollback.MissingVersions[version.ID()] {
+			continue
+		}
+		reads.Go(func() error {
+			detected, err := c.objects.DetectFormat(ctx, version.ToSpec())
+			if err != nil {
+				return fmt.Errorf("the format of %s %d:%d cannot be read: %w", version.Dataset().Name(), version.Start(), version.End(), err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			formats[version.ID()] = detected
+			return nil
+		})
+	}
+	return formats, reads.Wait()
+}
+
+// listSpareBytes returns catalog.Rollback.SpareBytes.
+func listSpareBytes(view driver.View) []int64 {
+	byOperator := map[string]int64{}
+	for worker := range view.State.Workers() {
+		if worker.IsMember() {
+			byOperator[worker.Operator()] += max(int64(restorableFill*float64(worker.Spec().GetCapacity()))-worker.Usage().Charges[placement.Listed], 0)
+		}
+	}
+	return slices.Collect(maps.Values(byOperator))
+}
