@@ -24,10 +24,16 @@ func (c *Client) UpdateDataset(ctx context.Context, dataset *pb.Dataset) (*pb.Da
 	return response.GetDataset(), err
 }
 
-// DeleteDataset cancels a dataset's pending changes and removes it. It returns the
-// change that removed its chunks, for Wait.
+// DeleteDataset cancels a dataset's pending changes and removes it. It returns the change that removed
+// its chunks, for Wait. A dataset that was created again after a deletion gives ErrConflict.
 func (c *Client) DeleteDataset(ctx context.Context, name string) (*pb.Change, error) {
-	request := &pb.DeleteDatasetRequest{Name: name}
+	return c.DeleteDatasetBasedOn(ctx, name, 0)
+}
+
+// DeleteDatasetBasedOn is DeleteDataset for the dataset that the caller has read in snapshot
+// base. It gives ErrConflict if that dataset was created, or one of its keys decided, later.
+func (c *Client) DeleteDatasetBasedOn(ctx context.Context, name string, base uint64) (*pb.Change, error) {
+	request := &pb.DeleteDatasetRequest{Name: name, BasedOn: base}
 	response, err := callSchedulerInOrder(ctx, c, 1, schedulerService.DeleteDataset, request)
 	return response.GetChange(), err
 }

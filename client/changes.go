@@ -18,11 +18,15 @@ const waitPollInterval = 500 * time.Millisecond
 // ChangeOptions are the optional parts of a change.
 //
 // A change is refused with ErrConflict if it would alter a key that was decided after its base, or that
-// has another pending change. Without BasedOn, ExpectedVersions or Force, it can therefore only
+// has another pending change. Without BasedOn, After, ExpectedVersions or Force, it can therefore only
 // write keys that were never written. Content that is already visible is a success.
 type ChangeOptions struct {
 	// BasedOn is the base: the snapshot from which the job read its input. See GetSnapshot.
+	// Change.Snapshot is no base, because it includes changes that the job has not read.
 	BasedOn uint64
+	// After holds the IDs of up to 100 changes whose results the job knows, such as its own earlier ones. It
+	// permits the keys that one of them decided last. Only Revert accepts the ID of a revert.
+	After []uint64
 	// ExpectedVersions, if not empty, must be exactly the visible versions that the change removes. The single
 	// value 0 requires that it removes none. Without BasedOn, the base is the snapshot that published them.
 	ExpectedVersions []uint64
@@ -48,11 +52,14 @@ type ChangeOptions struct {
 
 	// These are the fields of pb.ChangeRequest.
 	skipConflicts, newObjects, detectedFormats bool
+	damagedVersion                             uint64
 }
 
 func (o ChangeOptions) buildRequest(dataset string, additions []*pb.ChunkSpec) *pb.ChangeRequest {
 	return &pb.ChangeRequest{
 		BasedOn:           new(o.BasedOn),
+		AfterChanges:      o.After,
+		DamagedVersion:    o.damagedVersion,
 		Dataset:           dataset,
 		Add:               additions,
 		Replace:           o.Replace,
@@ -127,7 +134,7 @@ func (c *Client) GetChange(ctx context.Context, id uint64) (*pb.Change, error) {
 	return response.GetChange(), err
 }
 
-// CancelChange cancels a pending change. That decides its keys, so a later change of them needs Change.Snapshot as its base.
+// CancelChange cancels a pending change. That decides its keys, so a later change of them needs the base of a new read.
 func (c *Client) CancelChange(ctx context.Context, id uint64) (*pb.Change, error) {
 	response, err := callScheduler(ctx, c, schedulerService.CancelChange, &pb.CancelChangeRequest{Id: id})
 	return response.GetChange(), err

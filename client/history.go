@@ -30,7 +30,8 @@ func (c *Client) listChanges(ctx context.Context, newRequest func() *pb.ListChan
 }
 
 // RevertOptions are the optional parts of a revert. Replace is not valid. The default
-// base is the snapshot of the reverted change.
+// base is the snapshot of the reverted change. To undo several changes, begin with the
+// newest, and pass the IDs of the reverts so far as After.
 type RevertOptions struct {
 	ChangeOptions
 	// SkipChanged leaves out the chunks that are in conflict. Without it, such a revert is refused.

@@ -37,6 +37,9 @@ type ImportOptions struct {
 	// SkipConflicts leaves out each chunk that is in conflict, and counts it in Change.SkippedCount.
 	// It is not valid in an import that is or must be atomic.
 	SkipConflicts bool
+	// DetectedFormats means that a tool has detected the formats of the chunks, as `chunk manifest` does.
+	// The import is then refused if one differs from the dataset's.
+	DetectedFormats bool
 	// OnProgress, if not nil, receives the number of chunks submitted so far.
 	OnProgress func(chunkCount int)
 }
@@ -54,7 +57,7 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 	if options.SkipConflicts && (options.Atomic || options.NeedsAtomic()) {
 		return nil, errors.New("an atomic import cannot skip conflicts")
 	}
-	chunks, options.skipConflicts = omitExcessParts(chunks), options.SkipConflicts
+	chunks, options.skipConflicts, options.detectedFormats = omitExcessParts(chunks), options.SkipConflicts, options.DetectedFormats
 	if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
 		return nil, err
 	}

@@ -23,8 +23,9 @@ var errNoLeader = connect.NewError(connect.CodeUnavailable, "no leader")
 type mockScheduler struct {
 	chunkschedv1connect.UnimplementedSchedulerServiceHandler
 	// chunks is the catalog. A version ID is an index of it.
-	chunks   []*pb.ChunkInfo
-	partSize int64
+	chunks        []*pb.ChunkInfo
+	partSize      int64
+	datasetFormat pb.ChunkFormat
 	// completionErrors holds the errors of CompleteUpload, by upload ID.
 	completionErrors map[string]error
 
@@ -64,7 +65,7 @@ func (m mockScheduler) GetChange(_ context.Context, request *pb.GetChangeRequest
 }
 
 func (m mockScheduler) ListDatasets(context.Context, *pb.ListDatasetsRequest) (*pb.ListDatasetsResponse, error) {
-	return &pb.ListDatasetsResponse{Datasets: []*pb.DatasetInfo{{Dataset: &pb.Dataset{Name: "blocks", KeyField: "height", PartSize: m.partSize}}}}, nil
+	return &pb.ListDatasetsResponse{Datasets: []*pb.DatasetInfo{{Dataset: &pb.Dataset{Name: "blocks", KeyField: "height", PartSize: m.partSize, Format: m.datasetFormat}}}}, nil
 }
 
 func (m mockScheduler) ListChunks(context.Context, *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {

@@ -3,9 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"path"
 	"strings"
 	"sync"
 
@@ -44,8 +44,8 @@ type PutOptions struct {
 // If the object resembles the chunks that it replaces, Put also uploads a patch, from
 // which their holders build it. A failure to make the patch does not fail Put.
 //
-// Repeating a Put repairs a missing or wrong object. A wrong one takes a new change, even
-// with the same idempotency key.
+// Repeating a Put verifies the visible chunk's object, and repairs a missing or wrong one. That
+// may take a new change, even with the same idempotency key.
 func (c *Client) Put(ctx context.Context, dataset string, object Object, options PutOptions) (*pb.Change, error) {
 	if object.Start >= object.End {
 		return nil, fmt.Errorf("invalid range %d:%d: start must be less than end", object.Start, object.End)
@@ -103,13 +103,18 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 		return nil, err
 	}
 	chunk.Url, options.newObjects = upload.Url, true
-	// Another chunk may set the dataset's format during the upload.
-	options.detectedFormats = chunk.Format != object.Format && definition.Format == format.Unspecified
+	// The dataset's format may change during the upload.
+	options.detectedFormats = object.Format == format.Unspecified
 	// AllowEmpty has permitted a file without rows, which the scheduler cannot tell from a truncated one.
 	options.AllowShrink = options.AllowShrink || inspection.IsEmpty
 	validation := options.ChangeOptions
 	validation.DryRun, validation.AllowShrink = true, true
 	preview, err := c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
+	if errors.Is(err, ErrConflict) && !options.AllowShrink {
+		// With AllowShrink, the request does not equal its own pending change.
+		validation.AllowShrink = false
+		preview, err = c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, validation)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -149,35 +154,18 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 	}
 	if addsVersion {
 		chunk.Patch = job.waitForPatch()
-	}
-	if preview.Id != 0 && upload.Generation > 0 {
-		current, err := findVersionWithEarlierGeneration(replaced, chunk)
-		if err != nil {
-			return nil, err
-		}
-		if current != nil {
+	} else if damaged, err := c.findDamagedVersion(ctx, dataset, chunk); err != nil {
+		return nil, err
+	} else if damaged != nil {
+		if preview.Id != 0 {
 			// The idempotency key would return the first change, and leave its wrong object in use.
-			options.ChangeOptions = ChangeOptions{ExpectedVersions: []uint64{current.Version}, Priority: options.Priority, AllowEmpty: options.AllowEmpty, AllowSchemaChange: true, newObjects: true}
+			options.ChangeOptions = ChangeOptions{Priority: options.Priority, AllowEmpty: options.AllowEmpty, newObjects: true}
 			// A later change may have given the same bytes another format.
-			chunk.Format = current.Chunk.Format
+			chunk.Format = damaged.Chunk.Format
 		}
+		options.damagedVersion, options.AllowSchemaChange = damaged.Version, true
 	}
 	return c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
-}
-
-// findVersionWithEarlierGeneration returns the visible version that differs from chunk only
-// in the generation of its upload, or nil.
-func findVersionWithEarlierGeneration(replaced replacedChunks, chunk *pb.ChunkSpec) (*pb.ChunkInfo, error) {
-	visible, err := replaced.listChunks()
-	if err != nil || len(visible) != 1 {
-		return nil, err
-	}
-	current := visible[0].Chunk
-	directory, _ := path.Split(chunk.Url)
-	if current.Start != chunk.Start || current.End != chunk.End || current.Url == chunk.Url || !strings.HasPrefix(current.Url, directory+chunk.Sha256) {
-		return nil, nil
-	}
-	return visible[0], nil
 }
 
 // refuseCompressedRerun repeats the dry run of chunk with the hash of the compressed object.

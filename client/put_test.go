@@ -116,10 +116,13 @@ func TestPutRecognizesTheRerunOfACompressedFile(t *testing.T) {
 }
 
 func TestKeyedRepairKeepsALaterFormat(t *testing.T) {
-	contentURL := fmt.Sprintf("http://origin.test/%x", sha256.Sum256([]byte(sortedRows)))
+	origin := httptest.NewServer(http.NotFoundHandler())
+	defer origin.Close()
+	digest := fmt.Sprintf("%x", sha256.Sum256([]byte(sortedRows)))
+	contentURL := origin.URL + "/" + digest
 	submitted := make(chan *pb.ChangeRequest, 1)
 	client := newTestClient(t, serveSchedulers(t, mockScheduler{
-		chunks: []*pb.ChunkInfo{{Version: 2, Chunk: &pb.ChunkSpec{Start: 0, End: 10, Url: contentURL, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}}},
+		chunks: []*pb.ChunkInfo{{Chunk: &pb.ChunkSpec{Start: 0, End: 10, Url: contentURL, Sha256: digest, Format: pb.ChunkFormat_CHUNK_FORMAT_OPAQUE}}},
 		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse {
 			return &pb.CreateUploadResponse{Url: contentURL + "-1", Generation: 1}
 		},
@@ -133,7 +136,28 @@ func TestKeyedRepairKeepsALaterFormat(t *testing.T) {
 	_, err := client.Put(t.Context(), "blocks", newObject(0, 10, sortedRows), PutOptions{ChangeOptions: ChangeOptions{IdempotencyKey: "job"}})
 	require.NoError(t, err)
 	request := <-submitted
-	assert.Equal(t, []uint64{2}, request.ExpectedVersions)
+	assert.Empty(t, request.IdempotencyKey)
 	assert.Equal(t, pb.ChunkFormat_CHUNK_FORMAT_OPAQUE, request.Add[0].Format)
 	assert.False(t, request.DetectedFormats)
+}
+
+// The dataset may have another format by the time of the submission.
+func TestPutStatesOnlyTheFormatOfItsCaller(t *testing.T) {
+	areDetected := make(chan bool, 2)
+	client := newTestClient(t, serveSchedulers(t, mockScheduler{
+		datasetFormat: pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES,
+		createUpload:  func(*pb.CreateUploadRequest) *pb.CreateUploadResponse { return &pb.CreateUploadResponse{Url: "object"} },
+		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+			if !request.DryRun {
+				areDetected <- request.Change.DetectedFormats
+			}
+			return &pb.Change{AddedCount: 1}, nil
+		},
+	}))
+	object := newObject(0, 10, sortedRows)
+	for _, object.Format = range []pb.ChunkFormat{pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED, pb.ChunkFormat_CHUNK_FORMAT_JSON_LINES} {
+		_, err := client.Put(t.Context(), "blocks", object, PutOptions{})
+		require.NoError(t, err)
+	}
+	assert.Equal(t, []bool{true, false}, []bool{<-areDetected, <-areDetected})
 }

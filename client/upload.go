@@ -48,6 +48,9 @@ type missingChecksumError struct{ error }
 // archivedObjectError means that the object's storage class does not permit reads.
 type archivedObjectError struct{ error }
 
+// missingObjectError means that the origin has no such object.
+type missingObjectError struct{ error }
+
 // storeObject sends the parts of upload, and returns the object's URL. It replaces an
 // obsolete upload by a new one, which verifies the object if that now exists.
 func (c *Client) storeObject(ctx context.Context, request *pb.CreateUploadRequest, upload *pb.CreateUploadResponse,
@@ -99,15 +102,9 @@ func (c *Client) createUpload(ctx context.Context, request *pb.CreateUploadReque
 		if err != nil || upload.ExistingUrl == "" {
 			return upload, err
 		}
-		var digest string
-		err = c.retryOrigin(ctx, upload.ExistingUrl, func(ctx context.Context, recordProgress func()) (err error) {
-			digest, err = c.hashObject(ctx, upload.ExistingUrl, recordProgress)
-			return err
-		})
-		if _, isArchived := errors.AsType[archivedObjectError](err); err != nil && !isArchived {
+		if isIntact, err := c.verifyObject(ctx, upload.ExistingUrl, request.Sha256); err != nil {
 			return nil, fmt.Errorf("verify the existing object %s: %w", upload.Url, err)
-		}
-		if digest == request.Sha256 {
+		} else if isIntact {
 			return upload, nil
 		}
 		request.Generation = max(request.Generation, upload.Generation) + 1
@@ -303,6 +300,8 @@ func (c *Client) sendToOrigin(request *http.Request) (*http.Response, error) {
 		err = transientError{error: err}
 	case origin.IsWriteConflict(response.StatusCode) || origin.IsSignatureError(code, detail) || origin.IsChecksumMismatch(code) || code == "NoSuchUpload":
 		err = obsoleteUploadError{err}
+	case response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusGone:
+		err = missingObjectError{err}
 	case code == "InvalidObjectState":
 		err = archivedObjectError{err}
 	case code == "MissingContentMD5" || code == "InvalidRequest" && strings.Contains(detail, origin.PartChecksumHeader):

@@ -138,10 +138,12 @@ func TestReleasedClientShrinksAChunkOnlyWithForce(t *testing.T) {
 		release := w.withRelease(commit)
 		w.runCommand("dataset create events-%s --replicas 1", commit)
 		release.runCommand("chunk put events-%s whole.jsonl --range 0:100 --wait", commit)
-		release.runCommand("chunk put events-%s corrected.jsonl --range 0:100 --force --wait", commit)
-		current := runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events-%s", commit).Chunks[0]
-		assert.Contains(t, release.runFailingCommand("chunk put events-%s truncated.jsonl --range 0:100 --expect %d", commit, current.Version), "--force in an earlier release")
-		release.runCommand("chunk put events-%s truncated.jsonl --range 0:100 --force --wait", commit)
+		getVersion := func() int {
+			return runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events-%s", commit).Chunks[0].Version
+		}
+		release.runCommand("chunk put events-%s corrected.jsonl --range 0:100 --expect %d --force --wait", commit, getVersion())
+		assert.Contains(t, release.runFailingCommand("chunk put events-%s truncated.jsonl --range 0:100 --expect %d", commit, getVersion()), "--force in an earlier release")
+		release.runCommand("chunk put events-%s truncated.jsonl --range 0:100 --expect %d --force --wait", commit, getVersion())
 	}
 }
 

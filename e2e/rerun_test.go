@@ -44,14 +44,14 @@ func TestSecondEditOfOneSnapshotIsAConflict(t *testing.T) {
 	const put = "chunk put events %s.jsonl --range 0:100 --base rows.jsonl --wait %s"
 	edited := runJSONCommand[struct{ Snapshot uint64 }](w, put, "first", "--based-on "+base+" --config "+first).Snapshot
 	for _, flags := range []string{"", "--based-on " + base, "--dry-run"} {
-		assert.Regexp(t, fmt.Sprintf("keys 0:100 .*snapshot %d.* by first-editor.*--based-on %[1]d", edited), w.runConflictingCommand(put, "second", flags))
+		assert.Regexp(t, fmt.Sprintf("keys 0:100 .*snapshot %d.* by first-editor.*read the data again", edited), w.runConflictingCommand(put, "second", flags))
 	}
 
 	merged := buildRows(0, 1, 1) + buildRows(1, 99, 0) + buildRows(99, 100, 2)
 	w.writeFile("second.jsonl", merged)
 	output := w.runCommand(put, "second", fmt.Sprint("--based-on ", edited))
 	assert.Equal(t, merged, w.runCommand("query events"))
-	w.runCommand("chunk delete events --range 0:100 --wait %s", regexp.MustCompile(`--based-on \d+`).FindString(output))
+	w.runCommand("chunk delete events --range 0:100 --wait %s", regexp.MustCompile(`--after \d+`).FindString(output))
 	assert.Empty(t, w.listChunks())
 }
 
@@ -144,7 +144,7 @@ func TestRerunOfAnUnrecordedCommandOnAnotherMachineKeepsLaterChanges(t *testing.
 	w.putChunk(0, 100, 2)
 	w.writeFile("later.csv", w.buildManifest(dev, current, record{200, 2}))
 	w.runCommand("chunk import events later.csv --replace 100:300 --force --wait")
-	assert.Regexp(t, "(?s)changes nothing.*keys 300:400.*even an append, needs --based-on", w.runCommand("chunk delete events --range 300:400 --wait"))
+	assert.Regexp(t, "(?s)changes nothing.*keys 300:400.*even an append, needs --after", w.runCommand("chunk delete events --range 300:400 --wait"))
 	w.writeFile("later.csv", storeCopy("later-move"))
 	w.runCommand("chunk import events later.csv --force --wait")
 
@@ -154,7 +154,7 @@ func TestRerunOfAnUnrecordedCommandOnAnotherMachineKeepsLaterChanges(t *testing.
 		machine.writeFile("job", cmp.Or(job.rerunInput, job.input))
 		for _, flags := range []string{"", "--based-on " + base} {
 			command := fmt.Sprintf("chunk %s %s --wait --config %s", cmp.Or(job.rerunCommand, job.command), flags, config)
-			if name == "move" {
+			if name == "move" && flags == "" {
 				stdout, stderr, err := machine.tryCommand("%s", command)
 				require.NoError(t, err)
 				assert.Contains(t, stdout, "changes nothing")
@@ -181,7 +181,8 @@ func TestPendingChangeIsSharedOrSupersededAndStaysCancelled(t *testing.T) {
 	second := runJSONCommand[changeStatus](w, put+" --supersede %d", "second", first).ID
 	assert.Contains(t, w.runFailingCommand("change status %d --wait", first), fmt.Sprintf("change %d superseded it", second))
 
-	nextBase := regexp.MustCompile(`--based-on \d+`).FindString(w.runCommand("change cancel %d", second))
+	w.runCommand("change cancel %d", second)
+	nextBase := "--based-on " + w.getBase()
 	w.runCommand("resume downloads")
 	w.runConflictingCommand(put, "first")
 	w.runConflictingCommand(put, "second")
@@ -221,7 +222,7 @@ func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
 	assert.Contains(t, w.runCommand("change status 2"), "cancelled")
 }
 
-func TestReleasedClientAppendsForcesAndExpects(t *testing.T) {
+func TestReleasedClientAppendsAndExpects(t *testing.T) {
 	for commit := range releaseBuilders {
 		t.Run(commit, func(t *testing.T) {
 			w := newWorkspace(t)
@@ -239,10 +240,12 @@ func TestReleasedClientAppendsForcesAndExpects(t *testing.T) {
 			w.writeFile("job.csv", w.buildManifest(dev, record{100, 1}, record{300, 0}))
 			for _, command := range []string{put, "chunk import events job.csv", "chunk delete events --range 200:300"} {
 				assert.Regexp(t, "--based-on.*upgrade", release.runFailingCommand("%s", command))
+				assert.Regexp(t, "--based-on.*upgrade", release.runFailingCommand("%s --force", command))
 			}
-			release.runCommand(put+" --expect %d", w.listChunks()[0].Version)
-			release.runCommand("chunk import events job.csv --force --wait")
-			release.runCommand("chunk delete events --range 200:300 --force --wait")
+			chunks := w.listChunks()
+			release.runCommand(put+" --expect %d", chunks[0].Version)
+			release.runCommand("chunk import events job.csv --atomic --expect %d --wait", chunks[1].Version)
+			release.runCommand("chunk delete events --range 200:300 --expect %d --wait", chunks[2].Version)
 			w.requireRecords(record{0, 1}, record{100, 1}, record{300, 0})
 		})
 	}

@@ -46,7 +46,11 @@ func (c *releasedCluster) publishCorrection(publisher workspace) {
 	c.revision++
 	rows := buildRows(0, 1, c.revision) + buildRows(1, 60_000, 0)
 	c.writeFile("corrected.jsonl", rows)
-	snapshot := runJSONCommand[struct{ Snapshot uint64 }](publisher, "chunk put corrected corrected.jsonl --range 0:60000 --force --wait").Snapshot
+	expectedVersion := 0
+	for _, current := range runJSONCommand[struct{ Chunks []chunk }](publisher, "chunk list corrected").Chunks {
+		expectedVersion = current.Version
+	}
+	snapshot := runJSONCommand[struct{ Snapshot uint64 }](publisher, "chunk put corrected corrected.jsonl --range 0:60000 --expect %d --force --wait", expectedVersion).Snapshot
 	for _, gateway := range c.dev.listNodes("gateway") {
 		url := fmt.Sprintf("%s/v1/datasets/corrected/rows?from=0&to=60000&min_snapshot=%d", gateway.URL, snapshot)
 		require.True(c.t, rows == requireResponse(c.t, "GET", url, "", 200), "revision %d at %s", c.revision, gateway.Name)

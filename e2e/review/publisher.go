@@ -209,7 +209,7 @@ func (p *publisher) correctChunk(ctx context.Context, change *changeEvent) (earl
 }
 
 // putChunk sometimes kills a first attempt, so that the second must be recognized by its idempotency key.
-// --force suits the only writer of a dataset, and the client of every release has it.
+// --force suits the only writer of a dataset, and needs a client of v0.4.0 or later.
 func (p *publisher) putChunk(ctx context.Context, next contents, index int, flags ...string) (status changeStatus, err error) {
 	p.revision++
 	start, end := next.getChunkRange(index)

@@ -98,7 +98,7 @@ func newChangeCancelCommand() *cobra.Command {
 	return bindClientCommand(&cobra.Command{
 		Use:     "cancel ID",
 		Short:   "Cancel a pending change",
-		Long:    "Cancel a pending change. The visible data stays as it is. A later change of its keys needs the printed snapshot as --based-on, so that a retry cannot publish it.",
+		Long:    "Cancel a pending change. The visible data stays as it is. A later change of its keys needs the --based-on of a new read, so that a retry cannot publish it.",
 		Example: "  chunksched change cancel 42",
 		Args:    requireArguments("ID"),
 	}, func(call invocation) error {
@@ -120,9 +120,13 @@ func newChangeRevertCommand() *cobra.Command {
 		Short: "Restore what a visible change removed",
 		Long: `Submit one atomic change that restores what change ID removed, and removes what it added.
 It moves no bytes while workers retain the former copies. It is refused if its keys
-were decided again after change ID, unless --based-on permits that.`,
-		Example: "  chunksched change revert 42 --wait",
-		Args:    requireArguments("ID"),
+were decided again after change ID, unless --based-on permits that.
+
+To undo several changes, begin with the newest, and pass the IDs of the reverts so far as
+--after. Any other change of the keys since change ID remains a conflict.`,
+		Example: `  chunksched change revert 42 --wait              # prints change 50
+  chunksched change revert 41 --after 50 --wait`,
+		Args: requireArguments("ID"),
 	}
 	var flags waitFlags
 	var options client.RevertOptions
@@ -162,7 +166,7 @@ func printChange(call invocation, change *pb.Change) error {
 		output.addLine("  it %s", effect)
 		writeSkipped(output, change)
 		writeHistory(output, change)
-		writeNextBase(output, change)
+		writeNextStep(output, change)
 	})
 }
 
@@ -189,16 +193,19 @@ func writeSkipped(output table, change *pb.Change) {
 	}
 }
 
-// writeNextBase omits a snapshot in which some of the requested keys may show another change.
-func writeNextBase(output table, change *pb.Change) {
+// writeNextStep names the change's ID and never its snapshot, which as a base would also cover the keys of other changes.
+func writeNextStep(output table, change *pb.Change) {
 	switch {
-	case change.SupersededBy != 0 && change.State == pb.ChangeState_CHANGE_STATE_VISIBLE:
+	case change.State != pb.ChangeState_CHANGE_STATE_VISIBLE:
+	case change.SupersededBy != 0:
 		output.addLine("  it was merged into change %d", change.SupersededBy)
-	case change.Snapshot == 0 || change.SupersededBy != 0 || change.SkippedCount+change.SharedCount > 0:
-	case change.AddedCount == 0 && len(change.Ranges) > 0:
-		output.addLine("  a later change of its requested keys, even an append, needs --based-on %d", change.Snapshot)
+	case change.Reverts != 0:
+		output.addLine("  the revert of an earlier change of its keys needs --after %d", change.Id)
+	case len(change.Ranges) == 0 || change.SkippedCount+change.SharedCount > 0:
+	case change.AddedCount == 0:
+		output.addLine("  a later change of its requested keys, even an append, needs --after %d", change.Id)
 	default:
-		output.addLine("  a change that builds on it needs --based-on %d", change.Snapshot)
+		output.addLine("  a change that builds on it needs --after %d", change.Id)
 	}
 }
 

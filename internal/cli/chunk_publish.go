@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fathom-archive/chunksched/client"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/cli/manifest"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -25,7 +26,8 @@ the whole manifest is valid. It may have up to 1 GiB.
 
 The optional fields are format, blake3, schema_hash, origin_checksum, part_hashes and
 parts_digest, which "chunk manifest" computes, and for a patch from "chunk diff", patch_url,
-patch_size and base_sha256 (up to 64 hashes, separated by spaces).
+patch_size and base_sha256 (up to 64 hashes, separated by spaces). A record in another
+format than the dataset's is refused without --format.
 
 CSV may be separated by commas, semicolons, tabs or |, and have its fields in any order.
 Text is UTF-8, or UTF-16 with a byte order mark. A title and # comments are skipped. A line
@@ -46,17 +48,20 @@ unless --skip-conflicts is given.`,
 	flags.bindWithAdditions(command)
 	isAtomic := command.Flags().Bool("atomic", false, "make all chunks visible in one snapshot; --replace, --expect and --supersede imply it")
 	skipsConflicts := command.Flags().Bool("skip-conflicts", false, "leave out the records that are in conflict; not valid in an atomic import")
+	var statedFormat pb.ChunkFormat
+	addParsedFlag(command.Flags(), &statedFormat, manifest.ParseFormat, "format", "auto", "`FORMAT` of every record: jsonl, parquet, zip, opaque, or auto for that of the dataset")
 	return bindClientCommand(command, func(call invocation) error {
 		changes, err := flags.submitChanges(call, func(ctx context.Context, progress *progressLine) ([]*pb.Change, error) {
 			chunks, err := readUntilCancelled(ctx, call.arguments[1], func(path string) ([]*pb.ChunkSpec, error) { return readManifest(path, call.InOrStdin(), manifest.Read) })
-			if err != nil {
+			if err := cmp.Or(err, applyStatedFormat(chunks, statedFormat)); err != nil {
 				return nil, err
 			}
 			changes, err := call.client.Import(ctx, call.arguments[0], chunks, client.ImportOptions{
-				ChangeOptions: flags.options,
-				Atomic:        *isAtomic || flags.options.NeedsAtomic(),
-				SkipConflicts: *skipsConflicts,
-				OnProgress:    func(chunkCount int) { progress.update("submitted %d of %d chunks", chunkCount, len(chunks)) },
+				ChangeOptions:   flags.options,
+				Atomic:          *isAtomic || flags.options.NeedsAtomic(),
+				SkipConflicts:   *skipsConflicts,
+				DetectedFormats: statedFormat == format.Unspecified,
+				OnProgress:      func(chunkCount int) { progress.update("submitted %d of %d chunks", chunkCount, len(chunks)) },
 			})
 			warnOfKeptURLs(call, changes)
 			if err != nil && len(changes) > 0 {
@@ -71,6 +76,16 @@ unless --skip-conflicts is given.`,
 	})
 }
 
+// applyStatedFormat refuses a record that names another format than stated, unless that is unspecified.
+func applyStatedFormat(chunks []*pb.ChunkSpec, stated pb.ChunkFormat) error {
+	for _, chunk := range chunks {
+		if chunk.Format = cmp.Or(chunk.Format, stated); stated != format.Unspecified && chunk.Format != stated {
+			return fmt.Errorf("chunk %d:%d has the format %s in the manifest, and --format is %s", chunk.Start, chunk.End, format.GetName(chunk.Format), format.GetName(stated))
+		}
+	}
+	return nil
+}
+
 // warnOfKeptURLs tells a move without a base from one that took effect.
 func warnOfKeptURLs(call invocation, changes []*pb.Change) {
 	count := 0
@@ -78,7 +93,7 @@ func warnOfKeptURLs(call invocation, changes []*pb.Change) {
 		count += int(change.GetKeptUrlCount())
 	}
 	if count > 0 {
-		call.PrintErrf("warning: the manifest's URL was not applied to %s with the same bytes, whose present objects stay in use; to move them, pass a newer --based-on\n", formatCount(count, "chunk"))
+		call.PrintErrf("warning: the manifest's URL was not applied to %s with the same bytes, whose present objects stay in use; to move them, pass the --based-on of a read\n", formatCount(count, "chunk"))
 	}
 }
 
@@ -140,7 +155,7 @@ func printImport(call invocation, changes []*pb.Change, flags submitFlags) error
 		}
 		writeSkipped(output, total)
 		if len(changes) == 1 {
-			writeNextBase(output, changes[0])
+			writeNextStep(output, changes[0])
 		}
 	})
 }
@@ -152,7 +167,7 @@ func newChunkDeleteCommand() *cobra.Command {
 		Long: `Remove every chunk inside a key range, atomically. The range may not cut a chunk. The
 objects stay in the origin.
 
-It needs --based-on, --expect or --force. If it would remove a chunk that was decided after
+It needs --based-on, --after, --expect or --force. If it would remove a chunk that was decided after
 that base, the exit status is 3. An empty range is a success.`,
 		Example: "  chunksched chunk delete blocks --range 0:1000 --based-on 14 --wait",
 		Args:    requireArguments("DATASET"),

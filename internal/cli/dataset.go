@@ -86,15 +86,18 @@ func newDatasetDeleteCommand() *cobra.Command {
 		Use:   "delete NAME",
 		Short: "Delete a dataset with all its chunks",
 		Long: `Delete a dataset with all its chunks, and cancel its pending changes. This cannot be reverted.
-Workers free the space after the retention. The objects stay in the origin until 'origin gc' deletes them.`,
+Workers free the space after the retention. The objects stay in the origin until 'origin gc' deletes them.
+
+A dataset that was created again after a deletion needs --based-on, so that a rerun cannot delete it.`,
 		Example: "  chunksched dataset delete blocks --wait",
 		Args:    requireArguments("NAME"),
 	}
 	var flags waitFlags
 	flags.bind(command)
+	base := command.Flags().Uint64("based-on", 0, "exit with status 3 if the dataset was created or changed after this `SNAPSHOT`")
 	return bindClientCommand(command, func(call invocation) error {
 		changes, err := flags.produceChanges(call, func(ctx context.Context, _ *progressLine) ([]*pb.Change, error) {
-			change, err := call.client.DeleteDataset(ctx, call.arguments[0])
+			change, err := call.client.DeleteDatasetBasedOn(ctx, call.arguments[0], *base)
 			return []*pb.Change{change}, err
 		})
 		if err != nil {

@@ -62,6 +62,8 @@ func (f *waitFlags) produceChanges(call invocation, produce changeProducer) ([]*
 		if err != nil {
 			return nil, fmt.Errorf("%s%w", position, err)
 		}
+		// Only the answer to the submission has this count.
+		changes[index].KeptUrlCount = change.KeptUrlCount
 	}
 	return changes, nil
 }
@@ -93,12 +95,26 @@ func (f *submitFlags) bind(command *cobra.Command) {
 // bindChangeOptions binds the flags that a revert has too.
 func bindChangeOptions(command *cobra.Command, options *client.ChangeOptions, defaultBase string) {
 	flags := command.Flags()
-	flags.Uint64Var(&options.BasedOn, "based-on", 0, "exit with status 3 if the change would alter keys that were decided after this `SNAPSHOT` (default: "+defaultBase+")")
+	flags.Uint64Var(&options.BasedOn, "based-on", 0, "exit with status 3 if the change would alter keys that were decided after this `SNAPSHOT`, from which its input was read (default: "+defaultBase+")")
+	flags.Var(idListValue{&options.After}, "after", "also permit the keys that change `ID` decided last, to build on a change whose result the job knows; repeatable")
 	flags.BoolVar(&options.Force, "force", false, "use the current snapshot as the default base, which overwrites changes that the job has not seen")
 	flags.Uint64Var(&options.Supersede, "supersede", 0, "cancel the pending change `ID` in the same commit")
 	flags.StringVar(&options.IdempotencyKey, "idempotency-key", "", "a repeated submission with this `KEY` returns the first change")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "validate and describe the change without submitting it")
 }
+
+// idListValue is a repeatable flag of IDs, which may also be separated by commas.
+type idListValue struct{ ids *[]uint64 }
+
+func (v idListValue) Set(text string) error {
+	ids, err := parseEach(strings.Split(text, ","), parseID)
+	*v.ids = append(*v.ids, ids...)
+	return err
+}
+
+func (v idListValue) String() string { return strings.Trim(fmt.Sprint(*v.ids), "[]") }
+
+func (idListValue) Type() string { return "stringSlice" }
 
 // bindWithAdditions also binds the flags that only a change with additions has.
 func (f *submitFlags) bindWithAdditions(command *cobra.Command) {

@@ -73,7 +73,7 @@ func TestLargeRestoreThroughAFollowerIsOneChange(t *testing.T) {
 	require.Greater(t, len(backup), 256<<10, "the backup spans several messages")
 	f.requireSuccess("CancelChange", fmt.Sprintf(`{"id": %d}`, submitted.Id))
 	conflicting := f.buildChange("blocks", 5, 1)
-	conflicting.Force = true
+	conflicting.BasedOn = f.readBase(f.follower)
 	pending := f.submitChange(f.follower, conflicting)
 
 	_, err := f.restoreBackup(f.follower, backup[:len(backup)-10], &pb.RestoreRequest{CallId: "truncated"})

@@ -52,7 +52,7 @@ func TestLateCollectionDeletesNoLaterUpload(t *testing.T) {
 		upload, err := f.follower.admin.CreateUpload(ctx, &pb.CreateUploadRequest{Dataset: "blocks", Size: size, Sha256: digest})
 		require.NoError(t, err)
 		require.Equal(t, http.StatusCreated, sendRequest(http.MethodPut, upload.Parts[0].PutUrl, contents))
-		change := f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Force: true, Add: []*pb.ChunkSpec{{End: 1, Url: upload.Url, Size: size, Sha256: digest}}})
+		change := f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", BasedOn: f.readBase(f.follower), Add: []*pb.ChunkSpec{{End: 1, Url: upload.Url, Size: size, Sha256: digest}}})
 		f.requireSuccess("CancelChange", fmt.Sprintf(`{"id": %d}`, change.Id))
 		return upload.Url
 	}

@@ -137,7 +137,7 @@ func TestAbandonedDeletionSparesTheNextDataset(t *testing.T) {
 	for index := range 2 {
 		before, err := f.follower.admin.GetSettings(t.Context(), &pb.GetSettingsRequest{})
 		require.NoError(t, err)
-		_, err = f.openClient().DeleteDataset(t.Context(), "blocks")
+		_, err = f.openClient().DeleteDatasetBasedOn(t.Context(), "blocks", *f.readBase(f.follower))
 		require.NoError(t, err)
 		_, err = f.openClient().CreateDataset(t.Context(), &pb.Dataset{Name: "blocks"})
 		require.NoError(t, err)

@@ -263,6 +263,13 @@ func (c *cluster) submitChange(m *member, change *pb.ChangeRequest) *pb.Change {
 	return response.Change
 }
 
+// readBase returns a value for pb.ChangeRequest.BasedOn.
+func (c *cluster) readBase(m *member) *uint64 {
+	response, err := m.admin.GetSnapshot(c.t.Context(), &pb.GetSnapshotRequest{})
+	require.NoError(c.t, err)
+	return &response.Snapshot
+}
+
 func (c *cluster) writeObject(name, contents string) {
 	require.NoError(c.t, os.WriteFile(filepath.Join(c.objectDirectory, name), []byte(contents), 0o600))
 }

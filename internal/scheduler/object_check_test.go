@@ -93,10 +93,10 @@ func TestObjectThatNoWorkerReadsIsHashedBeforeVisibility(t *testing.T) {
 	c.startWorker(m.address, "worker")
 	request := c.writeRowObject(1)
 	c.waitForEnd(m, request)
-	c.waitForEnd(m, &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{Start: 1, End: 2}}, Force: true})
+	c.waitForEnd(m, &pb.ChangeRequest{Dataset: "blocks", Replace: []*pb.KeyRange{{Start: 1, End: 2}}, BasedOn: c.readBase(m)})
 
 	// The worker links its retired copy.
-	request.Add[0].Url, request.Force = c.originURL+"/copy.jsonl", true
+	request.Add[0].Url, request.BasedOn = c.originURL+"/copy.jsonl", c.readBase(m)
 	request.Add[0].Root = fmt.Sprintf("%x", blake3.Sum256([]byte(buildRow(1))))
 	c.writeObject("copy.jsonl", `{"key": 1}`)
 	require.Contains(t, c.waitForEnd(m, request).Error, "SHA-256")
@@ -144,7 +144,7 @@ func TestRefusedObjectFailsItsChangeAlthoughTheReplacedOneIsRefusedToo(t *testin
 	request := c.writeRowObject(2)
 	c.waitForEnd(m, request)
 	request.Add[0].Url, request.Add[0].Sha256 = c.originURL+"/missing", strings.Repeat("a", 64)
-	request.Force = true
+	request.BasedOn = c.readBase(m)
 	c.forbiddenPaths.Store("/2", true)
 	c.forbiddenPaths.Store("/missing", true)
 	assert.Contains(t, c.waitForEnd(m, request).Error, "403")

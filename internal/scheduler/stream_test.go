@@ -100,7 +100,7 @@ func TestChangeIsServedOnceGatewayAppliesIt(t *testing.T) {
 	assert.Regexp(t, `\nchunksched_cycle_seconds_count [1-9]`, metrics)
 	assert.NotContains(t, scrapeMetrics(follower), "chunksched_visible_chunks")
 
-	c.submitChange(follower, &pb.ChangeRequest{Dataset: "blocks", Force: true, Replace: []*pb.KeyRange{{Start: request.Add[0].Start, End: request.Add[0].End}}})
+	c.submitChange(follower, &pb.ChangeRequest{Dataset: "blocks", BasedOn: c.readBase(follower), Replace: []*pb.KeyRange{{Start: request.Add[0].Start, End: request.Add[0].End}}})
 	for routing.Lookup("blocks", 0) != nil {
 		applyUpdate()
 	}

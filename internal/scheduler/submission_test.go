@@ -142,7 +142,7 @@ func TestReplacementUnderHalfTheSizeMustBeStated(t *testing.T) {
 		requireServed(change, nil)
 	}
 	// A client that sends no call ID has no other way to state it.
-	requireServed(f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Add: buildSmallerChunks(), Force: true}), nil)
+	requireServed(f.submitChange(f.follower, &pb.ChangeRequest{Dataset: "blocks", Add: buildSmallerChunks(), BasedOn: f.readBase(f.follower), Force: true}), nil)
 }
 
 func TestRequestsThatInvalidateEachOtherAreResolvedAgain(t *testing.T) {
@@ -193,7 +193,7 @@ func TestSubmissionInTransitKeepsACorrection(t *testing.T) {
 		for _, delayed := range []*pb.ChangeRequest{f.buildChange("blocks", 0, 1), {Dataset: "blocks", Replace: []*pb.KeyRange{{End: 1}}}} {
 			delayed.BasedOn, delayed.Force = &base, true
 			_, err := f.follower.admin.SubmitChange(t.Context(), &pb.SubmitChangeRequest{CallId: callID, Change: delayed})
-			assertCode(t, connect.CodeFailedPrecondition, err, fmt.Sprint("--based-on ", correction.Snapshot))
+			assertCode(t, connect.CodeFailedPrecondition, err, fmt.Sprint("decided in snapshot ", correction.Snapshot))
 		}
 	}
 	requireConflicts("before")

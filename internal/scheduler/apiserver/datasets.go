@@ -53,8 +53,9 @@ func (s *apiService) ListDatasets(ctx context.Context, _ *pb.ListDatasetsRequest
 }
 
 func (s *apiService) DeleteDataset(ctx context.Context, request *pb.DeleteDatasetRequest) (*pb.DeleteDatasetResponse, error) {
-	deletion := &pb.DeleteDataset{Name: request.GetName(), Author: apicall.GetCaller(ctx).Name, PreviousChange: request.PreviousChange}
-	outcome, err := s.commitCall(ctx, request, &pb.CatalogEffect{Effect: &pb.CatalogEffect_DeleteDataset{DeleteDataset: deletion}})
+	outcome, err := s.commitResolvedCall(ctx, request, func(view driver.View) (*pb.CatalogEffect, error) {
+		return view.Catalog().ResolveDeleteDataset(request, apicall.GetCaller(ctx).Name, view.State.Number())
+	})
 	if err != nil {
 		return nil, err
 	}

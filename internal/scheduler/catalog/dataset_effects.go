@@ -55,6 +55,34 @@ func (c *Catalog) ResolveUpdateDataset(request *pb.Dataset) (*pb.CatalogEffect, 
 	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: update}}, nil
 }
 
+// ResolveDeleteDataset checks the base of a deletion. Only a dataset with a predecessor needs one, because the
+// request may be a rerun of the predecessor's deletion. number is the current snapshot number.
+func (c *Catalog) ResolveDeleteDataset(request *pb.DeleteDatasetRequest, author string, number uint64) (*pb.CatalogEffect, error) {
+	dataset, err := c.RequireDatasetRecord(request.GetName())
+	if err != nil {
+		return nil, err
+	}
+	r := &resolver{catalog: c, dataset: dataset, number: number, base: request.GetBasedOn()}
+	switch {
+	case dataset.deletedBy != 0:
+		// A DeleteDataset would remove a successor that is created before its commit.
+		return &pb.CatalogEffect{Effect: &pb.CatalogEffect_RecordOutcome{RecordOutcome: &pb.CallOutcome{Change: dataset.deletedBy}}}, nil
+	case r.base != 0:
+		if err := r.validateBase(); err != nil {
+			return nil, err
+		}
+		if unseen, _ := r.listUnseenStamps(keySet{allKeys}); len(unseen) > 0 {
+			conflict, text := r.describeDecision(unseen[0])
+			return nil, r.newConflict(conflict, "%s"+noEffectText+"; to delete them, "+readAgainRemedy, text)
+		}
+	case dataset.previousDeletion != 0:
+		return nil, r.newConflict(&pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_INVALID_BASE, Snapshot: dataset.createdAt},
+			"dataset %q was created again after change %d deleted it"+noEffectText+"; to delete the new one, "+readAgainRemedy, dataset.name, dataset.previousDeletion)
+	}
+	deletion := &pb.DeleteDataset{Name: dataset.name, Author: author, PreviousChange: cmp.Or(request.PreviousChange, new(c.lastChange))}
+	return &pb.CatalogEffect{Effect: &pb.CatalogEffect_DeleteDataset{DeleteDataset: deletion}}, nil
+}
+
 // applyCreateDataset accepts the repetition of an identical definition, so that a retry and a rerun succeed.
 func (c *Catalog) applyCreateDataset(definition *pb.Dataset, call *pb.Call) error {
 	record := &pb.CatalogDataset{Definition: definition, ExplicitFormat: definition.GetFormat() != formatUnknown}

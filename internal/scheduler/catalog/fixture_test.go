@@ -123,10 +123,10 @@ func (f *fixture) completeChange(id uint64) *pb.Change {
 	return f.getStatus(id)
 }
 
-// publishRequest forces request, and makes it visible.
+// publishRequest bases request on the current snapshot, and makes it visible.
 func (f *fixture) publishRequest(request *pb.ChangeRequest) *pb.Change {
 	f.t.Helper()
-	request.Force = true
+	request.BasedOn = new(f.number)
 	return f.completeChange(f.mustSubmit(request).GetId())
 }
 

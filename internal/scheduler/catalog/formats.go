@@ -81,14 +81,15 @@ func (d Dataset) resolveFormats(adds []Version, areDetected bool) error {
 		}
 	}
 	for _, version := range adds {
-		isDetected := areDetected
+		// A move or repair publishes a format that is visible already.
+		isDetected := areDetected && d.findTwin(version).IsZero()
 		if version.Format() == formatUnknown && isProvisionallyOpaque {
 			version.format, isDetected = packEnum(version.getFormatByExtension()), true
 		} else if version.Format() == formatUnknown {
 			version.format = packEnum(cmp.Or(inherited, version.getFormatByExtension()))
 		}
-		if isDetected && expected != formatUnknown && version.Format() != formatUnknown && version.Format() != expected {
-			return Errorf(Conflict, "%s. Nothing was changed; to publish it, state its format (--format)", version.describeFormatMismatch(expected))
+		if isDetected && inherited != formatUnknown && version.Format() != formatUnknown && version.Format() != inherited {
+			return Errorf(Conflict, "%s. Nothing was changed; to publish it, state its format (--format)", version.describeFormatMismatch(inherited))
 		}
 	}
 	return nil

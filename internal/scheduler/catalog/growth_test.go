@@ -53,7 +53,7 @@ func (a *appender) publishChunk(start, end int64) {
 	registration := &pb.AddUpload{ContentUrl: "http://origin.test/" + chunk.GetSha256(), Token: "abcdefghijklmnopqrstuvwxyz", Size: chunk.GetSize()}
 	chunk.Url = a.runEffect(&pb.CatalogEffect{Effect: &pb.CatalogEffect_AddUpload{AddUpload: registration}}).Objects[0].GetUrl()
 	submission := placementtest.NewSubmitCommand(a.T, a.State, &pb.ChangeRequest{
-		Dataset: placementtest.DatasetName, Force: true, IdempotencyKey: fmt.Sprint(start, end), Add: []*pb.ChunkSpec{chunk}, Replace: []*pb.KeyRange{{Start: start, End: end}},
+		Dataset: placementtest.DatasetName, BasedOn: new(a.Number()), IdempotencyKey: fmt.Sprint(start, end), Add: []*pb.ChunkSpec{chunk}, Replace: []*pb.KeyRange{{Start: start, End: end}},
 	}).GetEffects().GetEffects()[0]
 	receiptKey := sha256.Sum256([]byte(chunk.GetUrl()))
 	submission.Call = &pb.Call{Owner: "publisher", ReceiptKey: receiptKey[:catalog.CallKeyBytes]}

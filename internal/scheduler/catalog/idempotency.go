@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"hash/fnv"
 	"slices"
 
@@ -68,6 +69,14 @@ func (c *Catalog) FindRepetition(request *pb.ChangeRequest) (*pb.Change, error) 
 		return nil, err
 	}
 	earlier, found := c.history.findReceipt(newIdempotencyReceipt(request))
+	if !found && key != "" && request.GetIdempotencyHash() != 0 && len(request.GetAdd()) > 0 {
+		// v0.2.0 gave the first change of an import the same kind of key and hash as the others.
+		request = &pb.ChangeRequest{
+			Dataset: request.GetDataset(), Add: request.GetAdd(), Replace: request.GetReplace(), NewObjects: request.GetNewObjects(),
+			IdempotencyKey: fmt.Sprintf("%s/%d", key, request.GetAdd()[0].GetStart()),
+		}
+		earlier, found = c.history.findReceipt(newIdempotencyReceipt(request))
+	}
 	if !found {
 		return nil, nil
 	}

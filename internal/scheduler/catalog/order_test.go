@@ -20,7 +20,7 @@ import (
 //	shows CHUNK...
 //
 // An argument is a chunk (A@0:10, or A-moved@0:10 for the same bytes at another URL), a replaced range (-0:10),
-// based (on the current snapshot), force, skip, expect=JOB, expect=0, revert=JOB or supersede=JOB.
+// based (on the current snapshot), force, skip, after=JOB, expect=JOB, expect=0, revert=JOB or supersede=JOB.
 // The outcome visible also publishes the change.
 var orderScripts = map[string]string{
 	"correction needs a base": `a = A@0:10 -> visible; b = B@0:10 -> decided; c = B@0:10 based -> visible; shows B@0:10`,
@@ -73,11 +73,11 @@ var orderScripts = map[string]string{
 	"expected versions": `a = A@0:10 -> visible; b = B@0:10 expect=a -> visible; b -> unchanged
 		c = C@0:10 expect=a -> unexpected; d = C@0:10 expect=0 -> unexpected; shows B@0:10`,
 	"pending version cannot be expected": `a = A@0:10 -> pending; b = B@0:10 expect=a -> locked; fail a; b -> unexpected`,
-	"force of an earlier client":         `a = A@0:10 -> visible; b = B@0:10 force -> visible; d = -0:10 force -> visible; shows`,
+	"force sets no base":                 `a = A@0:10 force -> visible; b = B@0:10 force -> decided; d = -0:10 force -> decided; shows A@0:10`,
 	"move needs a base": `a = A@0:10 -> visible; plain = A-moved@0:10 -> unchanged; shows A@0:10
 		m = A-moved@0:10 based -> visible; a -> unchanged; shows A-moved@0:10`,
 	"rerun of a move keeps a later one": `a = A@0:10 -> visible; m = A-first@0:10 based -> pending; fail m
-		n = A-second@0:10 based -> visible; m -> unchanged; shows A-second@0:10`,
+		n = A-second@0:10 based -> visible; m -> decided; shows A-second@0:10`,
 	"repair needs no base, and stamps nothing": `a = A@0:10 expect=0 -> visible; b = B@0:10 based; corrupt
 		a -> visible; old = C@0:10 -> decided; b -> visible`,
 	"cancelled repair stamps nothing": `a = A@0:10 -> visible; b = B@0:10 based; corrupt; a -> pending; cancel a; b -> visible`,
@@ -112,7 +112,7 @@ var orderScripts = map[string]string{
 	"of two failed jobs, the first rerun wins": `a = A@0:10 -> pending; fail a; b = B@0:10 based -> pending; fail b
 		a -> visible; b -> decided; seen = B@0:10 based -> visible`,
 	"changed manifest skips a failed chunk whose range was restored": `a = A@0:10 -> visible; b = B@0:10 based -> visible
-		c = C@0:10 based -> pending; changed = C@0:10 D@10:20 based skip; fail c; back = A@0:10 force -> visible
+		c = C@0:10 based -> pending; changed = C@0:10 D@10:20 based skip; fail c; back = A@0:10 based -> visible
 		changed -> visible; shows A@0:10 D@10:20`,
 }
 
@@ -182,6 +182,8 @@ func (s script) parseRequest(arguments []string) *pb.ChangeRequest {
 			request.Force = true
 		case "skip":
 			request.SkipConflicts = true
+		case "after":
+			request.AfterChanges = append(request.AfterChanges, s.changes[job].GetId())
 		case "expect":
 			request.ExpectedVersions = []uint64{s.changes[job].GetFirstVersion()}
 		case "revert":

@@ -21,8 +21,6 @@ func (r *resolver) selectBase(requested contents, defaultBase uint64) error {
 	case request.GetBasedOn() != 0:
 		r.base = request.GetBasedOn()
 		return r.validateBase()
-	case request.GetForce():
-		r.base = r.number
 	default:
 		r.base = defaultBase
 		keys := requested.listKeys()
@@ -50,7 +48,7 @@ func (r *resolver) validateBase() error {
 	default:
 		return nil
 	}
-	return r.newConflict(conflict, "the base %d %s"+noEffectText+"; read the data again, and pass the snapshot of that read as --based-on", r.base, reason)
+	return r.newConflict(conflict, "the base %d %s"+noEffectText+"; "+readAgainRemedy, r.base, reason)
 }
 
 // selectSuperseded ignores a change that has ended, so that the request can be retried. Its stamps then decide.
@@ -77,10 +75,10 @@ func (r *resolver) selectSuperseded(requested contents) error {
 }
 
 func (r *resolver) checkStamps(compared difference) error {
-	if newer, _ := r.dataset.listStampsAbove(compared.alteredKeys, r.base); len(newer) > 0 {
-		conflict, text := r.describeDecision(newer[0])
-		for _, entry := range newer {
-			conflict.RequiredBase = max(conflict.GetRequiredBase(), entry.stamp.number)
+	if unseen, _ := r.listUnseenStamps(compared.alteredKeys); len(unseen) > 0 {
+		conflict, text := r.describeDecision(unseen[0])
+		if len(unseen) > 1 {
+			text += fmt.Sprintf(", and further keys up to %d are in conflict too", unseen[len(unseen)-1].end)
 		}
 		return r.newDecisionConflict(conflict, text)
 	}
@@ -89,16 +87,16 @@ func (r *resolver) checkStamps(compared difference) error {
 	}
 	if index := slices.IndexFunc(compared.newChunks, r.catalog.hasFrozenHash); index >= 0 {
 		keys := compared.newChunks[index].getKeys()
-		conflict := &pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: keys.toProto(), RequiredBase: r.number}
+		conflict := &pb.Conflict{Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: keys.toProto()}
 		return r.newDecisionConflict(conflict, fmt.Sprintf("the same bytes were removed from keys %s of dataset %q before the upgrade", keys, r.dataset.name))
 	}
 	return nil
 }
 
 func (r *resolver) newDecisionConflict(conflict *pb.Conflict, text string) error {
-	remedy := fmt.Sprintf("pass --based-on %d", conflict.GetRequiredBase())
+	remedy := readAgainRemedy
 	if r.request.BasedOn == nil {
-		remedy += " (based_on in the API; a client of an earlier release needs an upgrade, --expect or --force)"
+		remedy += " (based_on in the API, also with force; a client of an earlier release needs an upgrade or --expect)"
 	}
 	return r.newConflict(conflict, "%s"+noEffectText+"; to replace them, %s", text, remedy)
 }
@@ -106,7 +104,7 @@ func (r *resolver) newDecisionConflict(conflict *pb.Conflict, text string) error
 // describeDecision names the change and its author while the history has them.
 func (r *resolver) describeDecision(decided stampedRange) (*pb.Conflict, string) {
 	conflict := &pb.Conflict{
-		Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: decided.toProto(), Snapshot: decided.stamp.number, Change: decided.stamp.change, RequiredBase: decided.stamp.number,
+		Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Keys: decided.toProto(), Snapshot: decided.stamp.number, Change: decided.stamp.change,
 	}
 	text := fmt.Sprintf("keys %s of dataset %q were decided in snapshot %d", decided.keyRange, r.dataset.name, decided.stamp.number)
 	if status, err := r.catalog.GetChange(decided.stamp.change); err == nil {
@@ -131,11 +129,12 @@ func describeAuthor(author string) string {
 
 // newBoundaryError refuses a request that splits a visible chunk. If its base has not seen that chunk, it is a conflict.
 func (r *resolver) newBoundaryError(version Version, message string) error {
-	if version.stamp.number <= r.base {
+	unseen, found := r.findUnseenStamp(stampedRange{version.getKeys(), version.stamp})
+	if !found {
 		return Errorf(Conflict, "%s", message)
 	}
-	conflict, text := r.describeDecision(stampedRange{version.getKeys(), version.stamp})
-	return r.newConflict(conflict, "%s. The %s, so replacing them also needs --based-on %d", message, text, version.stamp.number)
+	conflict, text := r.describeDecision(unseen)
+	return r.newConflict(conflict, "%s. The %s, so to replace them, also "+readAgainRemedy, message, text)
 }
 
 func (r *resolver) newPendingConflict(pending pendingRange) error {
@@ -150,16 +149,24 @@ func (r *resolver) newPendingConflict(pending pendingRange) error {
 
 // checkExpectedVersions lets the rerun of a job that has succeeded pass, and the repair of a wrong object.
 func (r *resolver) checkExpectedVersions(compared difference) error {
-	movesChunk := slices.ContainsFunc(compared.change.removes, func(version Version) bool { return version.Object() != ObjectWrong })
-	if len(r.request.GetExpectedVersions()) == 0 || len(compared.alteredKeys) == 0 && !movesChunk {
+	if len(r.request.GetExpectedVersions()) == 0 {
 		return nil
 	}
 	expected := slices.Compact(slices.Sorted(slices.Values(r.request.GetExpectedVersions())))
 	if expected[0] == 0 {
 		expected = expected[1:]
 	}
-	actual := listIDs(compared.matched)
-	if slices.Sort(actual); slices.Equal(actual, expected) {
+	actual := slices.Sorted(slices.Values(listIDs(compared.matched)))
+	if slices.Equal(actual, expected) || slices.Equal(slices.Sorted(slices.Values(listIDs(compared.change.removes))), expected) {
+		return nil
+	}
+	movesChunk := slices.ContainsFunc(compared.change.removes, func(version Version) bool { return !r.hasWrongObject(version) })
+	missesVersion := slices.ContainsFunc(expected, func(id uint64) bool {
+		version := r.catalog.Version(id)
+		_, isMatched := slices.BinarySearch(actual, id)
+		return id > r.catalog.lastVersion || !version.IsZero() && version.IsLive() && !isMatched
+	})
+	if len(compared.alteredKeys) == 0 && !movesChunk && !missesVersion {
 		return nil
 	}
 	conflict, text := &pb.Conflict{Keys: compared.change.requestedKeys[0].toProto()}, ""

@@ -52,6 +52,9 @@ type resolver struct {
 	request *pb.ChangeRequest
 	// number is the current snapshot.
 	number, base uint64
+	// isSeenChange is nil without after_changes. overwrittenStamps is disjoint and in key order. See seen_changes.go.
+	isSeenChange      map[uint64]bool
+	overwrittenStamps []stampedRange
 	// supersededID is the pending change that the request cancels, or zero.
 	supersededID uint64
 	// revertedIDs holds, by start key, the versions that a revert restores and that were replaced before their join.
@@ -96,7 +99,7 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 	}
 	change.author = author
 	effect := &pb.SubmitChange{
-		Change: change.toRecord(), Base: r.base, ResolvedNumber: r.number, ResolvedFormat: r.dataset.GetExpectedFormat(),
+		Change: change.toRecord(), Base: r.getEffectBase(), ResolvedNumber: r.number, ResolvedFormat: r.dataset.GetExpectedFormat(),
 		Supersede: r.supersededID, Receipt: newIdempotencyReceipt(r.request),
 	}
 	effect.Change.Adds = nil
@@ -109,7 +112,7 @@ func (r *resolver) resolveEffect(requested contents, defaultBase uint64, author 
 // resolveContents returns a change without an ID or, if an identical one is pending, one with only its ID and unstampedKeys.
 func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, error) {
 	request := r.request
-	if err := cmp.Or(r.selectBase(whole, defaultBase), r.selectSuperseded(whole)); err != nil {
+	if err := cmp.Or(r.selectBase(whole, defaultBase), r.selectSeenChanges(whole), r.selectSuperseded(whole)); err != nil {
 		return Change{}, err
 	}
 	var skipped omissions
@@ -119,10 +122,10 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, 
 	difference, err := r.compareWithVisible(whole)
 	r.keptURLCount = difference.keptURLCount
 	if pending := r.dataset.findPendingRange(whole.listKeys(), r.supersededID); !pending.change.IsZero() {
-		if err != nil || r.supersededID != 0 || !difference.isIdenticalTo(pending.change) {
+		if err != nil || r.supersededID != 0 || !r.isIdenticalTo(difference, pending.change) {
 			return Change{}, r.newPendingConflict(pending)
 		}
-		return Change{&changeRow{id: pending.change.id, dataset: r.dataset, unstampedKeys: difference.change.unstampedKeys}}, nil
+		return Change{&changeRow{id: pending.change.id, dataset: r.dataset, unstampedKeys: difference.change.unstampedKeys}}, r.checkExpectedVersions(difference)
 	}
 	if err != nil {
 		return Change{}, err
@@ -171,20 +174,23 @@ type difference struct {
 	change Change
 	// matched holds the visible chunks of the requested keys.
 	matched []Version
-	// alteredKeys are those whose contents differ, and newChunks the additions among them.
+	// alteredKeys are those whose contents differ or whose object must move, and newChunks the additions with other contents.
 	alteredKeys keySet
 	newChunks   []Version
 	// keptURLCount is the field of pb.Change.
 	keptURLCount uint32
 }
 
-// compareWithVisible leaves a chunk with identical contents in place. It gives that chunk another
-// object only if the request's base has seen it, or if its object is known to be wrong.
+// compareWithVisible leaves a chunk with identical contents in place, and replaces its object if that is wrong.
+// Another URL moves it if the request has seen its stamp. If not, a request that has to move it is in conflict.
 func (r *resolver) compareWithVisible(requested contents) (result difference, err error) {
 	if result.matched, err = r.matchVisible(requested); err != nil {
 		return result, err
 	}
 	change := Change{&changeRow{dataset: r.dataset, state: pb.ChangeState_CHANGE_STATE_PENDING, requestedKeys: requested.listKeys()}}
+	// A publisher does not choose the URL of an upload, and a manifest without a base asks for no move.
+	requiresURLs := r.request.GetRevertChange() != 0 || !r.request.GetNewObjects() && (r.base != 0 || r.isSeenChange != nil)
+	var moved []Version
 	isKept, hasTwin := map[Version]bool{}, map[Version]bool{}
 	for _, version := range requested.adds {
 		current := r.dataset.findTwin(version)
@@ -193,19 +199,23 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 			continue
 		}
 		hasTwin[current] = true
-		if current.Object() == ObjectWrong || version.URL() != current.URL() && current.stamp.number <= r.base {
+		_, isUnseen := r.findUnseenStamp(stampedRange{current.getKeys(), current.stamp})
+		switch hasOtherURL := version.URL() != current.URL(); {
+		case r.hasWrongObject(current):
 			change.adds = append(change.adds, version.inheritDescription(current))
-		} else {
+		case hasOtherURL && (requiresURLs || !isUnseen):
+			change.adds, moved = append(change.adds, version.inheritDescription(current)), append(moved, current)
+		case hasOtherURL:
+			result.keptURLCount++
+			fallthrough
+		default:
 			isKept[current] = true
-			if version.URL() != current.URL() {
-				result.keptURLCount++
-			}
 		}
 	}
 	change.removes = slices.DeleteFunc(slices.Clone(result.matched), func(version Version) bool { return isKept[version] })
-	result.alteredKeys = newKeySet(nil, result.newChunks, slices.DeleteFunc(slices.Clone(change.removes), func(version Version) bool { return hasTwin[version] }))
+	result.alteredKeys = newKeySet(nil, result.newChunks, moved, slices.DeleteFunc(slices.Clone(change.removes), func(version Version) bool { return hasTwin[version] }))
 
-	newer, visitCount := r.dataset.listStampsAbove(change.requestedKeys, r.base)
+	newer, visitCount := r.listUnseenStamps(change.requestedKeys)
 	r.work += visitCount
 	newerKeys := make([]keyRange, len(newer))
 	for index, entry := range newer {
@@ -213,6 +223,10 @@ func (r *resolver) compareWithVisible(requested contents) (result difference, er
 	}
 	change.unstampedKeys, result.change = joinRanges(newerKeys), change
 	return result, nil
+}
+
+func (r *resolver) hasWrongObject(version Version) bool {
+	return version.Object() == ObjectWrong || version.id == r.request.GetDamagedVersion()
 }
 
 // findTwin returns the visible version that has the contents of version, or zero.
@@ -266,10 +280,18 @@ func (r *resolver) matchVisible(requested contents) (matched []Version, err erro
 }
 
 // isIdenticalTo reports whether the request would fail or succeed exactly as a pending change does. So another
-// URL or root makes it another request: it may correct the mistake for which that change will fail.
-func (d difference) isIdenticalTo(pending Change) bool {
+// URL, root or flag makes it another request: it may correct the mistake for which that change will fail.
+func (r *resolver) isIdenticalTo(d difference, pending Change) bool {
 	return slices.Equal(d.change.requestedKeys, pending.requestedKeys) && slices.Equal(d.change.removes, pending.removes) &&
-		slices.EqualFunc(d.change.adds, pending.adds, Version.repeatsAddition)
+		slices.EqualFunc(d.change.adds, pending.adds, Version.repeatsAddition) && !slices.ContainsFunc(pending.adds, r.waivesCheckOf)
+}
+
+// waivesCheckOf reports whether a pending version can still fail a check from which the request is exempt.
+func (r *resolver) waivesCheckOf(pending Version) bool {
+	request, isRevert := r.request, r.request.GetRevertChange() != 0
+	return pending.isUndecided() && (pending.NeedsRows() && (isRevert || request.GetAllowEmpty()) ||
+		pending.needsSchemaCheck && pending.mayHaveSchema() && (isRevert || request.GetAllowSchemaChange()) ||
+		pending.needsTableCheck && (isRevert || request.GetAllowShrink()))
 }
 
 func (v Version) repeatsAddition(pending Version) bool {

@@ -43,7 +43,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		},
 	} {
 		request := newAddition(newChunk("B", 0, 10))
-		request.Force = true
+		request.BasedOn = new(f.number)
 		modifyRequest(request, request.GetAdd()[0])
 		_, err := f.submitRequest(request)
 		assert.ErrorContains(t, err, text)
@@ -51,7 +51,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	assert.Equal(t, sequence, f.Sequence())
 }
 
-func TestConflictNamesTheKeysTheSnapshotTheAuthorAndTheBase(t *testing.T) {
+func TestConflictNamesTheKeysTheSnapshotAndTheAuthor(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	first := f.publishRequest(newAddition(newChunk("A", 0, 10)))
@@ -62,12 +62,12 @@ func TestConflictNamesTheKeysTheSnapshotTheAuthorAndTheBase(t *testing.T) {
 	conflict := f.requireRefusal(request, KeyConflict, "a client of an earlier release needs an upgrade").Conflict
 	assert.EqualExportedValues(t, &pb.Conflict{
 		Kind: pb.ConflictKind_CONFLICT_KIND_DECIDED, Dataset: datasetName, Keys: &pb.KeyRange{End: 10},
-		Snapshot: first.GetSnapshot(), Change: first.GetId(), Author: "pipeline", RequiredBase: cancelled.GetSnapshot(),
+		Snapshot: first.GetSnapshot(), Change: first.GetId(), Author: "pipeline",
 	}, conflict)
 	request.BasedOn = new(first.GetSnapshot())
 	f.requireRefusal(request, KeyConflict, `keys 10:20 of dataset "events" were decided in snapshot 4 by admin (the cancellation of change 2), after the base 3. `+
-		"Nothing was changed; to replace them, pass --based-on 4")
-	request.BasedOn = new(conflict.GetRequiredBase())
+		"Nothing was changed; to replace them, read the data again, and pass the snapshot of that read as --based-on")
+	request.BasedOn = new(cancelled.GetSnapshot())
 	f.mustSubmit(request)
 	f.requireRefusal(newDeletion(0, 10), KeyConflict, "have the pending change 3 by pipeline. Nothing was changed; wait for it, or replace it with --supersede 3")
 }
@@ -144,7 +144,8 @@ func TestFrozenHashRefusesTheSameBytesWithoutABase(t *testing.T) {
 	upgraded.Catalog = upgraded.copyCatalog()
 
 	request := newAddition(newChunk("A", 0, 10))
-	request.BasedOn = new(upgraded.requireRefusal(request, KeyConflict, "before the upgrade").Conflict.GetRequiredBase())
+	upgraded.requireRefusal(request, KeyConflict, "before the upgrade")
+	request.BasedOn = new(upgraded.number)
 	upgraded.mustSubmit(newAddition(newChunk("A", 10, 20)))
 	upgraded.mustSubmit(request)
 }
@@ -153,7 +154,7 @@ func TestDatasetFormat(t *testing.T) {
 	t.Parallel()
 	submitChunk := func(f *fixture, name string, start int64, format pb.ChunkFormat) Version {
 		request := newAddition(newChunk(name, start, start+10))
-		request.Force, request.Add[0].Format = true, format
+		request.BasedOn, request.Add[0].Format = new(f.number), format
 		return f.Version(f.mustSubmit(request).GetFirstVersion())
 	}
 	for name, runCase := range map[string]func(*testing.T, *fixture, Dataset){

@@ -65,7 +65,7 @@ func TestWorkOfALargeChangeIsLinear(t *testing.T) {
 	const chunkCount = 100_000
 	f := &fixture{Catalog: newFixture(t).copyCatalog(), t: t, number: 2}
 	submitRequest := func(request *pb.ChangeRequest) uint64 {
-		request.Force, request.SkipConflicts = true, len(request.GetReplace()) == 0
+		request.BasedOn, request.SkipConflicts = new(f.number), len(request.GetReplace()) == 0
 		resolution, err := f.ResolveChange(request, "", f.number)
 		require.NoError(t, err)
 		assert.GreaterOrEqual(t, resolution.Work, chunkCount)
@@ -88,7 +88,7 @@ func TestCheckpointIsUnaffectedByLaterEffects(t *testing.T) {
 	f := newFixture(t)
 	f.publishRequest(newLargeAddition("A", 3*checkpointBatchSize))
 	correction := newLargeAddition("B", 2*checkpointBatchSize)
-	correction.Force = true
+	correction.BasedOn = new(f.number)
 	pending := f.mustSubmit(correction)
 	expected := encodeCatalog(f.Catalog)
 
@@ -116,7 +116,7 @@ func TestInconsistentCheckpointIsRefused(t *testing.T) {
 	f := newFixture(t)
 	f.publishRequest(newAddition(newChunk("A", 0, 10)))
 	correction := newAddition(newChunk("B", 0, 10))
-	correction.Force = true
+	correction.BasedOn = new(f.number)
 	f.mustSubmit(correction)
 	encoded := encodeCatalog(f.Catalog)
 	// The header, the dataset, the page of two versions and the pending change.

@@ -44,7 +44,7 @@ func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
 	for group := range whole.iterateGroups {
 		compared, err := r.compareWithVisible(group)
 		if pending := r.dataset.findPendingRange(group.listKeys(), r.supersededID); !pending.change.IsZero() {
-			if err == nil && compared.isPartOf(pending.change) {
+			if err == nil && r.isPartOf(compared, pending.change) {
 				withShared.appendGroup(group)
 				omitted.sharedCount, omitted.sharedChanges = omitted.sharedCount+max(len(group.adds), 1), append(omitted.sharedChanges, pending.change.id)
 				continue
@@ -66,7 +66,7 @@ func (r *resolver) omitConflicts(whole contents, omitted *omissions) contents {
 		// The status of that change would answer the request, so it must report the same omissions.
 		pending := r.catalog.PendingChange(omitted.sharedChanges[0])
 		hasSameOmissions := int(pending.skippedCount) == omitted.skippedCount && pending.sharedCount == 0
-		if compared, err := r.compareWithVisible(withShared); err == nil && hasSameOmissions && compared.isIdenticalTo(pending) {
+		if compared, err := r.compareWithVisible(withShared); err == nil && hasSameOmissions && r.isIdenticalTo(compared, pending) {
 			return withShared
 		}
 	}
@@ -80,10 +80,11 @@ func (r *resolver) isFreeOfConflicts(whole contents) bool {
 }
 
 // isPartOf reports whether a pending change has the same effect on the keys of a group.
-func (d difference) isPartOf(pending Change) bool {
+func (r *resolver) isPartOf(d difference, pending Change) bool {
 	keys := d.change.requestedKeys[0]
+	adds := selectOverlapping(pending.adds, keys)
 	return slices.Equal(d.change.removes, selectOverlapping(pending.removes, keys)) &&
-		slices.EqualFunc(d.change.adds, selectOverlapping(pending.adds, keys), Version.repeatsAddition)
+		slices.EqualFunc(d.change.adds, adds, Version.repeatsAddition) && !slices.ContainsFunc(adds, r.waivesCheckOf)
 }
 
 // describeIn copies the omissions to change. It refuses a revert of which nothing remains.

@@ -69,7 +69,7 @@ func applyRandomEvent(f *placementtest.Fixture, random *rand.Rand) placement.Ver
 	case 7:
 		_, _ = f.Submit(&pb.ChangeRequest{RevertChange: lastChange}) // Most are refused.
 	case 8:
-		_, _ = f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunkWithParts(0, 2, 2, 2)}, Force: true, Supersede: lastChange})
+		_, _ = f.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{f.NewChunkWithParts(0, 2, 2, 2)}, BasedOn: new(f.Number()), Supersede: lastChange})
 	}
 	versions := slices.Collect(f.Catalog().Versions())
 	if len(versions) == 0 {

@@ -73,7 +73,7 @@ func TestViewIsUnaffectedByCommitsBetweenItsBatches(t *testing.T) {
 	f := &placementtest.Fixture{State: placementtest.NewVisibleState(t, chunkCount), T: t}
 	workers, random := f.AddWorkers(3, 1<<30), rand.New(rand.NewPCG(1, 1))
 	replaceRange := func(start, end int64) {
-		status, err := f.Submit(&pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: start, End: end}}, Add: []*pb.ChunkSpec{f.NewChunk(start, start+1, 1)}, Force: true, AllowShrink: true})
+		status, err := f.Submit(&pb.ChangeRequest{Replace: []*pb.KeyRange{{Start: start, End: end}}, Add: []*pb.ChunkSpec{f.NewChunk(start, start+1, 1)}, BasedOn: new(f.Number()), AllowShrink: true})
 		require.NoError(t, err)
 		change := f.PendingChange(status.GetId())
 		f.Start(change)

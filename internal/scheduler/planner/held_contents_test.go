@@ -28,7 +28,7 @@ func TestPausedRevertLinksOnADrainingHolder(t *testing.T) {
 			if reason == pb.Reason_REASON_CHANGE {
 				h.revertChange(correction)
 			} else {
-				status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{original.ToSpec()}, Force: true, Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
+				status, err := h.Submit(&pb.ChangeRequest{Add: []*pb.ChunkSpec{original.ToSpec()}, BasedOn: new(h.Number()), Priority: pb.ChangePriority_CHANGE_PRIORITY_BULK})
 				require.NoError(t, err)
 				h.RunCycle(&pb.Operation{Kind: placement.OpSetObjectState, Version: h.PendingChange(status.GetId()).Adds()[0].ID(), ObjectState: catalog.ObjectPresent})
 			}

@@ -52,7 +52,7 @@ func estimateWork(current *catalog.Catalog, request *pb.ChangeRequest) int {
 		// The other change can have any size.
 		return catalog.MaxBatchWork
 	}
-	work := len(request.GetAdd()) + len(request.GetReplace()) + len(request.GetExpectedVersions())
+	work := len(request.GetAdd()) + len(request.GetReplace()) + len(request.GetExpectedVersions()) + len(request.GetAfterChanges())
 	countRange := func(start, end int64) {
 		if start >= end || work >= catalog.MaxBatchWork {
 			return
