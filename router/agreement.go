@@ -145,15 +145,22 @@ func (s *agreementStream) acceptNextBlock() error {
 			s.startVoter()
 		}
 		if len(s.votingOperators) == len(unmatched) {
-			return s.newError(unmatched)
+			if err := s.recoverFromFailure(unmatched); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-s.ctx.Done():
 			return s.ctx.Err()
 		case <-s.timeouts.C:
-			hasStarted := s.startVoter()
-			if !hasStarted && s.hasTimedOut(unmatched, time.Since(startedAt)) {
-				return s.newError(unmatched)
+			switch hasStarted := s.startVoter(); {
+			case hasStarted:
+			case !s.canReachQuorum(unmatched) && s.tryRestart():
+				return gatewaycore.ErrRestart
+			case s.hasTimedOut(unmatched, time.Since(startedAt)):
+				if err := s.recoverFromFailure(unmatched); err != nil {
+					return err
+				}
 			}
 		case next := <-s.votes:
 			match := slices.IndexFunc(unmatched, func(other vote) bool { return other.id == next.id })
@@ -180,6 +187,41 @@ func (s *agreementStream) acceptNextBlock() error {
 	}
 }
 
+// recoverFromFailure returns nil if a further operator has joined the chunk's parts, and has been asked.
+func (s *agreementStream) recoverFromFailure(unmatched []vote) error {
+	cause := s.newError(unmatched)
+	if errors.Is(cause, ErrUnavailable) && s.tryRestart() {
+		return gatewaycore.ErrRestart
+	}
+	askedCount := countOperators(s.rankReplicas()) - len(s.listUnaskedOperators())
+	if err := s.query.awaitFurtherOperator(s.ctx, s.chunk, askedCount, cause); err != nil {
+		return err
+	}
+	if !s.startVoter() {
+		return cause
+	}
+	return nil
+}
+
+// tryRestart reports whether the query starts again, because a later snapshot has replaced the version.
+func (s *agreementStream) tryRestart() bool {
+	newest := s.query.router.selector.Snapshot()
+	return newest.Number() > s.query.snapshot.Number() && isReplaced(newest, s.chunk) && s.query.restart.trySettle(stateRestarting)
+}
+
+// canReachQuorum reports whether the next vote can match another without the return of a worker.
+func (s *agreementStream) canReachQuorum(unmatched []vote) bool {
+	return s.countComputingOperators(unmatched)+min(len(unmatched), 1) >= agreementQuorum
+}
+
+// countComputingOperators counts the voters that have an alive worker, and no vote in unmatched.
+func (s *agreementStream) countComputingOperators(unmatched []vote) int {
+	return countOperators(slices.DeleteFunc(s.rankReplicas(), func(worker *Worker) bool {
+		hasVoted := slices.ContainsFunc(unmatched, func(other vote) bool { return other.operator == worker.Operator })
+		return hasVoted || worker.Liveness != pb.Liveness_LIVENESS_ALIVE || !slices.Contains(s.votingOperators, worker.Operator)
+	}))
+}
+
 // recordVoterFailure takes the elapsed wait for the current block. In a rolling restart, the earlier holders have
 // returned when the next one fails. Each operator grants extra retries once for each block, which bounds the requests.
 func (s *agreementStream) recordVoterFailure(failed vote, elapsed time.Duration) {
@@ -202,18 +244,10 @@ func (s *agreementStream) hasTimedOut(unmatched []vote, elapsed time.Duration) b
 		// The last vote can only select the error.
 		return elapsed >= settings.HeartbeatInterval
 	}
-	isComputing := func(worker *Worker) bool {
-		hasVoted := slices.ContainsFunc(unmatched, func(other vote) bool { return other.operator == worker.Operator })
-		return !hasVoted && worker.Liveness == pb.Liveness_LIVENESS_ALIVE && slices.Contains(s.votingOperators, worker.Operator)
-	}
-	return len(unmatched)+len(s.failures) >= agreementQuorum && elapsed >= settings.AttemptTimeout() && !slices.ContainsFunc(s.rankReplicas(), isComputing)
+	return len(unmatched)+len(s.failures) >= agreementQuorum && elapsed >= settings.AttemptTimeout() && s.countComputingOperators(unmatched) == 0
 }
 
-// rankReplicas includes the repairs since the pinned snapshot.
-func (s *agreementStream) rankReplicas() []*Worker {
-	router := s.query.router
-	return router.selector.RankReplicas(s.query.newReadRequest(s.chunk), router.getTime())
-}
+func (s *agreementStream) rankReplicas() []*Worker { return s.query.rankReplicas(s.chunk) }
 
 func (s *agreementStream) listUnaskedOperators() (operators []string) {
 	for _, worker := range s.rankReplicas() {
@@ -244,8 +278,9 @@ func (s *agreementStream) newError(unmatched []vote) error {
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
+	dissenters := slices.Clone(s.dissenters)
 	for _, dissent := range unmatched {
-		s.dissenters = append(s.dissenters, dissent.worker.Name)
+		dissenters = append(dissenters, dissent.worker.Name)
 	}
 	var failureDetails []string
 	var causes []error
@@ -254,14 +289,14 @@ func (s *agreementStream) newError(unmatched []vote) error {
 	}
 	cause := chooseCause(causes)
 	isTransient := errors.Is(cause, ErrOverloaded) || errors.Is(cause, ErrUnavailable)
-	if len(s.dissenters) > 0 {
+	if len(dissenters) > 0 {
 		failureDetails = append(failureDetails, skipAgreementAdvice)
 	}
-	if len(s.dissenters) == 0 || len(s.dissenters) == 1 && isTransient {
+	if len(dissenters) == 0 || len(dissenters) == 1 && isTransient {
 		return fmt.Errorf("%w: %s", cause, strings.ReplaceAll(strings.Join(failureDetails, "; "), cause.Error()+": ", ""))
 	}
 	return fmt.Errorf("%w: version %d: no other operator confirms the answers of the workers %s; %s",
-		ErrNoAgreement, s.chunk.Version, strings.Join(s.dissenters, ", "), strings.Join(failureDetails, "; "))
+		ErrNoAgreement, s.chunk.Version, strings.Join(dissenters, ", "), strings.Join(failureDetails, "; "))
 }
 
 // canRetry allows an operator two requests for each accepted block, besides its extra retries. The second

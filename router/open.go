@@ -75,23 +75,31 @@ type EngineRequest struct {
 // That answer cannot be proven, so the Reader returns only bytes that the engines of two operators have
 // sent, and otherwise fails with ErrNoAgreement. The request may run on several replicas, so it must have
 // no side effects. With SkipAgreement, the read fails over only before its first byte: if the
-// answer breaks later, Read fails with ErrEngineFailed. It first waits for the whole copies of a chunk that is in parts.
+// answer breaks later, Read fails with ErrEngineFailed. For a chunk that is in parts, it first waits for the whole copies that it needs.
 func (q *Query) OpenEngine(ctx context.Context, chunk *Chunk, from, to int64, request EngineRequest) (*Reader, error) {
 	if err := q.checkKeyRange(chunk, from, to); err != nil {
 		return nil, err
 	}
-	if err := q.awaitWholeCopies(ctx, chunk); err != nil {
+	if err := q.awaitWholeCopies(ctx, chunk, request.countOperators()); err != nil {
 		return nil, err
 	}
 	target := readTarget{kind: kindEngine, from: from, to: to, keyField: q.snapshot.Dataset(chunk.Dataset()).KeyField, engine: &request}
 	if !request.SkipAgreement {
 		return q.openAgreement(ctx, chunk, target)
 	}
-	stream, err := q.openStream(ctx, chunk, target)
-	if err != nil {
-		return nil, err
+	for {
+		askedCount := 0
+		if len(chunk.Replicas) == 0 {
+			askedCount = countOperators(q.rankReplicas(chunk))
+		}
+		stream, err := q.openStream(ctx, chunk, target)
+		if err == nil {
+			return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
+		}
+		if err := q.awaitFurtherOperator(ctx, chunk, askedCount, err); err != nil {
+			return nil, err
+		}
 	}
-	return &Reader{stream: stream, size: -1, contentType: stream.transfer.attempt.response.ContentType}, nil
 }
 
 func (q *Query) checkKeyRange(chunk *Chunk, from, to int64) error {

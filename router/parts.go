@@ -7,27 +7,38 @@ import (
 	"io"
 	"iter"
 	"slices"
-
-	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
-// This file reads a chunk that workers hold only in parts. Its whole copies have the
-// same bytes, so a read uses those as soon as the newest snapshot lists them.
+// This file reads a chunk whose parts the pinned snapshot has. Its whole copies have the same bytes, so a
+// read prefers those as soon as the newest snapshot lists them, and changes to the other form if one fails.
 
 // openProven opens the bytes or the rows of a chunk, from its replicas or its parts.
 func (q *Query) openProven(ctx context.Context, chunk *Chunk, target readTarget) (answerStream, error) {
-	parts := q.snapshot.Parts(chunk)
-	if parts == nil || hasWholeCopies(q.router.selector.Snapshot(), chunk) {
+	if q.snapshot.RetainedParts(chunk) == nil {
 		return q.openStream(ctx, chunk, target)
 	}
-	q.router.reads.countRead(chunk.Version)
-	selected, targets := selectParts(parts, target)
+	if q.snapshot.Parts(chunk) != nil && !hasWholeCopies(q.router.selector.Snapshot(), chunk) {
+		q.router.reads.countRead(chunk.Version)
+		return q.openParts(ctx, chunk, target, true)
+	}
+	stream, err := q.openStream(ctx, chunk, target)
+	return newFallbackStream(stream, err, func(error) (answerStream, error) { return q.openParts(ctx, chunk, target, false) })
+}
+
+func (q *Query) openParts(ctx context.Context, chunk *Chunk, target readTarget, mayReadWhole bool) (answerStream, error) {
+	selected, targets := selectParts(q.snapshot.RetainedParts(chunk), target)
+	openPart := func(ctx context.Context, part *Chunk) (answerStream, error) {
+		if mayReadWhole {
+			return q.openPiece(ctx, chunk, part, targets[part])
+		}
+		return q.openStream(ctx, part, targets[part].inPart)
+	}
 	if len(selected) == 1 {
-		return q.openPart(ctx, chunk, selected[0], targets[selected[0]])
+		return openPart(ctx, selected[0])
 	}
 	joined := &joinedStream{remainingCount: len(selected)}
 	joined.next, joined.stop = iter.Pull2(OpenInOrder(ctx, slices.Values(selected), func(ctx context.Context, part *Chunk) (*Reader, error) {
-		stream, err := q.openPart(ctx, chunk, part, targets[part])
+		stream, err := openPart(ctx, part)
 		return &Reader{stream: stream, isProven: true}, err
 	}))
 	if joined.advanceToNextPart(); joined.err != nil {
@@ -37,6 +48,7 @@ func (q *Query) openProven(ctx context.Context, chunk *Chunk, target readTarget)
 	return joined, nil
 }
 
+// hasWholeCopies reports whether newest lists the floor of whole copies.
 func hasWholeCopies(newest *Snapshot, chunk *Chunk) bool {
 	current := newest.Version(chunk.Version)
 	return current != nil && len(current.Replicas) > 0 && newest.Parts(current) == nil
@@ -69,33 +81,41 @@ func selectParts(parts []*Chunk, target readTarget) (selected []*Chunk, targets 
 	return selected, targets
 }
 
-// partStream reads one piece of an answer. Retired parts are not repaired, so it continues on
-// a whole copy if the holders of its part fail.
-type partStream struct {
-	answerStream
-	query  *Query
-	ctx    context.Context
-	whole  *Chunk
-	target readTarget
-	// offset counts the bytes returned.
-	offset     int64
-	readsWhole bool
-	err        error
-}
-
-func (q *Query) openPart(ctx context.Context, whole, part *Chunk, target partTarget) (answerStream, error) {
+// openPiece opens the piece of an answer that one part has. Retired parts are not repaired, and whole copies can be lost too.
+func (q *Query) openPiece(ctx context.Context, whole, part *Chunk, target partTarget) (answerStream, error) {
 	if hasWholeCopies(q.router.selector.Snapshot(), whole) {
-		return q.openStream(ctx, whole, target.inWhole)
+		stream, err := q.openStream(ctx, whole, target.inWhole)
+		return newFallbackStream(stream, err, func(error) (answerStream, error) { return q.openStream(ctx, part, target.inPart) })
 	}
 	stream, err := q.openStream(ctx, part, target.inPart)
-	s := &partStream{answerStream: stream, query: q, ctx: ctx, whole: whole, target: target.inWhole}
+	return newFallbackStream(stream, err, func(cause error) (answerStream, error) {
+		if len(q.rankReplicas(whole)) == 0 {
+			return nil, fmt.Errorf("%w (a part of version %d)", cause, whole.Version)
+		}
+		return q.openStream(ctx, whole, target.inWhole)
+	})
+}
+
+// fallbackStream continues an answer on the chunk's other form, if the holders of the first fail.
+type fallbackStream struct {
+	answerStream
+	// openFallback is nil once it was called.
+	openFallback func(cause error) (answerStream, error)
+	// offset counts the bytes returned.
+	offset int64
+	err    error
+}
+
+// newFallbackStream takes the results of opening the first form.
+func newFallbackStream(first answerStream, err error, openFallback func(cause error) (answerStream, error)) (answerStream, error) {
+	s := &fallbackStream{answerStream: first, openFallback: openFallback}
 	if err != nil {
-		err = s.switchToWholeCopy(err)
+		err = s.switchToFallback(err)
 	}
 	return s, err
 }
 
-func (s *partStream) Read(buffer []byte) (int, error) {
+func (s *fallbackStream) Read(buffer []byte) (int, error) {
 	for s.err == nil {
 		byteCount, err := s.answerStream.Read(buffer)
 		s.offset += int64(byteCount)
@@ -103,7 +123,7 @@ func (s *partStream) Read(buffer []byte) (int, error) {
 			return byteCount, err
 		}
 		s.closeStream()
-		s.err = s.switchToWholeCopy(err)
+		s.err = s.switchToFallback(err)
 		if byteCount > 0 {
 			return byteCount, nil
 		}
@@ -111,21 +131,19 @@ func (s *partStream) Read(buffer []byte) (int, error) {
 	return 0, s.err
 }
 
-// switchToWholeCopy returns the cause unless a whole copy can take over.
-func (s *partStream) switchToWholeCopy(cause error) error {
-	if s.readsWhole || !errors.Is(cause, ErrUnavailable) && !errors.Is(cause, ErrOverloaded) {
+// switchToFallback returns the cause unless the other form can take over.
+func (s *fallbackStream) switchToFallback(cause error) error {
+	openFallback := s.openFallback
+	if s.openFallback = nil; openFallback == nil || !errors.Is(cause, ErrUnavailable) && !errors.Is(cause, ErrOverloaded) {
 		return cause
 	}
-	if !hasWholeCopies(s.query.router.selector.Snapshot(), s.whole) {
-		return fmt.Errorf("%w (a part of version %d)", cause, s.whole.Version)
-	}
-	stream, err := s.query.openStream(s.ctx, s.whole, s.target)
+	stream, err := openFallback(cause)
 	if err != nil {
 		return err
 	}
-	s.answerStream, s.readsWhole = stream, true
+	s.answerStream = stream
 	if skipped, err := io.CopyN(io.Discard, stream, s.offset); err == io.EOF { //nolint:errorlint // As in Read.
-		return fmt.Errorf("%w: version %d has %d bytes of an answer of which its part had %d", ErrUnavailable, s.whole.Version, skipped, s.offset)
+		return fmt.Errorf("%w: the parts and the whole copies differ: one answer ends after %d bytes, and the other had %d", ErrUnavailable, skipped, s.offset)
 	} else if err != nil {
 		return err
 	}
@@ -163,59 +181,4 @@ func (s *joinedStream) Read(buffer []byte) (byteCount int, err error) {
 		}
 	}
 	return byteCount, s.err
-}
-
-// AwaitWholeCopies returns once each of chunks that is in parts has whole copies. A caller of OpenEngine for several
-// chunks calls it first: a correction cancels the incomplete copies, and a query can restart only before its first byte.
-func (q *Query) AwaitWholeCopies(ctx context.Context, chunks iter.Seq[*Chunk]) error {
-	for chunk := range chunks {
-		if q.snapshot.Parts(chunk) == nil {
-			continue
-		}
-		replicas, err := q.rankWholeCopies(ctx, chunk)
-		if err != nil {
-			return err
-		}
-		if len(replicas) == 0 {
-			return fmt.Errorf("%w: version %d was replaced before it had a whole copy", ErrUnavailable, chunk.Version)
-		}
-	}
-	return nil
-}
-
-func (q *Query) rankWholeCopies(ctx context.Context, chunk *Chunk) ([]*Worker, error) {
-	if err := q.checkChunk(chunk); err != nil {
-		return nil, err
-	}
-	if err := q.awaitWholeCopies(ctx, chunk); err != nil {
-		return nil, err
-	}
-	return q.router.selector.RankReplicas(q.newReadRequest(chunk), q.router.getTime()), nil
-}
-
-// awaitWholeCopies is for the readers that need a whole file.
-func (q *Query) awaitWholeCopies(ctx context.Context, chunk *Chunk) error {
-	if q.snapshot.Parts(chunk) == nil {
-		return nil
-	}
-	timeout := fmt.Errorf("%w while it waited for whole copies of version %d", ErrQueryTimeout, chunk.Version)
-	ctx, cancel := context.WithDeadlineCause(ctx, q.Deadline(), timeout)
-	defer cancel()
-	for number := q.snapshot.Number(); ; {
-		newest, err := q.router.WaitForSnapshot(ctx, number)
-		if err != nil {
-			return context.Cause(ctx)
-		}
-		if hasWholeCopies(newest, chunk) {
-			return nil
-		}
-		// A successor cancels the whole copies that are incomplete.
-		if current := newest.Version(chunk.Version); current == nil || current.ReplacedAt != 0 {
-			if q.restart.trySettle(stateRestarting) {
-				return gatewaycore.ErrRestart
-			}
-			return nil
-		}
-		number = newest.Number() + 1
-	}
 }

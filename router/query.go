@@ -95,13 +95,21 @@ func (q *Query) newReadRequest(chunk *Chunk) gatewaycore.ReadRequest {
 // RankReplicas returns the workers that hold a chunk of the pinned snapshot, in
 // the order in which to try them: healthy ones first, drawn by load and latency.
 // It is for callers that reach workers by a protocol of their own. For a chunk that is in parts,
-// it waits for the whole copies, at most until Deadline.
+// it waits for whole copies at two operators, at most until Deadline.
 func (q *Query) RankReplicas(chunk *Chunk) ([]*Worker, error) {
-	replicas, err := q.rankWholeCopies(context.Background(), chunk)
-	if err == nil {
-		q.router.reads.countRead(chunk.Version)
+	if err := q.checkChunk(chunk); err != nil {
+		return nil, err
 	}
-	return replicas, err
+	if err := q.awaitWholeCopies(context.Background(), chunk, agreementQuorum); err != nil {
+		return nil, err
+	}
+	q.router.reads.countRead(chunk.Version)
+	return q.rankReplicas(chunk), nil
+}
+
+// rankReplicas includes the repairs and the whole copies since the pinned snapshot.
+func (q *Query) rankReplicas(chunk *Chunk) []*Worker {
+	return q.router.selector.RankReplicas(q.newReadRequest(chunk), q.router.getTime())
 }
 
 // checkChunk refuses a chunk of another snapshot, whose replicas the pinned one may not know.

@@ -37,13 +37,17 @@ func (q *Query) tryStartAnswer() bool {
 // run must look its chunks up by key, and return the errors of its Readers.
 func (q *Query) RunWithRestart(ctx context.Context, run func(*Query) error) error {
 	current := &Query{pin: q.pin}
-	for range gatewaycore.MaxRestarts {
+	for restartCount := 0; restartCount < gatewaycore.MaxRestarts; {
 		current.restart.state.Store(stateRestartable)
 		err := run(current)
 		if !errors.Is(err, gatewaycore.ErrRestart) {
 			return err
 		}
 		q.router.metrics.restarts.Inc()
+		// The wait for a join has no work to lose, and its last attempt could only fail. The deadline bounds it.
+		if !errors.Is(err, errJoinCancelled) {
+			restartCount++
+		}
 		// The selector has a snapshot a moment before Pin does.
 		if current, err = q.router.pinSnapshot(ctx, current.snapshot.Number()+1, q.allowStale); err != nil {
 			return err

@@ -90,7 +90,9 @@ type Router struct {
 	relays atomic.Pointer[pb.RelayList]
 	// failedDetours holds the names of the workers that no forwarder has just reached.
 	failedDetours sync.Map
-	workerIndex   workerIndex
+	// joinWatches holds the versions whose incomplete whole copies get test reads.
+	joinWatches sync.Map
+	workerIndex workerIndex
 	// invalidProofLog limits the log messages that a worker can cause.
 	invalidProofLog rate.Sometimes
 	// published is the only state that a query reads from the control stream.

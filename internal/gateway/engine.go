@@ -45,7 +45,7 @@ func serveEngineQuery(e *exchange) error {
 		}
 		// An engine may compute for minutes before its first byte.
 		e.slot.RecordProgress()
-		if err := e.query.AwaitWholeCopies(e.request.Context(), e.listChunks(dataset, keys)); err != nil {
+		if err := e.query.AwaitEngines(e.request.Context(), e.listChunks(dataset, keys), request); err != nil {
 			return err
 		}
 		return e.streamAnswers(dataset, keys, func(ctx context.Context, chunk *router.Chunk) (*router.Reader, error) {

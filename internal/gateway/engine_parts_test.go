@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fathom-archive/chunksched/internal/gateway/fakecluster"
-	"github.com/fathom-archive/chunksched/internal/lab/testenv"
 )
 
 func TestEngineQueryRestartsIfALaterChunkIsReplacedBeforeItsJoin(t *testing.T) {
@@ -29,10 +28,10 @@ func TestEngineQueryRestartsIfALaterChunkIsReplacedBeforeItsJoin(t *testing.T) {
 }
 
 // Each key has a whole copy 100 ms after its publication, but every snapshot has one chunk in parts.
+// As the planner ensures, a chunk is replaced only once two operators have whole copies, which no earlier snapshot lists.
 func TestEngineQueryEndsUnderContinuousCorrections(t *testing.T) {
-	testenv.ExpectFailure(t, "was replaced before it had a whole copy")
 	cluster := fakecluster.New(t, map[string]string{"max_query_duration": "2s", "heartbeat_interval": "2s"})
-	cluster.PutChunkInParts(0, 5, 10)
+	joining := cluster.PutChunkInParts(0, 5, 10)
 	g := startGateway(t, cluster)
 	answers := make(chan answer, 1)
 	go func() { answers <- g.send(http.MethodPost, datasetPath+"/query", strings.NewReader("sum")) }()
@@ -43,8 +42,9 @@ func TestEngineQueryEndsUnderContinuousCorrections(t *testing.T) {
 			require.Equal(t, http.StatusOK, result.status, string(result.body))
 			return
 		case <-time.After(100 * time.Millisecond):
-			cluster.PutChunkInParts(end, end+5, end+10)
-			cluster.PutChunks(end-10, end)
+			next := cluster.PutChunkInParts(end, end+5, end+10)
+			cluster.ReplaceJoiningChunk(joining, 1, 2)
+			joining = next
 		}
 	}
 }

@@ -33,3 +33,22 @@ func (c *Cluster) JoinParts(version uint64) {
 	}
 	c.Publish(delta)
 }
+
+// AnnounceJoin tells the connected gateways that workerIDs are building whole copies of version.
+func (c *Cluster) AnnounceJoin(version uint64, workerIDs ...uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for stream := range c.streams {
+		stream <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Joins{Joins: &pb.JoinList{Joins: []*pb.Join{{Version: version, Workers: workerIDs}}}}}
+	}
+}
+
+// ReplaceJoiningChunk is PutChunks for the range of a version in parts, whose confirmed whole copies are on workerIDs.
+func (c *Cluster) ReplaceJoiningChunk(version uint64, workerIDs ...uint32) {
+	current := c.Snapshot()
+	replaced := encodeChunk(current.Version(version), current.Number()+1)
+	replaced.Replicas = workerIDs
+	delta := &pb.SnapshotDelta{LastVersion: current.LastVersion()}
+	delta.Chunks = []*pb.RoutingChunk{replaced, c.addVersion(delta, replaced.Start, replaced.End, delta.LastVersion+1)}
+	c.Publish(delta)
+}

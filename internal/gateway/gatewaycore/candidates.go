@@ -70,6 +70,13 @@ func (r *Read) expireExclusions() {
 // by name, since a restore reassigns their IDs.
 func (r *Read) refreshCandidates() {
 	newest := r.selector.newest.Load()
+	if len(r.request.Chunk.Replicas) == 0 {
+		// These come without a new snapshot.
+		joined, _ := r.selector.ListJoiners(r.request.Chunk.Version)
+		for _, worker := range joined {
+			r.addCandidate(worker)
+		}
+	}
 	if newest == r.refreshedFrom {
 		return
 	}

@@ -193,6 +193,8 @@ func (c *Core) Receive(update *pb.GatewayUpdate, now time.Duration) {
 		err = c.receiveAcceptedOffer(message.AcceptedOffer, now)
 	case *pb.GatewayUpdate_Fragment:
 		c.contactAt, c.acknowledgedAt = now, now
+	case *pb.GatewayUpdate_Joins:
+		c.selector.joins.replaceList(message.Joins)
 	case *pb.GatewayUpdate_Heartbeat:
 		err = c.receiveHeartbeat(message.Heartbeat, now)
 	}

@@ -102,8 +102,8 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 		return
 	}
 	r.exhausted = true
-	// A restart is faster than the repair of a replaced version.
-	if r.isReplaced() && r.output.TryRestart() {
+	// A restart is faster than the repair of a replaced version. An agreement decides for all its voters.
+	if r.isReplaced() && r.request.Operator == "" && !r.isComputing() && r.output.TryRestart() {
 		r.failRead(ErrRestart)
 		return
 	}
@@ -128,6 +128,13 @@ func (r *Read) continueRead(kind AttemptKind, now time.Duration) {
 	default:
 		r.failRead(ErrNoReplica)
 	}
+}
+
+// isComputing reports whether an engine of an alive worker has the request.
+func (r *Read) isComputing() bool {
+	return r.request.Engine && slices.ContainsFunc(r.candidates, func(entry candidate) bool {
+		return entry.state == candidatePending && entry.worker.Liveness == pb.Liveness_LIVENESS_ALIVE
+	})
 }
 
 func (r *Read) mustAwaitCapacity(now time.Duration) bool {

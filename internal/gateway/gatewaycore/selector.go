@@ -59,6 +59,7 @@ type Selector struct {
 	newest        atomic.Pointer[snapshot.Snapshot]
 	formerHolders atomic.Pointer[formerHolders]
 	absentWorkers absentWorkers
+	joins         joinTable
 	latencies     latencyHistogram
 	throughput    throughputAverage
 	budget        retryBudget

@@ -15,15 +15,28 @@ func (c *Chunk) IsPart() bool { return c.parent != 0 }
 
 // Parts returns the parts whose concatenation is the chunk, or nil if the chunk is read from its own replicas.
 func (s *Snapshot) Parts(chunk *Chunk) []*Chunk {
+	parts := s.RetainedParts(chunk)
+	if parts == nil {
+		return nil
+	}
+	// The argument may be from another snapshot.
+	parent := s.findVersion(chunk.Version)
+	if parent == nil || slices.ContainsFunc(parts, func(part *Chunk) bool { return part.ReplacedAt != parent.ReplacedAt }) {
+		return nil
+	}
+	return parts
+}
+
+// RetainedParts is like Parts, but also returns those that a join has retired, until they expire.
+func (s *Snapshot) RetainedParts(chunk *Chunk) []*Chunk {
 	ids, isSplit := s.partLists.getValue(int64(chunk.Version))
 	if !isSplit {
 		return nil
 	}
-	// The argument may be from another snapshot.
-	parent, parts, size := s.findVersion(chunk.Version), make([]*Chunk, len(ids)), int64(0)
+	parts, size := make([]*Chunk, len(ids)), int64(0)
 	for index, id := range ids {
 		part, _ := s.parts.getValue(int64(id))
-		if parent == nil || part.ReplacedAt != parent.ReplacedAt || part.offset != size {
+		if part.offset != size {
 			return nil
 		}
 		parts[index], size = part, size+part.Size

@@ -56,6 +56,9 @@ func (s *State) countEngineWorker(worker Worker, sign int) {
 	}
 }
 
+// HasEngines reports whether any worker may have an engine, whose queries need whole copies.
+func (s *State) HasEngines() bool { return s.engineWorkerCount > 0 }
+
 // AllowsParts reports whether new chunks of the dataset may be split, once parts are enabled.
 func (s *State) AllowsParts(dataset Dataset) bool {
 	return dataset.AllowsParts(2*s.engineWorkerCount <= len(s.workersByName))

@@ -337,7 +337,7 @@ func (t *changeTracker) publishChanges() {
 		switch {
 		case change.IsDecisionArchived(t.Step.ArchivedSequence):
 			t.proposeOnChange(current, placement.OpPublishChange, "")
-		case change.IsDecided():
+		case change.IsDecided() || t.wouldCancelAwaitedJoin(change):
 			deferred = append(deferred, current)
 		default:
 			t.proposeOnChange(current, placement.OpDecideChange, "")

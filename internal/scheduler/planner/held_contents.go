@@ -8,7 +8,7 @@ import (
 // A worker that holds a version's bytes needs neither a transfer nor space for it. So such a change,
 // like a revert within the retention, proceeds while downloads are paused.
 
-// serveHeldContents replaces serveDemands while downloads are paused.
+// serveHeldContents replaces serveDemands while downloads are paused. A pause stops no query, so it also serves awaited joins.
 func (d *dispatcher) serveHeldContents() {
 	for _, reason := range changeReasons {
 		queue := &d.queues.byReason[reason]
@@ -17,7 +17,7 @@ func (d *dispatcher) serveHeldContents() {
 			if d.Now < entry.holderCheckAt || entry.task.queuedAs != reason {
 				continue
 			}
-			if !d.fleet.IsContentHeld(entry.task.version) {
+			if !d.fleet.IsContentHeld(entry.task.version) && !d.tasks.isAwaitedJoin(entry.task.version) {
 				entry.holderCheckAt = d.Now + d.Settings.HeartbeatInterval
 			} else if d.serveDemand(entry.task, reason, 0) == demandEnded {
 				entry.task.queuedAs = priority.None

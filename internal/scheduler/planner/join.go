@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/fleet"
 	"github.com/fathom-archive/chunksched/internal/scheduler/planner/priority"
@@ -41,6 +43,23 @@ func (t *changeTracker) reserveWholeCopies(task *task) {
 func (r *request) allowsJoinAfterDrops(candidate *fleet.Node) bool {
 	worker := candidate.Worker
 	return r.allowsAfterDrops(candidate) && getUnlistedSpace(worker)-worker.Usage().Charges[placement.Confirmed] >= worker.GetCharge(r.version)
+}
+
+// isAwaitedJoin reports whether engine queries of the version may be waiting for its whole copies.
+func (t *taskTable) isAwaitedJoin(version placement.Version) bool {
+	return t.State.HasEngines() && fleet.IsJoining(version)
+}
+
+// wouldCancelAwaitedJoin reports whether the change must wait until two operators have whole copies of what it removes.
+// Otherwise, under repeated corrections, no version would get any. A join that has failed or has no download delays nothing.
+func (t *changeTracker) wouldCancelAwaitedJoin(change placement.Change) bool {
+	const agreementQuorum = 2
+	isConfirmed := func(replica placement.Replica) bool { return replica.State() == placement.Confirmed }
+	return t.State.HasEngines() && slices.ContainsFunc(change.Removes(), func(version placement.Version) bool {
+		task := t.tasks.byVersion[version]
+		return t.tasks.isAwaitedJoin(version) && version.CountOperators(isConfirmed) < min(agreementQuorum, version.Floor()) &&
+			version.CountEligible(placement.Assigned) > 0 && task != nil && len(task.failedOn) == 0 && task.failedRoundCount == 0
+	})
 }
 
 // joinParts switches to the whole copies at their floor.

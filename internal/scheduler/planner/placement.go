@@ -18,7 +18,7 @@ const stalledRepairDelays = 30
 
 // placeReplica returns demandContinues if it has assigned the replica.
 func (d *dispatcher) placeReplica(task *task, c *replicaSummary, r *request) demandOutcome {
-	if d.Settings.PauseDownloads {
+	if d.Settings.PauseDownloads && !d.tasks.isAwaitedJoin(task.version) {
 		return d.placeOnContentHolder(task, c, r)
 	}
 	isFeasible := d.selector.relaxUntilFeasible(r)

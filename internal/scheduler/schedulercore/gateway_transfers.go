@@ -47,6 +47,7 @@ func (c *Core) synchronizeGateway(stream *gatewayStream) {
 	} else if len(deltas) > 0 {
 		c.output.SendDeltas(stream.id, deltas)
 	}
+	c.pushJoins(stream)
 }
 
 // acceptOffer confirms the gateway's stored snapshot, or completes its partial one. It returns the deltas that must follow.
@@ -127,4 +128,5 @@ func (c *Core) pushDelta(commit *Commit) {
 			c.output.SendDeltas(stream.id, [][]byte{commit.encodedDelta})
 		}
 	}
+	c.pushJoins(c.gateways.all...)
 }

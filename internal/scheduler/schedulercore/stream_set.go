@@ -16,6 +16,8 @@ type streamHeader struct {
 	index int
 	// sentRelays is the last list in a heartbeat, or nil.
 	sentRelays *pb.RelayList
+	// sentJoins is the last list that a gateway was sent, or nil. Streams with equal lists mostly share one.
+	sentJoins *pb.JoinList
 }
 
 func (h *streamHeader) getHeader() *streamHeader { return h }

@@ -38,7 +38,7 @@ type download struct {
 	queued, verifying bool
 	// awaitsPatch means that the build is running, and the transfer of its patch is too.
 	awaitsPatch bool
-	// isOrderedDuringPause means that it transfers nothing while pause_downloads is set.
+	// isOrderedDuringPause means that it transfers nothing while pause_downloads is set. Queries may await a join, so that never waits.
 	isOrderedDuringPause bool
 	// restarting means that the received bytes are discarded once no action is in flight.
 	restarting bool
@@ -159,7 +159,7 @@ func (c *Core) setOrder(version uint64, order *pb.DownloadOrder) {
 	// A new number means that the entry has left ASSIGNED in between.
 	isNewOrder := previous == nil || previous.Number != order.Number
 	if isNewOrder {
-		d.isOrderedDuringPause = c.settings.PauseDownloads
+		d.isOrderedDuringPause = c.settings.PauseDownloads && len(order.GetParts()) == 0
 		d.failure, d.hasFailedVerification, d.objectError, d.failedMethods = nil, false, "", [methodCount]bool{}
 	}
 	if isNewOrder || previous.GetSource().GetId() != order.Source.GetId() {

@@ -2483,6 +2483,7 @@ type GatewayUpdate struct {
 	//	*GatewayUpdate_Schedulers
 	//	*GatewayUpdate_AcceptedOffer
 	//	*GatewayUpdate_Fragment
+	//	*GatewayUpdate_Joins
 	Update        isGatewayUpdate_Update `protobuf_oneof:"update"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2579,6 +2580,15 @@ func (x *GatewayUpdate) GetFragment() *UpdateFragment {
 	return nil
 }
 
+func (x *GatewayUpdate) GetJoins() *JoinList {
+	if x != nil {
+		if x, ok := x.Update.(*GatewayUpdate_Joins); ok {
+			return x.Joins
+		}
+	}
+	return nil
+}
+
 type isGatewayUpdate_Update interface {
 	isGatewayUpdate_Update()
 }
@@ -2608,6 +2618,11 @@ type GatewayUpdate_Fragment struct {
 	Fragment *UpdateFragment `protobuf:"bytes,6,opt,name=fragment,proto3,oneof"`
 }
 
+type GatewayUpdate_Joins struct {
+	// Replaces the previous list. It follows the snapshot that it describes.
+	Joins *JoinList `protobuf:"bytes,7,opt,name=joins,proto3,oneof"`
+}
+
 func (*GatewayUpdate_Welcome) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Delta) isGatewayUpdate_Update() {}
@@ -2620,6 +2635,106 @@ func (*GatewayUpdate_AcceptedOffer) isGatewayUpdate_Update() {}
 
 func (*GatewayUpdate_Fragment) isGatewayUpdate_Update() {}
 
+func (*GatewayUpdate_Joins) isGatewayUpdate_Update() {}
+
+// JoinList names the workers with an engine that have or are building a whole copy of a version that is visible
+// in parts. It is no part of a snapshot, and promises nothing: a gateway tests a copy before it uses it.
+type JoinList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Joins         []*Join                `protobuf:"bytes,1,rep,name=joins,proto3" json:"joins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinList) Reset() {
+	*x = JoinList{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinList) ProtoMessage() {}
+
+func (x *JoinList) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinList.ProtoReflect.Descriptor instead.
+func (*JoinList) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *JoinList) GetJoins() []*Join {
+	if x != nil {
+		return x.Joins
+	}
+	return nil
+}
+
+type Join struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Workers       []uint32               `protobuf:"varint,2,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Join) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Join) GetWorkers() []uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 // UpdateFragment holds the next bytes of an encoded GatewayUpdate that exceeds the message limit.
 type UpdateFragment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2631,7 +2746,7 @@ type UpdateFragment struct {
 
 func (x *UpdateFragment) Reset() {
 	*x = UpdateFragment{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2758,7 @@ func (x *UpdateFragment) String() string {
 func (*UpdateFragment) ProtoMessage() {}
 
 func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[28]
+	mi := &file_chunksched_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2771,7 @@ func (x *UpdateFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateFragment.ProtoReflect.Descriptor instead.
 func (*UpdateFragment) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateFragment) GetData() []byte {
@@ -2718,7 +2833,7 @@ type GatewayReport struct {
 
 func (x *GatewayReport) Reset() {
 	*x = GatewayReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2845,7 @@ func (x *GatewayReport) String() string {
 func (*GatewayReport) ProtoMessage() {}
 
 func (x *GatewayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[29]
+	mi := &file_chunksched_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2858,7 @@ func (x *GatewayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayReport.ProtoReflect.Descriptor instead.
 func (*GatewayReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GatewayReport) GetName() string {
@@ -2882,7 +2997,7 @@ type VersionReads struct {
 
 func (x *VersionReads) Reset() {
 	*x = VersionReads{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3009,7 @@ func (x *VersionReads) String() string {
 func (*VersionReads) ProtoMessage() {}
 
 func (x *VersionReads) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[30]
+	mi := &file_chunksched_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3022,7 @@ func (x *VersionReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReads.ProtoReflect.Descriptor instead.
 func (*VersionReads) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VersionReads) GetVersion() uint64 {
@@ -2967,7 +3082,7 @@ type SnapshotDelta struct {
 
 func (x *SnapshotDelta) Reset() {
 	*x = SnapshotDelta{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3094,7 @@ func (x *SnapshotDelta) String() string {
 func (*SnapshotDelta) ProtoMessage() {}
 
 func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[31]
+	mi := &file_chunksched_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3107,7 @@ func (x *SnapshotDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDelta.ProtoReflect.Descriptor instead.
 func (*SnapshotDelta) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SnapshotDelta) GetBase() uint64 {
@@ -3150,7 +3265,7 @@ type ChunkColumns struct {
 
 func (x *ChunkColumns) Reset() {
 	*x = ChunkColumns{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3277,7 @@ func (x *ChunkColumns) String() string {
 func (*ChunkColumns) ProtoMessage() {}
 
 func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[32]
+	mi := &file_chunksched_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3290,7 @@ func (x *ChunkColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkColumns.ProtoReflect.Descriptor instead.
 func (*ChunkColumns) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChunkColumns) GetDataset() string {
@@ -3275,7 +3390,7 @@ type RoutingWorker struct {
 
 func (x *RoutingWorker) Reset() {
 	*x = RoutingWorker{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3402,7 @@ func (x *RoutingWorker) String() string {
 func (*RoutingWorker) ProtoMessage() {}
 
 func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[33]
+	mi := &file_chunksched_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3415,7 @@ func (x *RoutingWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingWorker.ProtoReflect.Descriptor instead.
 func (*RoutingWorker) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RoutingWorker) GetId() uint32 {
@@ -3394,7 +3509,7 @@ type RoutingChunk struct {
 
 func (x *RoutingChunk) Reset() {
 	*x = RoutingChunk{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3521,7 @@ func (x *RoutingChunk) String() string {
 func (*RoutingChunk) ProtoMessage() {}
 
 func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[34]
+	mi := &file_chunksched_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3534,7 @@ func (x *RoutingChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingChunk.ProtoReflect.Descriptor instead.
 func (*RoutingChunk) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RoutingChunk) GetVersion() uint64 {
@@ -3529,7 +3644,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3656,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[35]
+	mi := &file_chunksched_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3669,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReportBatch) GetId() *BatchID {
@@ -3617,7 +3732,7 @@ type ObjectReport struct {
 
 func (x *ObjectReport) Reset() {
 	*x = ObjectReport{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3744,7 @@ func (x *ObjectReport) String() string {
 func (*ObjectReport) ProtoMessage() {}
 
 func (x *ObjectReport) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[36]
+	mi := &file_chunksched_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3757,7 @@ func (x *ObjectReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectReport.ProtoReflect.Descriptor instead.
 func (*ObjectReport) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ObjectReport) GetVersion() uint64 {
@@ -3723,7 +3838,7 @@ type LeaderTimers struct {
 
 func (x *LeaderTimers) Reset() {
 	*x = LeaderTimers{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3850,7 @@ func (x *LeaderTimers) String() string {
 func (*LeaderTimers) ProtoMessage() {}
 
 func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[37]
+	mi := &file_chunksched_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3863,7 @@ func (x *LeaderTimers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTimers.ProtoReflect.Descriptor instead.
 func (*LeaderTimers) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LeaderTimers) GetWorkerSilenceMilliseconds() map[uint32]int64 {
@@ -3816,7 +3931,7 @@ type WorkerPenalty struct {
 
 func (x *WorkerPenalty) Reset() {
 	*x = WorkerPenalty{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3943,7 @@ func (x *WorkerPenalty) String() string {
 func (*WorkerPenalty) ProtoMessage() {}
 
 func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[38]
+	mi := &file_chunksched_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3956,7 @@ func (x *WorkerPenalty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerPenalty.ProtoReflect.Descriptor instead.
 func (*WorkerPenalty) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WorkerPenalty) GetWorker() uint32 {
@@ -3883,7 +3998,7 @@ type BatchID struct {
 
 func (x *BatchID) Reset() {
 	*x = BatchID{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +4010,7 @@ func (x *BatchID) String() string {
 func (*BatchID) ProtoMessage() {}
 
 func (x *BatchID) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[39]
+	mi := &file_chunksched_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3908,7 +4023,7 @@ func (x *BatchID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchID.ProtoReflect.Descriptor instead.
 func (*BatchID) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BatchID) GetSession() uint64 {
@@ -3933,7 +4048,7 @@ type ForwardReportsResponse struct {
 
 func (x *ForwardReportsResponse) Reset() {
 	*x = ForwardReportsResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4060,7 @@ func (x *ForwardReportsResponse) String() string {
 func (*ForwardReportsResponse) ProtoMessage() {}
 
 func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[40]
+	mi := &file_chunksched_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4073,7 @@ func (x *ForwardReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReportsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardReportsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 type ProbeOriginRequest struct {
@@ -3973,7 +4088,7 @@ type ProbeOriginRequest struct {
 
 func (x *ProbeOriginRequest) Reset() {
 	*x = ProbeOriginRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4100,7 @@ func (x *ProbeOriginRequest) String() string {
 func (*ProbeOriginRequest) ProtoMessage() {}
 
 func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[41]
+	mi := &file_chunksched_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4113,7 @@ func (x *ProbeOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginRequest.ProtoReflect.Descriptor instead.
 func (*ProbeOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ProbeOriginRequest) GetObject() *ChunkSpec {
@@ -4023,7 +4138,7 @@ type ProbeOriginResponse struct {
 
 func (x *ProbeOriginResponse) Reset() {
 	*x = ProbeOriginResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4150,7 @@ func (x *ProbeOriginResponse) String() string {
 func (*ProbeOriginResponse) ProtoMessage() {}
 
 func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[42]
+	mi := &file_chunksched_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4163,7 @@ func (x *ProbeOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeOriginResponse.ProtoReflect.Descriptor instead.
 func (*ProbeOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 // The fields are those of the leader's own check.
@@ -4064,7 +4179,7 @@ type HashObjectRequest struct {
 
 func (x *HashObjectRequest) Reset() {
 	*x = HashObjectRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4191,7 @@ func (x *HashObjectRequest) String() string {
 func (*HashObjectRequest) ProtoMessage() {}
 
 func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[43]
+	mi := &file_chunksched_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4204,7 @@ func (x *HashObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashObjectRequest.ProtoReflect.Descriptor instead.
 func (*HashObjectRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HashObjectRequest) GetObject() *ChunkSpec {
@@ -4132,7 +4247,7 @@ type HashRangeRequest struct {
 
 func (x *HashRangeRequest) Reset() {
 	*x = HashRangeRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4259,7 @@ func (x *HashRangeRequest) String() string {
 func (*HashRangeRequest) ProtoMessage() {}
 
 func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[44]
+	mi := &file_chunksched_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4272,7 @@ func (x *HashRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeRequest.ProtoReflect.Descriptor instead.
 func (*HashRangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *HashRangeRequest) GetObject() *ChunkSpec {
@@ -4191,7 +4306,7 @@ type HashRangeResponse struct {
 
 func (x *HashRangeResponse) Reset() {
 	*x = HashRangeResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4318,7 @@ func (x *HashRangeResponse) String() string {
 func (*HashRangeResponse) ProtoMessage() {}
 
 func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[45]
+	mi := &file_chunksched_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4331,7 @@ func (x *HashRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRangeResponse.ProtoReflect.Descriptor instead.
 func (*HashRangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HashRangeResponse) GetGroupHashes() []byte {
@@ -4242,7 +4357,7 @@ type InspectWorkerRequest struct {
 
 func (x *InspectWorkerRequest) Reset() {
 	*x = InspectWorkerRequest{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4369,7 @@ func (x *InspectWorkerRequest) String() string {
 func (*InspectWorkerRequest) ProtoMessage() {}
 
 func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[46]
+	mi := &file_chunksched_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4382,7 @@ func (x *InspectWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerRequest.ProtoReflect.Descriptor instead.
 func (*InspectWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *InspectWorkerRequest) GetName() string {
@@ -4313,7 +4428,7 @@ type InspectWorkerResponse struct {
 
 func (x *InspectWorkerResponse) Reset() {
 	*x = InspectWorkerResponse{}
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4440,7 @@ func (x *InspectWorkerResponse) String() string {
 func (*InspectWorkerResponse) ProtoMessage() {}
 
 func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_node_proto_msgTypes[47]
+	mi := &file_chunksched_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4453,7 @@ func (x *InspectWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectWorkerResponse.ProtoReflect.Descriptor instead.
 func (*InspectWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 var File_chunksched_v1_node_proto protoreflect.FileDescriptor
@@ -4543,7 +4658,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x0eGatewayMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.chunksched.v1.HelloH\x00R\x05hello\x126\n" +
 	"\x06report\x18\x02 \x01(\v2\x1c.chunksched.v1.GatewayReportH\x00R\x06reportB\t\n" +
-	"\amessage\"\x86\x03\n" +
+	"\amessage\"\xb7\x03\n" +
 	"\rGatewayUpdate\x122\n" +
 	"\awelcome\x18\x01 \x01(\v2\x16.chunksched.v1.WelcomeH\x00R\awelcome\x124\n" +
 	"\x05delta\x18\x02 \x01(\v2\x1c.chunksched.v1.SnapshotDeltaH\x00R\x05delta\x128\n" +
@@ -4552,8 +4667,14 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"schedulers\x18\x04 \x01(\v2!.chunksched.v1.SchedulerAddressesH\x00R\n" +
 	"schedulers\x12E\n" +
 	"\x0eaccepted_offer\x18\x05 \x01(\v2\x1c.chunksched.v1.SnapshotOfferH\x00R\racceptedOffer\x12;\n" +
-	"\bfragment\x18\x06 \x01(\v2\x1d.chunksched.v1.UpdateFragmentH\x00R\bfragmentB\b\n" +
-	"\x06update\"=\n" +
+	"\bfragment\x18\x06 \x01(\v2\x1d.chunksched.v1.UpdateFragmentH\x00R\bfragment\x12/\n" +
+	"\x05joins\x18\a \x01(\v2\x17.chunksched.v1.JoinListH\x00R\x05joinsB\b\n" +
+	"\x06update\"5\n" +
+	"\bJoinList\x12)\n" +
+	"\x05joins\x18\x01 \x03(\v2\x13.chunksched.v1.JoinR\x05joins\":\n" +
+	"\x04Join\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aworkers\x18\x02 \x03(\rR\aworkers\"=\n" +
 	"\x0eUpdateFragment\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xfb\x06\n" +
@@ -4751,7 +4872,7 @@ func file_chunksched_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_chunksched_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_chunksched_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_chunksched_v1_node_proto_goTypes = []any{
 	(WorkerFaultKind)(0),            // 0: chunksched.v1.WorkerFaultKind
 	(FailureKind)(0),                // 1: chunksched.v1.FailureKind
@@ -4783,54 +4904,56 @@ var file_chunksched_v1_node_proto_goTypes = []any{
 	(*FoundVersion)(nil),            // 27: chunksched.v1.FoundVersion
 	(*GatewayMessage)(nil),          // 28: chunksched.v1.GatewayMessage
 	(*GatewayUpdate)(nil),           // 29: chunksched.v1.GatewayUpdate
-	(*UpdateFragment)(nil),          // 30: chunksched.v1.UpdateFragment
-	(*GatewayReport)(nil),           // 31: chunksched.v1.GatewayReport
-	(*VersionReads)(nil),            // 32: chunksched.v1.VersionReads
-	(*SnapshotDelta)(nil),           // 33: chunksched.v1.SnapshotDelta
-	(*ChunkColumns)(nil),            // 34: chunksched.v1.ChunkColumns
-	(*RoutingWorker)(nil),           // 35: chunksched.v1.RoutingWorker
-	(*RoutingChunk)(nil),            // 36: chunksched.v1.RoutingChunk
-	(*ReportBatch)(nil),             // 37: chunksched.v1.ReportBatch
-	(*ObjectReport)(nil),            // 38: chunksched.v1.ObjectReport
-	(*LeaderTimers)(nil),            // 39: chunksched.v1.LeaderTimers
-	(*WorkerPenalty)(nil),           // 40: chunksched.v1.WorkerPenalty
-	(*BatchID)(nil),                 // 41: chunksched.v1.BatchID
-	(*ForwardReportsResponse)(nil),  // 42: chunksched.v1.ForwardReportsResponse
-	(*ProbeOriginRequest)(nil),      // 43: chunksched.v1.ProbeOriginRequest
-	(*ProbeOriginResponse)(nil),     // 44: chunksched.v1.ProbeOriginResponse
-	(*HashObjectRequest)(nil),       // 45: chunksched.v1.HashObjectRequest
-	(*HashRangeRequest)(nil),        // 46: chunksched.v1.HashRangeRequest
-	(*HashRangeResponse)(nil),       // 47: chunksched.v1.HashRangeResponse
-	(*InspectWorkerRequest)(nil),    // 48: chunksched.v1.InspectWorkerRequest
-	(*InspectWorkerResponse)(nil),   // 49: chunksched.v1.InspectWorkerResponse
-	nil,                             // 50: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	nil,                             // 51: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	(*Settings)(nil),                // 52: chunksched.v1.Settings
-	(*WorkerContact)(nil),           // 53: chunksched.v1.WorkerContact
-	(*RelayList)(nil),               // 54: chunksched.v1.RelayList
-	(*WorkerStatus)(nil),            // 55: chunksched.v1.WorkerStatus
-	(ReplicaState)(0),               // 56: chunksched.v1.ReplicaState
-	(*ChunkSpec)(nil),               // 57: chunksched.v1.ChunkSpec
-	(Reason)(0),                     // 58: chunksched.v1.Reason
-	(*WorkerSpec)(nil),              // 59: chunksched.v1.WorkerSpec
-	(TransferSource)(0),             // 60: chunksched.v1.TransferSource
-	(*durationpb.Duration)(nil),     // 61: google.protobuf.Duration
-	(*Dataset)(nil),                 // 62: chunksched.v1.Dataset
-	(ChunkFormat)(0),                // 63: chunksched.v1.ChunkFormat
-	(Liveness)(0),                   // 64: chunksched.v1.Liveness
-	(*Relay)(nil),                   // 65: chunksched.v1.Relay
-	(ObjectState)(0),                // 66: chunksched.v1.ObjectState
-	(*AcceptSchema)(nil),            // 67: chunksched.v1.AcceptSchema
+	(*JoinList)(nil),                // 30: chunksched.v1.JoinList
+	(*Join)(nil),                    // 31: chunksched.v1.Join
+	(*UpdateFragment)(nil),          // 32: chunksched.v1.UpdateFragment
+	(*GatewayReport)(nil),           // 33: chunksched.v1.GatewayReport
+	(*VersionReads)(nil),            // 34: chunksched.v1.VersionReads
+	(*SnapshotDelta)(nil),           // 35: chunksched.v1.SnapshotDelta
+	(*ChunkColumns)(nil),            // 36: chunksched.v1.ChunkColumns
+	(*RoutingWorker)(nil),           // 37: chunksched.v1.RoutingWorker
+	(*RoutingChunk)(nil),            // 38: chunksched.v1.RoutingChunk
+	(*ReportBatch)(nil),             // 39: chunksched.v1.ReportBatch
+	(*ObjectReport)(nil),            // 40: chunksched.v1.ObjectReport
+	(*LeaderTimers)(nil),            // 41: chunksched.v1.LeaderTimers
+	(*WorkerPenalty)(nil),           // 42: chunksched.v1.WorkerPenalty
+	(*BatchID)(nil),                 // 43: chunksched.v1.BatchID
+	(*ForwardReportsResponse)(nil),  // 44: chunksched.v1.ForwardReportsResponse
+	(*ProbeOriginRequest)(nil),      // 45: chunksched.v1.ProbeOriginRequest
+	(*ProbeOriginResponse)(nil),     // 46: chunksched.v1.ProbeOriginResponse
+	(*HashObjectRequest)(nil),       // 47: chunksched.v1.HashObjectRequest
+	(*HashRangeRequest)(nil),        // 48: chunksched.v1.HashRangeRequest
+	(*HashRangeResponse)(nil),       // 49: chunksched.v1.HashRangeResponse
+	(*InspectWorkerRequest)(nil),    // 50: chunksched.v1.InspectWorkerRequest
+	(*InspectWorkerResponse)(nil),   // 51: chunksched.v1.InspectWorkerResponse
+	nil,                             // 52: chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	nil,                             // 53: chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	(*Settings)(nil),                // 54: chunksched.v1.Settings
+	(*WorkerContact)(nil),           // 55: chunksched.v1.WorkerContact
+	(*RelayList)(nil),               // 56: chunksched.v1.RelayList
+	(*WorkerStatus)(nil),            // 57: chunksched.v1.WorkerStatus
+	(ReplicaState)(0),               // 58: chunksched.v1.ReplicaState
+	(*ChunkSpec)(nil),               // 59: chunksched.v1.ChunkSpec
+	(Reason)(0),                     // 60: chunksched.v1.Reason
+	(*WorkerSpec)(nil),              // 61: chunksched.v1.WorkerSpec
+	(TransferSource)(0),             // 62: chunksched.v1.TransferSource
+	(*durationpb.Duration)(nil),     // 63: google.protobuf.Duration
+	(*Dataset)(nil),                 // 64: chunksched.v1.Dataset
+	(ChunkFormat)(0),                // 65: chunksched.v1.ChunkFormat
+	(Liveness)(0),                   // 66: chunksched.v1.Liveness
+	(*Relay)(nil),                   // 67: chunksched.v1.Relay
+	(ObjectState)(0),                // 68: chunksched.v1.ObjectState
+	(*AcceptSchema)(nil),            // 69: chunksched.v1.AcceptSchema
 }
 var file_chunksched_v1_node_proto_depIdxs = []int32{
 	4,  // 0: chunksched.v1.Hello.offer:type_name -> chunksched.v1.SnapshotOffer
 	3,  // 1: chunksched.v1.Hello.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	52, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
-	53, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
+	54, // 2: chunksched.v1.Welcome.settings:type_name -> chunksched.v1.Settings
+	55, // 3: chunksched.v1.Welcome.absent_workers:type_name -> chunksched.v1.WorkerContact
 	6,  // 4: chunksched.v1.Welcome.lost_numbers:type_name -> chunksched.v1.NumberRange
 	3,  // 5: chunksched.v1.Heartbeat.archive_proof:type_name -> chunksched.v1.ArchiveProof
 	9,  // 6: chunksched.v1.Heartbeat.position:type_name -> chunksched.v1.CatalogPosition
-	54, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
+	56, // 7: chunksched.v1.Heartbeat.relays:type_name -> chunksched.v1.RelayList
 	9,  // 8: chunksched.v1.WitnessReport.position:type_name -> chunksched.v1.CatalogPosition
 	2,  // 9: chunksched.v1.WorkerMessage.hello:type_name -> chunksched.v1.Hello
 	18, // 10: chunksched.v1.WorkerMessage.report:type_name -> chunksched.v1.WorkerReport
@@ -4840,17 +4963,17 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	13, // 14: chunksched.v1.WorkerUpdate.unregistered:type_name -> chunksched.v1.Unregistered
 	7,  // 15: chunksched.v1.WorkerUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	15, // 16: chunksched.v1.Assignment.entries:type_name -> chunksched.v1.AssignmentEntry
-	55, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
-	52, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
-	56, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
+	57, // 17: chunksched.v1.Assignment.status:type_name -> chunksched.v1.WorkerStatus
+	54, // 18: chunksched.v1.Assignment.settings:type_name -> chunksched.v1.Settings
+	58, // 19: chunksched.v1.AssignmentEntry.state:type_name -> chunksched.v1.ReplicaState
 	16, // 20: chunksched.v1.AssignmentEntry.download:type_name -> chunksched.v1.DownloadOrder
-	57, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
-	58, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
-	35, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
+	59, // 21: chunksched.v1.DownloadOrder.chunk:type_name -> chunksched.v1.ChunkSpec
+	60, // 22: chunksched.v1.DownloadOrder.reason:type_name -> chunksched.v1.Reason
+	37, // 23: chunksched.v1.DownloadOrder.source:type_name -> chunksched.v1.RoutingWorker
 	24, // 24: chunksched.v1.DownloadOrder.sources:type_name -> chunksched.v1.GetChunkSourcesResponse
 	17, // 25: chunksched.v1.DownloadOrder.parts:type_name -> chunksched.v1.JoinedPart
 	3,  // 26: chunksched.v1.WorkerReport.archive_proof:type_name -> chunksched.v1.ArchiveProof
-	59, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
+	61, // 27: chunksched.v1.WorkerReport.spec:type_name -> chunksched.v1.WorkerSpec
 	20, // 28: chunksched.v1.WorkerReport.unknown:type_name -> chunksched.v1.UnknownCopy
 	21, // 29: chunksched.v1.WorkerReport.failures:type_name -> chunksched.v1.DownloadFailure
 	22, // 30: chunksched.v1.WorkerReport.progress:type_name -> chunksched.v1.DownloadProgress
@@ -4858,72 +4981,74 @@ var file_chunksched_v1_node_proto_depIdxs = []int32{
 	10, // 32: chunksched.v1.WorkerReport.witness:type_name -> chunksched.v1.WitnessReport
 	0,  // 33: chunksched.v1.WorkerFault.kind:type_name -> chunksched.v1.WorkerFaultKind
 	1,  // 34: chunksched.v1.DownloadFailure.kind:type_name -> chunksched.v1.FailureKind
-	60, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
-	35, // 36: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
+	62, // 35: chunksched.v1.DownloadProgress.source:type_name -> chunksched.v1.TransferSource
+	37, // 36: chunksched.v1.GetChunkSourcesResponse.peers:type_name -> chunksched.v1.RoutingWorker
 	27, // 37: chunksched.v1.FindVersionsResponse.versions:type_name -> chunksched.v1.FoundVersion
 	16, // 38: chunksched.v1.FoundVersion.order:type_name -> chunksched.v1.DownloadOrder
 	2,  // 39: chunksched.v1.GatewayMessage.hello:type_name -> chunksched.v1.Hello
-	31, // 40: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
+	33, // 40: chunksched.v1.GatewayMessage.report:type_name -> chunksched.v1.GatewayReport
 	5,  // 41: chunksched.v1.GatewayUpdate.welcome:type_name -> chunksched.v1.Welcome
-	33, // 42: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
+	35, // 42: chunksched.v1.GatewayUpdate.delta:type_name -> chunksched.v1.SnapshotDelta
 	8,  // 43: chunksched.v1.GatewayUpdate.heartbeat:type_name -> chunksched.v1.Heartbeat
 	7,  // 44: chunksched.v1.GatewayUpdate.schedulers:type_name -> chunksched.v1.SchedulerAddresses
 	4,  // 45: chunksched.v1.GatewayUpdate.accepted_offer:type_name -> chunksched.v1.SnapshotOffer
-	30, // 46: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
-	32, // 47: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
-	61, // 48: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
-	19, // 49: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
-	19, // 50: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
-	19, // 51: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
-	19, // 52: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
-	52, // 53: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
-	62, // 54: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
-	35, // 55: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
-	36, // 56: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
-	34, // 57: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
-	63, // 58: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
-	64, // 59: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
-	65, // 60: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
-	63, // 61: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
-	41, // 62: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
-	18, // 63: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
-	31, // 64: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
-	38, // 65: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
-	66, // 66: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
-	63, // 67: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
-	67, // 68: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
-	50, // 69: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
-	51, // 70: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
-	40, // 71: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
-	57, // 72: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
-	57, // 73: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
-	57, // 74: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
-	27, // 75: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
-	65, // 76: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
-	65, // 77: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
-	11, // 78: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
-	28, // 79: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
-	23, // 80: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
-	25, // 81: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
-	37, // 82: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
-	43, // 83: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
-	45, // 84: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
-	46, // 85: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
-	48, // 86: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
-	12, // 87: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
-	29, // 88: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
-	24, // 89: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
-	26, // 90: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
-	42, // 91: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
-	44, // 92: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
-	38, // 93: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
-	47, // 94: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
-	49, // 95: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
-	87, // [87:96] is the sub-list for method output_type
-	78, // [78:87] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	32, // 46: chunksched.v1.GatewayUpdate.fragment:type_name -> chunksched.v1.UpdateFragment
+	30, // 47: chunksched.v1.GatewayUpdate.joins:type_name -> chunksched.v1.JoinList
+	31, // 48: chunksched.v1.JoinList.joins:type_name -> chunksched.v1.Join
+	34, // 49: chunksched.v1.GatewayReport.hot_versions:type_name -> chunksched.v1.VersionReads
+	63, // 50: chunksched.v1.GatewayReport.hot_window:type_name -> google.protobuf.Duration
+	19, // 51: chunksched.v1.GatewayReport.worker_faults:type_name -> chunksched.v1.WorkerFault
+	19, // 52: chunksched.v1.GatewayReport.unanswered_reads:type_name -> chunksched.v1.WorkerFault
+	19, // 53: chunksched.v1.GatewayReport.outvoted_workers:type_name -> chunksched.v1.WorkerFault
+	19, // 54: chunksched.v1.GatewayReport.failed_test_reads:type_name -> chunksched.v1.WorkerFault
+	54, // 55: chunksched.v1.SnapshotDelta.settings:type_name -> chunksched.v1.Settings
+	64, // 56: chunksched.v1.SnapshotDelta.datasets:type_name -> chunksched.v1.Dataset
+	37, // 57: chunksched.v1.SnapshotDelta.workers:type_name -> chunksched.v1.RoutingWorker
+	38, // 58: chunksched.v1.SnapshotDelta.chunks:type_name -> chunksched.v1.RoutingChunk
+	36, // 59: chunksched.v1.SnapshotDelta.chunk_columns:type_name -> chunksched.v1.ChunkColumns
+	65, // 60: chunksched.v1.ChunkColumns.formats:type_name -> chunksched.v1.ChunkFormat
+	66, // 61: chunksched.v1.RoutingWorker.liveness:type_name -> chunksched.v1.Liveness
+	67, // 62: chunksched.v1.RoutingWorker.relays:type_name -> chunksched.v1.Relay
+	65, // 63: chunksched.v1.RoutingChunk.format:type_name -> chunksched.v1.ChunkFormat
+	43, // 64: chunksched.v1.ReportBatch.id:type_name -> chunksched.v1.BatchID
+	18, // 65: chunksched.v1.ReportBatch.workers:type_name -> chunksched.v1.WorkerReport
+	33, // 66: chunksched.v1.ReportBatch.gateways:type_name -> chunksched.v1.GatewayReport
+	40, // 67: chunksched.v1.ReportBatch.objects:type_name -> chunksched.v1.ObjectReport
+	68, // 68: chunksched.v1.ObjectReport.state:type_name -> chunksched.v1.ObjectState
+	65, // 69: chunksched.v1.ObjectReport.format:type_name -> chunksched.v1.ChunkFormat
+	69, // 70: chunksched.v1.ObjectReport.accepted_schema:type_name -> chunksched.v1.AcceptSchema
+	52, // 71: chunksched.v1.LeaderTimers.worker_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntry
+	53, // 72: chunksched.v1.LeaderTimers.gateway_silence_milliseconds:type_name -> chunksched.v1.LeaderTimers.GatewaySilenceMillisecondsEntry
+	42, // 73: chunksched.v1.LeaderTimers.penalties:type_name -> chunksched.v1.WorkerPenalty
+	59, // 74: chunksched.v1.ProbeOriginRequest.object:type_name -> chunksched.v1.ChunkSpec
+	59, // 75: chunksched.v1.HashObjectRequest.object:type_name -> chunksched.v1.ChunkSpec
+	59, // 76: chunksched.v1.HashRangeRequest.object:type_name -> chunksched.v1.ChunkSpec
+	27, // 77: chunksched.v1.InspectWorkerRequest.copies:type_name -> chunksched.v1.FoundVersion
+	67, // 78: chunksched.v1.InspectWorkerRequest.relays:type_name -> chunksched.v1.Relay
+	67, // 79: chunksched.v1.InspectWorkerRequest.forwarders:type_name -> chunksched.v1.Relay
+	11, // 80: chunksched.v1.NodeService.StreamWorker:input_type -> chunksched.v1.WorkerMessage
+	28, // 81: chunksched.v1.NodeService.StreamGateway:input_type -> chunksched.v1.GatewayMessage
+	23, // 82: chunksched.v1.NodeService.GetChunkSources:input_type -> chunksched.v1.GetChunkSourcesRequest
+	25, // 83: chunksched.v1.NodeService.FindVersions:input_type -> chunksched.v1.FindVersionsRequest
+	39, // 84: chunksched.v1.PeerService.ForwardReports:input_type -> chunksched.v1.ReportBatch
+	45, // 85: chunksched.v1.PeerService.ProbeOrigin:input_type -> chunksched.v1.ProbeOriginRequest
+	47, // 86: chunksched.v1.PeerService.HashObject:input_type -> chunksched.v1.HashObjectRequest
+	48, // 87: chunksched.v1.PeerService.HashRange:input_type -> chunksched.v1.HashRangeRequest
+	50, // 88: chunksched.v1.PeerService.InspectWorker:input_type -> chunksched.v1.InspectWorkerRequest
+	12, // 89: chunksched.v1.NodeService.StreamWorker:output_type -> chunksched.v1.WorkerUpdate
+	29, // 90: chunksched.v1.NodeService.StreamGateway:output_type -> chunksched.v1.GatewayUpdate
+	24, // 91: chunksched.v1.NodeService.GetChunkSources:output_type -> chunksched.v1.GetChunkSourcesResponse
+	26, // 92: chunksched.v1.NodeService.FindVersions:output_type -> chunksched.v1.FindVersionsResponse
+	44, // 93: chunksched.v1.PeerService.ForwardReports:output_type -> chunksched.v1.ForwardReportsResponse
+	46, // 94: chunksched.v1.PeerService.ProbeOrigin:output_type -> chunksched.v1.ProbeOriginResponse
+	40, // 95: chunksched.v1.PeerService.HashObject:output_type -> chunksched.v1.ObjectReport
+	49, // 96: chunksched.v1.PeerService.HashRange:output_type -> chunksched.v1.HashRangeResponse
+	51, // 97: chunksched.v1.PeerService.InspectWorker:output_type -> chunksched.v1.InspectWorkerResponse
+	89, // [89:98] is the sub-list for method output_type
+	80, // [80:89] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_node_proto_init() }
@@ -4955,16 +5080,17 @@ func file_chunksched_v1_node_proto_init() {
 		(*GatewayUpdate_Schedulers)(nil),
 		(*GatewayUpdate_AcceptedOffer)(nil),
 		(*GatewayUpdate_Fragment)(nil),
+		(*GatewayUpdate_Joins)(nil),
 	}
-	file_chunksched_v1_node_proto_msgTypes[31].OneofWrappers = []any{}
-	file_chunksched_v1_node_proto_msgTypes[41].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[33].OneofWrappers = []any{}
+	file_chunksched_v1_node_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_node_proto_rawDesc), len(file_chunksched_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

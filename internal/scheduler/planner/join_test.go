@@ -1,0 +1,43 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// newEngineHarness returns a version that has just become visible in parts, in a fleet with an engine.
+func newEngineHarness(t *testing.T) (*harness, placement.Version) {
+	h, _, _ := newPartsHarness(t)
+	spec := &pb.WorkerSpec{Address: "engine:1", Capacity: 10 * chunkSize, DownloadBudget: 100, UploadLimit: 100, FeatureLevel: nodeprotocol.FeatureLevel, HasEngine: true}
+	h.RunCycle(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: &pb.Registration{Name: "engine", Operator: "engine", Session: 1, Spec: spec}})
+	h.Connect(h.WorkerByName("engine"))
+	change, version := h.putWithParts(0)
+	h.runUntilVisible(20, change)
+	require.NotEmpty(t, version.Parts())
+	return h, version
+}
+
+func TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines(t *testing.T) {
+	h, version := newEngineHarness(t)
+	for range 3 {
+		change, successor := h.putWithParts(0)
+		h.runUntilVisible(40, change)
+		assert.GreaterOrEqual(t, len(listWorkers(version, placement.Retired)), 2, "version %d", version.ID())
+		version = successor
+	}
+}
+
+func TestJoinForEnginesEndsWhileDownloadsArePaused(t *testing.T) {
+	h, version := newEngineHarness(t)
+	h.SetSetting("pause_downloads", "true")
+	for _, worker := range listWorkers(version, placement.Assigned) {
+		h.RunCycle(h.NewOperation(placement.OpCancel, version, worker))
+	}
+	h.runUntilJoined(version)
+}

@@ -1,0 +1,21 @@
+# An engine query waited for a whole floor that a commit had listed
+
+**Found by** the history check, which failed once in CI, and by independent testers (models) of the known issues, the operator's tools and histories.
+
+**Symptom.** A query of a chunk in parts timed out while one joiner at a time was paused, while the schedulers were down, during `pause downloads`, and for good once only two operators remained. Under repeated corrections it failed, because each version was replaced before its join.
+
+**Cause.** A gateway learned of whole copies only from the commit that lists their floor. Its agreement needs two.
+
+**Fix.**
+
+- Each scheduler sends its gateways the workers that are joining each version. That list is outside the snapshot, so `Apply` and the checksums are unchanged. While a query waits, the gateway makes test reads of those copies, and takes the complete ones as replicas. If an engine fails, the query waits for the next joiner.
+- While any worker has an engine, a change is not decided before two operators have whole copies of what it removes, unless a download of that join has failed. A restart for a cancelled join no longer counts toward the limit of three.
+- Such joins continue during `pause downloads`.
+
+**Rejected.** Never splitting a chunk in a fleet with an engine is simpler. But one volunteer's engine would then slow every large correction sevenfold, and `--parts=true` would mean nothing.
+
+**Cost.** In a fleet with an engine, a second correction or a revert of a large chunk waits for the join of the first: about 36 s for 500 MB at 50 GB/h. A waiting gateway sends each joiner five test reads a second.
+
+**Remains.** If the schedulers stop between a publication and the next cycle, or a joiner fails while they are down, nobody assigns the missing copy. A join still needs its floor of operators to end, so with fewer the parts stay on disk.
+
+**Tests.** `TestEngineQueryNeedsOnlyTheWholeCopiesOfItsAgreement`, `TestEngineQueryAwaitsTheNextJoinerIfOneOfTheFirstFails`, `TestEngineQueryOutlastsAnyNumberOfCancelledJoins`, `TestGatewaysLearnOfEachJoinerWithAnEngine`, `TestRepeatedCorrectionsLeaveEachVersionWholeCopiesForEngines`, `TestJoinForEnginesEndsWhileDownloadsArePaused`. `TestEngineQueryEndsUnderContinuousCorrections` was an expected failure. Its fake scheduler replaced each version without any whole copy, which no gateway can survive. It now replaces it with two, as the planner does.
