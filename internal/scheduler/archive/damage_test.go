@@ -320,6 +320,17 @@ func TestUnmountedDirectoryNeverBecomesTheArchive(t *testing.T) {
 	assert.Equal(t, records, f.loadRecords())
 }
 
+func TestArchiveThatAVerificationFindsTruncatedGetsNoWrite(t *testing.T) {
+	f, _ := newMemoryFixture(t, issueScheduler(t))
+	records := generateRecords(5)
+	writer := f.writeRecords(records[:4])
+	f.deleteObjects(getSegmentKey(3), getSegmentKey(4))
+	require.ErrorContains(t, writer.FindDamage(t.Context()), "it is truncated")
+	assert.False(t, writer.IsStoreAvailable(t.Context()))
+	assert.ErrorContains(t, writer.Append(t.Context(), newState(records, 4)), "it is truncated")
+	assert.Len(t, f.listKeys("log"), 2)
+}
+
 // replacingStore delays one write, which then replaces whatever has its key.
 type replacingStore struct {
 	*memoryStore

@@ -16,6 +16,9 @@ import (
 // headAttemptCount bounds the attempts of ReadHead, whose callers poll.
 const headAttemptCount = 3
 
+// errTruncated is the ErrDamaged of a log whose end is missing. No checkpoint repairs it.
+var errTruncated = fmt.Errorf("%w: it is truncated", ErrDamaged)
+
 // logEnd is the highest number that the log is known to have reached.
 type logEnd struct {
 	number uint64
@@ -153,7 +156,7 @@ func (a *Archive) readLastSegment(ctx context.Context, end logEnd, confirmed *He
 }
 
 func newTruncationError(reachedNumber, lastNumber uint64) error {
-	return fmt.Errorf("%w: it is truncated: it had %d segments, and ends at segment %d", ErrDamaged, reachedNumber, lastNumber)
+	return fmt.Errorf("%w: it had %d segments, and ends at segment %d", errTruncated, reachedNumber, lastNumber)
 }
 
 // checkHeadBelongsToStore refuses a segment that a writer has put into an empty or rolled-back store before it noticed
@@ -171,6 +174,8 @@ func (a *Archive) checkHeadBelongsToStore(ctx context.Context, head *Head) error
 	}
 	if err != nil && head.Checkpoint.GetFirstSegment() == head.Number {
 		return a.checkCheckpointExists(ctx, head)
+	} else if errors.Is(err, errMissingSegment) {
+		return fmt.Errorf("%w: it is truncated before segment %d, or segment %d is missing", ErrDamaged, head.Number, head.Number-1)
 	}
 	return err
 }

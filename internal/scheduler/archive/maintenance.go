@@ -54,24 +54,31 @@ func (w *Writer) AddCheckpoint(ctx context.Context, openSource func() Checkpoint
 // writeConfirmedCheckpoint fails unless the store has head before and after the write. A checkpoint
 // and its segment would otherwise make an empty or rolled-back store look like the archive.
 func (w *Writer) writeConfirmedCheckpoint(ctx context.Context, head *Head, content CheckpointSource) (*pb.ArchiveCheckpoint, error) {
-	checkHeadExists := func() error {
-		listed, err := w.listNumbers(ctx, logDirectory, head.Number)
-		if err == nil {
-			err = w.checkSegmentsExist(ctx, listed, head.Number)
-		}
-		if errors.Is(err, ErrConflict) {
-			err = fmt.Errorf("%w: it is truncated: segment %d is missing", ErrDamaged, head.Number)
-		}
-		return w.addURL(err)
-	}
-	if err := checkHeadExists(); err != nil {
+	if err := w.checkHeadExists(ctx, head); err != nil {
 		return nil, err
 	}
 	checkpoint, err := w.WriteCheckpoint(ctx, head, content.Sequence(), content.Encode)
 	if err != nil {
 		return nil, err
 	}
-	return checkpoint, checkHeadExists()
+	return checkpoint, w.checkHeadExists(ctx, head)
+}
+
+// IsStoreAvailable reports whether the store answers, and has the writer's head.
+func (w *Writer) IsStoreAvailable(ctx context.Context) bool {
+	head := w.head.Load()
+	return head != nil && w.checkHeadExists(ctx, head) == nil
+}
+
+func (w *Writer) checkHeadExists(ctx context.Context, head *Head) error {
+	listed, err := w.listNumbers(ctx, logDirectory, head.Number)
+	if err == nil {
+		err = w.checkSegmentsExist(ctx, listed, head.Number)
+	}
+	if errors.Is(err, ErrConflict) {
+		err = fmt.Errorf("%w: segment %d is missing", errTruncated, head.Number)
+	}
+	return w.addURL(err)
 }
 
 // RecordHeadNumber records the number of the head outside the log, if it has changed.

@@ -36,7 +36,6 @@ func (w *Writer) FindDamage(ctx context.Context) error {
 		err = newTruncationError(confirmed.Number, 0)
 	case err != nil:
 	case head.Epoch > confirmed.Epoch:
-		w.isHeadCurrent.Store(false)
 		err = ErrFenced
 	case head.Number < confirmed.Number:
 		err = newTruncationError(confirmed.Number, head.Number)
@@ -49,6 +48,10 @@ func (w *Writer) FindDamage(ctx context.Context) error {
 		if err = w.readUnlistedObjects(ctx, head); err == nil {
 			err = w.readNextObjects(ctx, head)
 		}
+	}
+	if errors.Is(err, ErrFenced) || errors.Is(err, errTruncated) {
+		// Append then reads the head, and refuses it without a write.
+		w.isHeadCurrent.Store(false)
 	}
 	return w.addURL(err)
 }

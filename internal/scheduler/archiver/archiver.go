@@ -3,7 +3,6 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -152,11 +151,21 @@ func (s *archiveSession) isCurrent() bool {
 // runMaintenance does the work for which no caller waits. It ends the session with its term.
 func (s *archiveSession) runMaintenance() {
 	defer s.cancel()
-	for delay := time.Duration(0); ctxtime.Sleep(s.termContext, cmp.Or(delay, s.process.GetSettings().HeartbeatInterval)) && s.isCurrent(); {
-		delay = 0
-		if err := s.maintainArchive(s.termContext); err != nil && s.termContext.Err() == nil {
+	ctx, retryAt := s.termContext, time.Time{}
+	for ctxtime.Sleep(ctx, s.process.GetSettings().HeartbeatInterval) && s.isCurrent() {
+		view := s.driver.Lock()
+		writer, committedSequence, failure := s.writer, view.State.ArchivedSequence(), view.Core.GetArchiveFailure()
+		view.Unlock()
+		if writer == nil || failure != nil {
+			continue
+		}
+		needsRepair := s.verifyArchive(ctx, writer)
+		if !needsRepair && time.Now().Before(retryAt) {
+			continue
+		}
+		if err := s.maintainArchive(ctx, writer, committedSequence, needsRepair); err != nil && ctx.Err() == nil {
 			s.process.Logger.Warn("cannot compact the archive", "error", err)
-			delay = archiveMaintenanceRetryDelay
+			retryAt = time.Now().Add(archiveMaintenanceRetryDelay)
 		}
 	}
 }
@@ -174,15 +183,9 @@ func (s *archiveSession) redirectOutdatedArchives() {
 	}
 }
 
-func (s *archiveSession) maintainArchive(ctx context.Context) error {
-	view := s.driver.Lock()
-	writer, committedSequence, failure := s.writer, view.State.ArchivedSequence(), view.Core.GetArchiveFailure()
-	view.Unlock()
-	if writer == nil || failure != nil {
-		return nil
-	}
+func (s *archiveSession) maintainArchive(ctx context.Context, writer *archive.Writer, committedSequence uint64, needsRepair bool) error {
 	err := writer.RecordHeadNumber(ctx)
-	if s.verifyArchive(ctx, writer) || writer.IsCheckpointDue() {
+	if needsRepair || writer.IsCheckpointDue() {
 		var checkpoint driver.Checkpoint
 		err = errors.Join(err, writer.AddCheckpoint(ctx, func() archive.CheckpointSource {
 			checkpoint = s.driver.BeginCheckpoint()

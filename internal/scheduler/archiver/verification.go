@@ -30,6 +30,10 @@ func (s *archiveSession) verifyArchive(ctx context.Context, writer *archive.Writ
 		return false
 	}
 	err := writer.FindDamage(ctx)
+	if err != nil && !errors.Is(err, archive.ErrDamaged) && !writer.IsStoreAvailable(ctx) {
+		// The polls report an outage, and also its end.
+		return false
+	}
 	s.driver.RunEvent(func(view driver.View) {
 		if view.Leadership == s.period && ctx.Err() == nil {
 			view.Core.SetArchiveDamage(err, view.Now)
