@@ -16,8 +16,8 @@ import (
 )
 
 // This file starts a new Raft history when no majority can prove that it has every commit.
-// The archive orders the histories, so a recovery is safe at any time: the rules here only
-// avoid needless ones.
+// The archive orders the histories, so a recovery from a current archive is safe at any time: the
+// rules here only avoid needless ones. consent.go covers an archive that is not current.
 
 const sealedHistoryFormat = "epoch-%d-%s"
 
@@ -28,6 +28,8 @@ type Seal struct {
 	FounderIDs []string
 	// IsUnknown means that this disk has no record of the archive.
 	IsUnknown bool
+	// URL names the archive, and HeadID identifies its contents.
+	URL, HeadID string
 }
 
 // SealedError stops a node whose history is superseded. The next Open sets its log aside.
@@ -53,6 +55,8 @@ type Recovery struct {
 	FounderIDs []string
 	// IsAuthorized means that one of those members has had a call of AuthorizeRecovery.
 	IsAuthorized bool
+	// IsCopy means that one of them has had a call of DeclareCopy.
+	IsCopy bool
 }
 
 // IsSuperseded reports whether this node has yet to join historyID.
@@ -71,8 +75,10 @@ type archiveState struct {
 	// isAbsent means that the store has just answered that it has no archive.
 	isAbsent atomic.Bool
 	// expectsSeal makes a node read the seal although it has a leader.
-	expectsSeal  atomic.Bool
-	isAuthorized atomic.Bool
+	expectsSeal          atomic.Bool
+	isAuthorized, isCopy atomic.Bool
+	// verdict is nil until watchArchive has run.
+	verdict atomic.Pointer[diskVerdict]
 	// attemptCount counts this node's recoveries since it last had a leader.
 	attemptCount atomic.Uint32
 	// nominee is the member that should recover, and the others are the last failures. Each may be nil.
@@ -101,6 +107,9 @@ func (n *Node) GetSealedHistoryID() string {
 // AuthorizeRecovery sets Recovery.IsAuthorized, until this node has a leader.
 func (n *Node) AuthorizeRecovery() { n.archive.isAuthorized.Store(true) }
 
+// DeclareCopy sets Recovery.IsCopy, until this node has a leader.
+func (n *Node) DeclareCopy() { n.archive.isCopy.Store(true) }
+
 // Recover calls seal, which is like Config.Recover, whether or not the members have a leader.
 func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery) error) error {
 	n.archive.mutex.Lock()
@@ -110,15 +119,20 @@ func (n *Node) Recover(ctx context.Context, seal func(context.Context, *Recovery
 	}
 	// The outcome of a failed write is unknown.
 	defer n.archive.expectsSeal.Store(true)
-	recovery := &Recovery{node: n, Addresses: map[string]string{}}
-	for _, status := range n.listWorkingMembers() {
-		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
-		recovery.IsAuthorized = recovery.IsAuthorized || status.IsRecoveryAuthorized
-	}
+	recovery := n.newRecoveryInput(n.listWorkingMembers())
 	if len(recovery.FounderIDs) <= memberCount/2 {
 		return errors.New("a recovery needs two schedulers with working disks")
 	}
 	return seal(ctx, recovery)
+}
+
+func (n *Node) newRecoveryInput(statuses []*nodeStatus) *Recovery {
+	recovery := &Recovery{node: n, Addresses: map[string]string{}}
+	for _, status := range statuses {
+		recovery.Addresses[status.Name], recovery.FounderIDs = status.Address, append(recovery.FounderIDs, status.ProcessID)
+		recovery.IsAuthorized, recovery.IsCopy = recovery.IsAuthorized || status.IsRecoveryAuthorized, recovery.IsCopy || status.IsCopy
+	}
+	return recovery
 }
 
 // listWorkingMembers returns this node and the peers that answered their last poll, unless their disks have failed.
@@ -165,12 +179,15 @@ func (a *archiveState) getRank() uint32 {
 	return a.attemptCount.Load() / attemptsPerTurn
 }
 
-// watchArchive follows seals, and recovers once this node is the nominee of a majority.
+// watchArchive follows seals, and recovers once this node is the nominee of a majority, and no member objects.
 func (n *Node) watchArchive() {
-	neededSince := time.Now()
+	startedAt := time.Now()
+	neededSince := startedAt
 	for ok := true; ok; ok = ctxtime.Sleep(n.ctx, minElectionTimeout) {
 		if leader, _ := n.GetLeader(); leader != "" && !n.archive.expectsSeal.Load() {
 			n.archive.isAuthorized.Store(false)
+			n.archive.isCopy.Store(false)
+			n.archive.verdict.Store(&diskVerdict{IsPending: true})
 			n.archive.nominee.Store(nil)
 			n.archive.attemptCount.Store(0)
 			n.archive.readProblem.Store(nil)
@@ -178,7 +195,7 @@ func (n *Node) watchArchive() {
 			neededSince = time.Now()
 			continue
 		}
-		err := n.followSeal()
+		seal, err := n.followSeal()
 		n.recordArchiveProblem(&n.archive.readProblem, err)
 		statuses := n.listWorkingMembers()
 		nominee, delay := selectNominee(statuses), n.getTimeouts().dial
@@ -186,6 +203,8 @@ func (n *Node) watchArchive() {
 			// No further member can supply a proof.
 			delay = n.getTimeouts().query
 		}
+		// A node that has just started may not have polled its peers yet.
+		n.updateVerdict(seal, statuses, nominee, time.Since(startedAt) < n.getTimeouts().dial)
 		if err != nil || nominee == "" || n.archive.isAbsent.Load() {
 			neededSince = time.Now()
 		}
@@ -194,10 +213,17 @@ func (n *Node) watchArchive() {
 		}
 		n.archive.nominee.Store(&nominee)
 		hasSupport := func(status *nodeStatus) bool { return status.Name != nominee && status.Nominee == nominee }
-		if nominee == n.config.Name && slices.ContainsFunc(statuses, hasSupport) {
-			n.recordArchiveProblem(&n.archive.recoveryProblem, n.Recover(n.ctx, n.config.Recover))
+		if nominee != n.config.Name || !slices.ContainsFunc(statuses, hasSupport) {
+			continue
+		}
+		hasConsent, err := checkConsent(n.config.Name, seal, statuses)
+		if hasConsent {
+			err = n.Recover(n.ctx, n.config.Recover)
 			n.archive.attemptCount.Add(1)
 			neededSince = time.Now()
+		}
+		if hasConsent || err != nil {
+			n.recordArchiveProblem(&n.archive.recoveryProblem, err)
 		}
 	}
 }
@@ -211,32 +237,32 @@ func (n *Node) recordArchiveProblem(problem *atomic.Pointer[string], err error) 
 }
 
 func (a *archiveState) getProblem() string {
-	return cmp.Or(loadString(&a.readProblem), loadString(&a.recoveryProblem))
+	return cmp.Or(loadString(&a.readProblem), a.getVerdict().Objection, loadString(&a.recoveryProblem))
 }
 
-// followSeal stops this node if the archive has a newer history.
-func (n *Node) followSeal() error {
+// followSeal stops this node if the archive has a newer history. Otherwise it returns the result of Config.ReadSeal.
+func (n *Node) followSeal() (*Seal, error) {
 	n.archive.mutex.Lock()
 	defer n.archive.mutex.Unlock()
 	seal, err := n.config.ReadSeal(n.ctx)
 	if n.archive.isAbsent.Store(seal == nil && err == nil); err != nil {
-		return err
+		return nil, err
 	}
 	if seal == nil || !n.isSuperseded(seal.HistoryID) {
 		n.archive.expectsSeal.Store(false)
-		return nil
+		return seal, nil
 	}
 	isFounder := slices.Contains(seal.FounderIDs, n.processID)
 	if own := n.applier.getHistoryID(); seal.IsUnknown && own != "" && getHistoryEpoch(own) == 0 && !isFounder {
-		return errors.New("the data directory has no record of this archive, and may be newer: choose another --archive, or empty the data directory")
+		return nil, errors.New("the data directory has no record of this archive, and may be newer: choose another --archive, or empty the data directory")
 	}
 	if err := n.store.commitHistory(seal.HistoryID); err != nil {
-		return fmt.Errorf("join the history %s: %w", seal.HistoryID, err)
+		return nil, fmt.Errorf("join the history %s: %w", seal.HistoryID, err)
 	}
 	sealed := &SealedError{HistoryID: seal.HistoryID}
 	if isFounder {
 		sealed.FoundedHistoryID = seal.HistoryID
 	}
 	n.fail(sealed)
-	return sealed
+	return nil, sealed
 }

@@ -72,10 +72,12 @@ type nodeStatus struct {
 	// IsDiskComplete means that the process is known to have every committed entry that its name had stored.
 	IsDiskComplete bool `json:"is_disk_complete"`
 	// These are for seal.go.
-	HasLeader            bool   `json:"has_leader,omitempty"`
-	Nominee              string `json:"nominee,omitempty"`
-	RecoveryRank         uint32 `json:"recovery_rank,omitempty"`
-	IsRecoveryAuthorized bool   `json:"is_recovery_authorized,omitempty"`
+	HasLeader            bool        `json:"has_leader,omitempty"`
+	Nominee              string      `json:"nominee,omitempty"`
+	RecoveryRank         uint32      `json:"recovery_rank,omitempty"`
+	IsRecoveryAuthorized bool        `json:"is_recovery_authorized,omitempty"`
+	IsCopy               bool        `json:"is_copy,omitempty"`
+	Verdict              diskVerdict `json:"verdict,omitzero"`
 	// UnreachableLeader names the leader if only the other follower accepts this node's connections.
 	UnreachableLeader string `json:"unreachable_leader,omitempty"`
 }
@@ -103,7 +105,7 @@ func (n *Node) buildStatus() *nodeStatus {
 	}
 	status.HistoryID = n.applier.getHistoryID()
 	status.IsDiskComplete = n.recovery.isDiskProven() || isClosed(n.recovery.ready)
-	status.RecoveryRank = n.archive.getRank()
+	status.RecoveryRank, status.IsCopy, status.Verdict = n.archive.getRank(), n.archive.isCopy.Load(), n.archive.getVerdict()
 	leader, _ := n.GetLeader()
 	status.HasLeader, status.Nominee, status.IsRecoveryAuthorized = leader != "", loadString(&n.archive.nominee), n.archive.isAuthorized.Load()
 	if leader := n.unreachableLeader.Load(); leader != nil {

@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// changeMembers applies change to the configuration of each later start.
+func (c *archivedCluster) changeMembers(change func(config *Config)) {
+	configure := c.configure
+	c.configure = func(config *Config) {
+		configure(config)
+		config.CheckDisk = func(context.Context, *Recovery) error { return nil }
+		change(config)
+	}
+}
+
+func TestOneObjectionPreventsEveryRecovery(t *testing.T) {
+	for _, objector := range testNames {
+		t.Run(objector, func(t *testing.T) {
+			runArchivedCluster(t, func(c *archivedCluster, _, _, _ string) {
+				var isRepaired atomic.Bool
+				checkDisk := func(context.Context, *Recovery) error {
+					if isRepaired.Load() {
+						return nil
+					}
+					return errors.New("the disk knows a longer archive")
+				}
+				c.changeMembers(func(config *Config) {
+					if config.Name != objector {
+						return
+					}
+					config.CheckDisk, config.Recover = checkDisk, func(ctx context.Context, recovery *Recovery) error {
+						if err := checkDisk(ctx, recovery); err != nil {
+							return err
+						}
+						return c.recoverFromArchive(ctx, recovery)
+					}
+				})
+				c.restartMachines(testNames...)
+				c.runFor(12 * settleTime)
+				require.Zero(c.t, c.getEpoch())
+				require.Contains(c.t, c.processes[objector].DescribeProblem(), "a longer archive")
+				isRepaired.Store(true)
+				c.requireRecovery(1, "first")
+			})
+		})
+	}
+}
+
+func TestMembersThatReadDifferentArchivesSealNone(t *testing.T) {
+	runArchivedCluster(t, func(c *archivedCluster, leader, first, second string) {
+		c.changeMembers(func(config *Config) {
+			config.ReadSeal = func(context.Context) (*Seal, error) { return &Seal{URL: config.Name, HeadID: config.Name}, nil }
+		})
+		c.stop(leader)
+		c.restartEmpty(first, second)
+		c.runFor(8 * settleTime)
+		require.Zero(c.t, c.getEpoch())
+		require.Contains(c.t, c.processes[first].DescribeProblem()+c.processes[second].DescribeProblem(), "the same --archive")
+	})
+}
