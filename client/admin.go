@@ -118,8 +118,13 @@ func (c *Client) CollectOriginPages(ctx context.Context, minAge time.Duration, i
 
 // AuthorizeRecovery lets schedulers recover from an archive that has other addresses. It reports false if they have a leader.
 func (c *Client) AuthorizeRecovery(ctx context.Context) (bool, error) {
-	response, err := callScheduler(ctx, c, schedulerService.AuthorizeRecovery, &pb.RecoveryRequest{})
+	response, err := c.RequestRecovery(ctx, &pb.RecoveryRequest{})
 	return response.GetWasNeeded(), err
+}
+
+// RequestRecovery is AuthorizeRecovery, and can declare the schedulers to be a copy of the archive's cluster.
+func (c *Client) RequestRecovery(ctx context.Context, request *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {
+	return callScheduler(ctx, c, schedulerService.AuthorizeRecovery, request)
 }
 
 // WaiveWorkerMajority lets a recovery publish without a majority of the workers. It reports whether one was waiting for that.

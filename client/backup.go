@@ -88,6 +88,15 @@ func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced b
 // Unless isForced, it refuses to replace a cluster that has datasets, and a backup whose objects it cannot find.
 // It reads backup once, so it does not retry. It can be repeated after an error.
 func (c *Client) SubmitRestore(ctx context.Context, backup io.Reader, isForced bool) (*pb.RestoreResponse, error) {
+	return c.sendBackup(ctx, backup, isForced, false)
+}
+
+// RestoreAsCopy is SubmitRestore for a backup of another cluster, of which this one becomes a copy with a new cluster ID.
+func (c *Client) RestoreAsCopy(ctx context.Context, backup io.Reader, isForced bool) (*pb.RestoreResponse, error) {
+	return c.sendBackup(ctx, backup, isForced, true)
+}
+
+func (c *Client) sendBackup(ctx context.Context, backup io.Reader, isForced, asCopy bool) (*pb.RestoreResponse, error) {
 	status, err := c.GetStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -112,7 +121,7 @@ func (c *Client) SubmitRestore(ctx context.Context, backup io.Reader, isForced b
 		}
 		if err != nil {
 			// An empty message tells the complete backup from an interrupted one.
-			message.Data, message.Force = nil, isForced
+			message.Data, message.Force, message.AsCopy = nil, isForced, asCopy
 			_ = stream.Send(message)
 			break
 		}

@@ -15,9 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fathom-archive/chunksched/internal/base/ports/portstest"
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
-	"github.com/fathom-archive/chunksched/internal/transport/clientfile"
 )
 
 // getSchedulers returns pointers, so that startNode updates the process IDs of d.
@@ -199,32 +197,24 @@ func TestSchedulersAtUnknownAddressesNeedAnAdministratorAndFenceTheFormerOnes(t 
 	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
 	revokedConfig := strings.TrimSpace(w.runCommand("token create --role admin --name former"))
 	w.runCommand("node revoke former")
-	var addresses, peers []string
-	successors := dev.listNodes("scheduler")
-	for index, successor := range successors {
-		addresses = append(addresses, portstest.ReserveAddress(t))
-		peers = append(peers, successor.Name+"="+addresses[index])
-	}
-	for index := range successors {
-		successor, metricsAddress := &successors[index], portstest.ReserveAddress(t)
-		successor.Command, successor.MetricsURL = removeFlag(successor.Command, "--peers"), "http://"+metricsAddress
-		w.startNode(successor, "--listen", addresses[index], "--advertise-address", addresses[index], "--peers", strings.Join(peers, ","),
-			"--metrics-listen", metricsAddress, "--data-dir", t.TempDir())
-	}
+	successors, addresses := w.startSchedulersElsewhere(dev, func(node) string { return t.TempDir() })
 	waitUntilNotReady(t, successors[0], "run 'chunksched recover'")
 	require.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)), "the copy has fenced the original")
 	version := w.listChunks()[0].Version
 
-	redirectClient := func(path string) string {
-		file, err := clientfile.Read(path)
-		require.NoError(t, err)
-		file.Schedulers = addresses
-		require.NoError(t, clientfile.Write(path+".new", file))
-		return "--config " + path + ".new"
+	flag := w.redirectClient(w.getPath("cluster", "client.yaml"), addresses)
+	assert.Contains(t, w.runFailingCommand("recover %s", w.redirectClient(w.getPath(strings.TrimPrefix(revokedConfig, w.directory)), addresses)), "revoked")
+	assert.Contains(t, w.runFailingCommand("recover %s", flag), "the archive's cluster is running")
+	assert.Contains(t, w.runFailingCommand("recover --as-copy %s", flag), "is the archive of the copy's source")
+	signalSchedulers := func(signal syscall.Signal) {
+		for _, former := range dev.listNodes("scheduler") {
+			require.NoError(t, syscall.Kill(former.PID, signal))
+		}
 	}
-	flag := redirectClient(w.getPath("cluster", "client.yaml"))
-	assert.Contains(t, w.runFailingCommand("recover %s", redirectClient(w.getPath(strings.TrimPrefix(revokedConfig, w.directory)))), "revoked")
+	signalSchedulers(syscall.SIGSTOP)
 	w.runCommand("recover %s", flag)
+	waitUntilNodeIsReady(t, successors[0])
+	signalSchedulers(syscall.SIGCONT)
 	assert.Equal(t, version, runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events %s", flag).Chunks[0].Version)
 	waitUntilNotReady(t, dev.getNode("scheduler-1"), "run 'chunksched recover'")
 	assert.EqualValues(t, 1, nodeprotocol.GetEpoch(runJSONCommand[clusterStatus](w, "status %s", flag).Snapshot))

@@ -144,6 +144,7 @@ cluster lists such a chunk in status, and its reads fail unless a worker has a c
 		Args:    requireArguments("FILE"),
 	}
 	isForced := command.Flags().Bool("force", false, "replace another cluster's datasets, and continue although objects are missing")
+	asCopy := command.Flags().Bool("as-copy", false, "fill this cluster under a new cluster ID, because the backup's cluster still exists")
 	flags := waitFlags{wait: true}
 	flags.bind(command)
 	return bindClientCommand(command, func(call invocation) error {
@@ -154,7 +155,11 @@ cluster lists such a chunk in status, and its reads fail unless a worker has a c
 		defer file.Close()
 		var response *pb.RestoreResponse
 		changes, err := flags.produceChanges(call, func(ctx context.Context, _ *progressLine) (_ []*pb.Change, err error) {
-			response, err = call.client.SubmitRestore(ctx, file, *isForced)
+			restoreBackup := call.client.SubmitRestore
+			if *asCopy {
+				restoreBackup = call.client.RestoreAsCopy
+			}
+			response, err = restoreBackup(ctx, file, *isForced)
 			return response.GetChanges(), err
 		})
 		if err != nil {
@@ -164,11 +169,11 @@ cluster lists such a chunk in status, and its reads fail unless a worker has a c
 		for _, change := range changes {
 			response.Snapshot = max(response.Snapshot, change.Snapshot)
 		}
-		return printRestore(call, response)
+		return printRestore(call, response, *asCopy)
 	})
 }
 
-func printRestore(call invocation, response *pb.RestoreResponse) error {
+func printRestore(call invocation, response *pb.RestoreResponse, isCopy bool) error {
 	if response.MissingCount > 0 {
 		consequence := "whose keys were not restored"
 		if response.ReplacedCluster {
@@ -185,7 +190,7 @@ func printRestore(call invocation, response *pb.RestoreResponse) error {
 		if !isPending {
 			output.addLine("restored as snapshot %d", response.Snapshot)
 		}
-		if response.ReplacedCluster {
+		if response.ReplacedCluster && !isCopy {
 			output.addLine("the changes, settings and revocations that followed the backup are lost: repeat them")
 		}
 	})

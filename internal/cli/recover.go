@@ -1,29 +1,45 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
 
 func newRecoverCommand() *cobra.Command {
-	return bindClientCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Let a recovery continue at new addresses, or without a majority of the workers",
 		Long: `Schedulers that have lost their disks recover from the archive by themselves. Run this only if status asks for it:
 if the archive has other addresses for two of them, if the recovery reaches no majority of the workers,
 if neither the archive nor the workers can confirm the leader, or to accept the loss of changes from an archive that was rolled back.
-The former schedulers must have stopped. Never run it on a copy that uses the original's archive.`,
+The former schedulers must have stopped, unless these are a copy with its own --archive.`,
 		Example: "  chunksched recover",
 		Args:    requireArguments(),
-	}, func(call invocation) error {
-		isAuthorized, err := call.client.AuthorizeRecovery(call.Context())
+	}
+	asCopy := command.Flags().Bool("as-copy", false, "make these schedulers a copy of the archive's cluster, with a new cluster ID")
+	return bindClientCommand(command, func(call invocation) error {
+		response, err := call.client.RequestRecovery(call.Context(), &pb.RecoveryRequest{AsCopy: *asCopy})
 		var isWaived bool
-		if err == nil && !isAuthorized {
+		if err == nil && !response.GetWasNeeded() {
+			if *asCopy {
+				return errors.New("--as-copy needs schedulers that are waiting for a recovery, and these have a leader")
+			}
 			isWaived, err = call.client.WaiveWorkerMajority(call.Context())
 		}
 		if err != nil {
 			return err
 		}
-		return call.print(map[string]bool{"addresses_authorized": isAuthorized, "worker_majority_waived": isWaived}, func(output table) {
+		result := map[string]bool{"addresses_authorized": response.GetWasNeeded(), "is_copy": response.GetIsCopy(), "worker_majority_waived": isWaived}
+		return call.print(result, func(output table) {
 			switch {
-			case isAuthorized:
+			case response.GetIsCopy() && !*asCopy:
+				output.addLine("The archive's cluster is running on another archive, so these schedulers become a copy of it, with a new cluster ID.")
+			case response.GetIsCopy():
+				output.addLine("The schedulers become a copy, with a new cluster ID, once two of them run.")
+			case response.GetWasNeeded():
 				output.addLine("The schedulers recover from the archive once two of them run.")
 			case isWaived:
 				output.addLine("The recovery continues, even without a majority of the workers.")

@@ -34,6 +34,11 @@ func newCallFixture(t *testing.T) callFixture {
 }
 
 func (f *callFixture) startEmptyMembers() {
+	f.restartOnEmptyDisks()
+	f.createDatasets(f.follower, "blocks")
+}
+
+func (f *callFixture) restartOnEmptyDisks() {
 	f.stopMembers()
 	for _, m := range f.members {
 		m.config.DataDirectory = f.t.TempDir()
@@ -41,7 +46,6 @@ func (f *callFixture) startEmptyMembers() {
 	f.t.Cleanup(f.stopMembers)
 	f.startMembers(f.members...)
 	_, f.follower = f.findLeader()
-	f.createDatasets(f.follower, "blocks")
 }
 
 func (f *callFixture) getStatus() (status *pb.GetStatusResponse) {
@@ -206,7 +210,7 @@ func TestChangeIDKeepsItsMeaningAfterTheLossOfEveryDisk(t *testing.T) {
 	for _, m := range f.members {
 		m.config.CredentialsDirectory = f.pki.IssueDirectory(pki.RoleScheduler, m.name)
 	}
-	f.startEmptyMembers()
+	f.restartOnEmptyDisks()
 	f.waitUntil("the recovery ends", func() bool {
 		// No worker can confirm that the archive is complete.
 		_, err := f.follower.admin.WaiveWorkerMajority(t.Context(), &pb.RecoveryRequest{})

@@ -93,6 +93,7 @@ func serveHistory(ctx context.Context, listener net.Listener, config Config) err
 	s.process.Logger.Info("scheduler started", "address", listener.Addr().String())
 	s.process.Go(func() { s.driver.RunTimers(ctx) })
 	s.process.Go(func() { s.recovery.StoreArchiveReference(ctx) })
+	s.process.Go(func() { s.recovery.StoreFormerClusterID(ctx, config.CredentialsDirectory) })
 	s.process.Go(func() { s.reports.WatchLeader(ctx) })
 	s.process.Go(func() { s.driver.WriteLogRecords(ctx) })
 	s.process.Go(func() { s.origins.SynchronizeClocks(ctx) })

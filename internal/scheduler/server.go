@@ -96,18 +96,27 @@ func newServer(ctx context.Context, config Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	proofKey, err := credentials.Authority().DeriveKey("chunksched archive proof")
+	if err != nil {
+		return nil, err
+	}
+	formerClusterID, err := recovery.ReadFormerClusterID(config.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
 	s := &server{origins: origins}
 	s.process = process.New(ctx, credentials, slices.Collect(maps.Keys(config.Peers)), initial, cmp.Or(config.Logger, slog.Default()))
 	credentials.SetSchedulerNames(s.process.MemberNames)
-	s.connectParts(archiveLocator, config.DataDirectory)
+	s.connectParts(archiveLocator, config.DataDirectory, proofKey, formerClusterID)
 	return s, s.readForwarder.RegisterMetrics(s.process.Registry)
 }
 
-func (s *server) connectParts(archiveLocator *archive.Locator, dataDirectory string) {
+func (s *server) connectParts(archiveLocator *archive.Locator, dataDirectory string, proofKey []byte, formerClusterID string) {
 	p, output := s.process, &coreOutput{}
 	s.driver = driver.New(p, schedulercore.Config{
-		OnLostCommits: func() { s.recovery.HandleArchiveConflict(errors.New("nodes have applied commits that the log lacks")) },
+		OnLostCommits: func() { s.recovery.HandleArchiveConflict(errors.New("nodes have seen commits that the log lacks")) },
 		Session:       process.NewRandomID(), ClusterID: rand.Text(), InitialSettings: p.GetSettings(), ReadWallClock: p.ReadMedianClock,
+		ProofKey: proofKey, FormerClusterID: formerClusterID,
 	}, schedulercore.NewMachine(placement.New()), output)
 	s.handshakes = handshake.NewLimiter(p, handshake.Config{
 		CanServeWorkers: s.canServeWorkers, WaitForCore: s.driver.WaitForWorkerEvents, OnRefusedWorker: s.driver.ObserveRefusedWorker,
@@ -118,7 +127,7 @@ func (s *server) connectParts(archiveLocator *archive.Locator, dataDirectory str
 	s.reports = reports.NewForwarder(p, s.driver, peerClient)
 	s.objects = objectcheck.NewChecker(p, s.driver, peerClient, s.origins, archiveLocator)
 	s.workers = workercheck.NewInspector(p, s.driver, peerClient, s.handshakes, workerDialer)
-	s.recovery = recovery.NewManager(p, s.driver, recovery.Config{Objects: s.objects, Origins: s.origins, ArchiveLocator: archiveLocator, DataDirectory: dataDirectory})
+	s.recovery = recovery.NewManager(p, s.driver, recovery.Config{Peers: peerClient, Objects: s.objects, Origins: s.origins, ArchiveLocator: archiveLocator, DataDirectory: dataDirectory})
 	s.converter = conversion.NewConverter(p, s.driver, peerClient, archiveLocator)
 	s.committer = leadercommit.NewCommitter(p, s.driver, peerClient)
 
@@ -151,6 +160,7 @@ func (s *server) openConsensus(config Config, listenAddress string) error {
 		},
 		ReadSeal:          s.recovery.ReadSeal,
 		Recover:           s.recovery.RecoverFromArchive,
+		CheckDisk:         s.recovery.CheckDisk,
 		FoundedHistoryID:  config.foundedHistoryID,
 		ProbeProposer:     func() { s.driver.RunEvent(func(driver.View) {}) },
 		HeartbeatInterval: s.process.GetSettings().HeartbeatInterval,
@@ -179,13 +189,13 @@ func (s *server) checkProcessReady() error {
 }
 
 func (s *server) checkReady() error {
-	switch {
+	switch conflict := s.recovery.CheckNoConflict(); {
 	case s.process.Context.Err() != nil:
 		return errors.New(apierror.ErrShuttingDown.Message())
 	case s.converter.IsPending():
 		return fmt.Errorf("scheduler %q is not ready: %s", s.process.Name, cmp.Or(s.process.Node.DescribeProblem(), "it serves once two schedulers are upgraded, and one of them leads"))
-	case s.recovery.HasConflict():
-		return fmt.Errorf("scheduler %q is not ready: its log is superseded, so it recovers from the archive", s.process.Name)
+	case conflict != nil:
+		return fmt.Errorf("scheduler %q is not ready: %w", s.process.Name, conflict)
 	case !s.process.Node.IsReady() || !s.driver.IsInitialized():
 		return fmt.Errorf("scheduler %q is not ready: %s", s.process.Name, cmp.Or(s.process.Node.DescribeProblem(), "it is recovering, and waits for the initialization of the cluster"))
 	}

@@ -35,6 +35,8 @@ type storedState struct {
 	SchedulerNames []string `json:"scheduler_names,omitempty"`
 	// ArchivedSequence keeps this worker from supporting a leader whose machines were rewound.
 	ArchivedSequence uint64 `json:"archived_sequence,omitempty"`
+	// ArchiveProof shows a scheduler that it has lost commits.
+	ArchiveProof *pb.ArchiveProof `json:"archive_proof,omitempty"`
 	// Route names the relays through which other nodes dial this worker.
 	Route *pb.WorkerRoute `json:"route,omitempty"`
 	// Limits are in force, and Configured are those of the last Config.
@@ -142,7 +144,7 @@ func (w *worker) requestSave() {
 func (w *worker) saveStateChanges() {
 	saveState := func() error {
 		return w.state.updateState(func(state *storedState) {
-			state.ArchivedSequence, state.Route = w.archivedSequence.Load(), w.route.Load()
+			state.ArchivedSequence, state.ArchiveProof, state.Route = w.archivedSequence.Load(), w.archiveProof.Load(), w.route.Load()
 			state.RevokedNodes, state.SchedulerNames = *w.revokedNodes.Load(), w.credentials.GetSchedulerNames()
 		})
 	}

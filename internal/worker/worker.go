@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -52,6 +53,7 @@ type worker struct {
 	metrics          metrics
 	revokedNodes     atomic.Pointer[[]string]
 	archivedSequence atomic.Uint64
+	archiveProof     atomic.Pointer[pb.ArchiveProof]
 	// saveRequests wakes saveStateChanges.
 	saveRequests chan struct{}
 	// sourcesCheckedAt belongs to inspectCopies.
@@ -114,6 +116,7 @@ func newWorker(ctx context.Context, stop context.CancelCauseFunc, config Config,
 	state := w.state.getState()
 	w.revokedNodes.Store(&state.RevokedNodes)
 	w.archivedSequence.Store(state.ArchivedSequence)
+	w.archiveProof.Store(state.ArchiveProof)
 	credentials.SetRevokedNames(state.RevokedNodes)
 	credentials.SetSchedulerNames(state.SchedulerNames)
 	if err := w.createQueryServer(state.Limits.UploadLimit); err != nil {
@@ -151,7 +154,7 @@ func (w *worker) buildCoreConfig(state storedState) (workercore.Config, error) {
 	config := workercore.Config{
 		Seed: rand.Uint64(), Spec: w.buildSpec(state.Limits), ConnectionWindow: connectionWindow,
 		ClusterID: w.store.ClusterID(), Number: max(state.Number, state.Epoch<<nodeprotocol.EpochShift), RevokedNodes: state.RevokedNodes, Leaving: state.Leaving,
-		ArchivedSequence: state.ArchivedSequence,
+		ArchivedSequence: state.ArchivedSequence, ArchiveProof: state.ArchiveProof,
 	}
 	for _, held := range w.store.ListCopies() {
 		described := w.describeCopy(held)
@@ -251,7 +254,8 @@ func (w *worker) Received(update *pb.WorkerUpdate) {
 			return
 		}
 		w.core.Receive(update, now)
-		if sequence := w.core.GetArchivedSequence(); w.archivedSequence.Swap(sequence) != sequence {
+		sequence, proof := w.core.GetArchivedSequence(), w.core.GetArchiveProof()
+		if formerProof := w.archiveProof.Swap(proof); w.archivedSequence.Swap(sequence) != sequence || !bytes.Equal(formerProof.GetMac(), proof.GetMac()) {
 			w.requestSave()
 		}
 		if update.GetHeartbeat() == nil {

@@ -32,7 +32,9 @@ func (w backupWriter) Write(data []byte) (int, error) {
 }
 
 func (s *apiService) Backup(ctx context.Context, request *pb.BackupRequest, stream api.SchedulerServiceBackupServerStream) error {
-	if _, err := driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (any, error) { return nil, view.Core.CheckNotAwaitingRestore(view.Now) }); err != nil {
+	if _, err := driver.ReadLinearizable(ctx, s.driver, func(view driver.View) (any, error) {
+		return nil, cmp.Or(view.Core.CheckNotAwaitingRestore(view.Now), view.Core.CheckArchiveIsCurrent())
+	}); err != nil {
 		return err
 	}
 	current := s.driver.BeginCheckpoint()
@@ -67,7 +69,7 @@ func (s *apiService) Restore(ctx context.Context, stream api.SchedulerServiceRes
 	if err != nil {
 		return nil, cmp.Or(upload.err, err)
 	}
-	return s.recovery.RestoreBackup(ctx, catalog.Rollback{Backup: backup, Base: base, Author: apicall.GetCaller(ctx).Name}, upload.last.GetForce())
+	return s.recovery.RestoreBackup(ctx, catalog.Rollback{Backup: backup, Base: base, Author: apicall.GetCaller(ctx).Name}, upload.last.GetForce(), upload.last.GetAsCopy())
 }
 
 // claimRestore allows only the first attempt of a restore, and returns the base of its changes.

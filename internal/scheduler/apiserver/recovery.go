@@ -8,14 +8,15 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-func (s *apiService) AuthorizeRecovery(ctx context.Context, _ *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {
+func (s *apiService) AuthorizeRecovery(ctx context.Context, request *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {
 	if s.peers.GetLeaderRoute() != nil {
 		return &pb.RecoveryResponse{}, nil
 	}
-	if err := s.recovery.AuthorizeRecovery(ctx, apicall.GetCaller(ctx)); err != nil {
+	isCopy, err := s.recovery.AuthorizeRecovery(ctx, apicall.GetCaller(ctx), request.GetAsCopy())
+	if err != nil {
 		return nil, err
 	}
-	return &pb.RecoveryResponse{WasNeeded: true}, nil
+	return &pb.RecoveryResponse{WasNeeded: true, IsCopy: isCopy}, nil
 }
 
 func (s *apiService) WaiveWorkerMajority(ctx context.Context, _ *pb.RecoveryRequest) (*pb.RecoveryResponse, error) {

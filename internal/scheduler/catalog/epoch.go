@@ -17,9 +17,37 @@ func (c *Catalog) EpochStart() uint64 { return c.epochStart }
 // a higher one has seen a longer archive. After a backup, whose loss is accepted, it is math.MaxUint64.
 func (c *Catalog) RecoveredSequence() uint64 { return c.recoveredSequence }
 
-// IsEpochFromBackup reports whether the current epoch began with the restore of a backup.
+// IsEpochFromBackup reports whether the current epoch began with the restore of a backup, or another accepted loss.
 func (c *Catalog) IsEpochFromBackup() bool {
 	return len(c.lostHistories) > 0 && c.lostHistories[len(c.lostHistories)-1].GetNextNumber() == c.epochStart
+}
+
+// IsRecoveringFromLoss reports whether an unfinished recovery began with an accepted loss.
+func (c *Catalog) IsRecoveringFromLoss() bool { return c.recoveredSequence == math.MaxUint64 }
+
+// LostHistories returns the accepted losses, oldest first. The result must not be modified.
+func (c *Catalog) LostHistories() []*pb.LostHistory { return c.lostHistories }
+
+// The next three methods have no record. They take a catalog that is not yet in use, and whose checkpoint a seal stores.
+
+// ExtendLostHistory adds the numbers before this epoch to the last loss. IsEpochFromBackup stays false.
+func (c *Catalog) ExtendLostHistory() {
+	last := len(c.lostHistories) - 1
+	c.lostHistories = append(slices.Clip(c.lostHistories[:last]), &pb.LostHistory{LastKnownNumber: c.lostHistories[last].GetLastKnownNumber(), NextNumber: c.epochStart - 1})
+}
+
+// InheritUploads makes IsInheritedUpload true for every upload.
+func (c *Catalog) InheritUploads() {
+	for _, entry := range c.uploads.Values() {
+		entry.isInherited = true
+		c.setUpload(entry)
+	}
+}
+
+// BecomeCopy takes another cluster ID. It forgets the source's uploads, which no collection then deletes, and the source's workers.
+func (c *Catalog) BecomeCopy(clusterID string) {
+	c.clusterID, c.roster = clusterID, nil
+	c.uploads.Clear()
 }
 
 // NewEndRecoveryEffect resets RecoveredSequence.

@@ -55,9 +55,12 @@ func (d *Driver) waitForSequence(ctx context.Context, sequence uint64) error {
 	hasAwaitedWrite := false
 	for {
 		var progress <-chan struct{}
-		var failure error
+		var failure, refusal error
 		var isLeader bool
 		d.RunEvent(func(view View) {
+			if sequence != 0 {
+				refusal = d.core.CheckArchiveIsCurrent()
+			}
 			if d.core.GetArchivedSequence() < sequence {
 				d.core.RequestArchiveWrite(sequence, view.Now)
 				progress, failure, isLeader = view.WatchProgress(), d.core.GetArchiveFailure(), d.leadership != nil
@@ -69,6 +72,8 @@ func (d *Driver) waitForSequence(ctx context.Context, sequence uint64) error {
 			}
 		})
 		switch elapsed := time.Since(startedAt); {
+		case refusal != nil:
+			return refusal
 		case progress == nil:
 			return nil
 		case !isLeader && (!hasAwaitedWrite || elapsed >= archiveFailureTimeout):

@@ -30,7 +30,7 @@ func (s *State) loadCatalog(stored *catalog.Catalog) {
 	*s = State{
 		catalog: stored, number: stored.LastNumber(), routedSettings: stored.Settings(),
 		suspects: map[Worker]bool{}, former: newFormerIndex(), contents: newContentIndex(&s.versions), workersByName: map[string]Worker{},
-		context: newReplicaContext(stored.Epoch() << nodeprotocol.EpochShift),
+		context: newReplicaContext(max(stored.Epoch()<<nodeprotocol.EpochShift, stored.EpochStart())),
 	}
 	stored.SetObserver(catalogObserver{State: s})
 	var mutex sync.Mutex

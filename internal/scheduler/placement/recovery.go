@@ -16,11 +16,17 @@ const maxEpoch = 1<<(53-nodeprotocol.EpochShift) - 1
 // BeginRecovery enters a higher epoch, and discards every replica record. It takes a state that is not
 // yet in use. lastKnownNumber is that of pb.BeginEpoch.
 func (s *State) BeginRecovery(epoch, lastKnownNumber uint64) error {
+	return s.BeginRecoveryAt(min(epoch, maxEpoch+1)<<nodeprotocol.EpochShift, lastKnownNumber)
+}
+
+// BeginRecoveryAt is BeginRecovery for the epoch of firstNumber.
+func (s *State) BeginRecoveryAt(firstNumber, lastKnownNumber uint64) error {
+	epoch := nodeprotocol.GetEpoch(firstNumber)
 	if current := nodeprotocol.GetEpoch(s.number); epoch <= current || epoch > maxEpoch {
 		return catalog.Errorf(catalog.Conflict, "the recovery's epoch is %d, expected %d to %d", epoch, current+1, maxEpoch)
 	}
 	s.beginTransaction()
-	s.transaction.number = epoch << nodeprotocol.EpochShift
+	s.transaction.number = firstNumber
 	if err := s.applyEffect(catalog.NewEpochEffect(lastKnownNumber)).Err; err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -94,12 +95,14 @@ func decodeSealPayload(head *archive.Head) (payload sealPayload) {
 
 // ReadSeal implements consensus.Config.ReadSeal.
 func (m *Manager) ReadSeal(ctx context.Context) (*consensus.Seal, error) {
-	_, head, err := m.findArchive(ctx)
+	found, head, err := m.findArchive(ctx)
 	if errors.Is(err, archive.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	reference, err := m.readArchiveReference()
-	return &consensus.Seal{HistoryID: head.History, FounderIDs: decodeSealPayload(head).FounderIDs, IsUnknown: reference.URL == ""}, err
+	return &consensus.Seal{
+		HistoryID: head.History, FounderIDs: decodeSealPayload(head).FounderIDs, IsUnknown: reference.URL == "", URL: found.URL(), HeadID: hex.EncodeToString(head.Hash[:]),
+	}, err
 }

@@ -6,7 +6,10 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/semaphore"
@@ -15,6 +18,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
+	"github.com/fathom-archive/chunksched/internal/scheduler/peers"
 	"github.com/fathom-archive/chunksched/internal/scheduler/process"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
@@ -27,14 +31,19 @@ type Manager struct {
 	origins        *origin.Set
 	archiveLocator *archive.Locator
 	dataDirectory  string
+	peers          *peers.Client
+	startedAt      time.Time
 	// hasConflict means that the log lacks commits, or that this scheduler has sealed its history.
 	hasConflict atomic.Bool
+	// conflictFailure is the error of the last recovery that the conflict has started, or nil.
+	conflictFailure atomic.Pointer[error]
 	// restoreSlots bounds the number of further catalogs in memory.
 	restoreSlots *semaphore.Weighted
 }
 
 // Config says where a Manager finds objects and the archive.
 type Config struct {
+	Peers          *peers.Client
 	Objects        *objectcheck.Checker
 	Origins        *origin.Set
 	ArchiveLocator *archive.Locator
@@ -45,33 +54,57 @@ type Config struct {
 // NewManager reads nothing.
 func NewManager(process *process.Process, driver *driver.Driver, config Config) *Manager {
 	return &Manager{
-		process: process, driver: driver, restoreSlots: semaphore.NewWeighted(1),
+		process: process, driver: driver, restoreSlots: semaphore.NewWeighted(1), peers: config.Peers, startedAt: time.Now(),
 		objects: config.Objects, origins: config.Origins, archiveLocator: config.ArchiveLocator, dataDirectory: config.DataDirectory,
 	}
 }
 
-// HasConflict reports whether the log is superseded, so that this scheduler must not serve.
-func (m *Manager) HasConflict() bool { return m.hasConflict.Load() }
+// CheckNoConflict fails if the log is superseded, so that this scheduler must not serve.
+func (m *Manager) CheckNoConflict() error {
+	const message = "its log is superseded, so it recovers from the archive"
+	if !m.hasConflict.Load() {
+		return nil
+	}
+	if failure := m.conflictFailure.Load(); failure != nil {
+		return fmt.Errorf(message+": %w", *failure)
+	}
+	return errors.New(message)
+}
 
 // AuthorizeRecovery lets a scheduler without a leader recover from an archive that it would otherwise refuse.
-func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity) error {
+// It reports whether the schedulers become a copy, which they also do if the archive's cluster is running on another store.
+func (m *Manager) AuthorizeRecovery(ctx context.Context, caller pki.Identity, asCopy bool) (isCopy bool, err error) {
 	found, _, err := m.findArchive(ctx)
 	if err != nil {
-		return connect.NewError(connect.CodeUnavailable, err.Error())
+		return false, connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	// Only the archive knows whether the caller is revoked.
 	if err := m.restoreSlots.Acquire(ctx, 1); err != nil {
-		return err
+		return false, err
 	}
 	defer m.restoreSlots.Release(1)
-	archived, _, err := loadCatalog(ctx, found)
+	archived, head, err := loadCatalog(ctx, found)
 	if err != nil {
-		return connect.NewError(connect.CodeUnavailable, err.Error())
+		return false, connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	if archived.IsRevoked(caller.Name) {
-		return connect.Errorf(connect.CodePermissionDenied, "%s %v", caller, pki.ErrRevoked)
+		return false, connect.Errorf(connect.CodePermissionDenied, "%s %v", caller, pki.ErrRevoked)
 	}
-	m.process.Logger.Warn("an administrator has authorized a recovery", "caller", caller.Name, "archive", found.URL())
-	m.process.Node.AuthorizeRecovery()
-	return nil
+	if isCopy = asCopy; !isCopy {
+		err = m.checkOwnership(ctx, found, head, archived, m.process.GetSchedulerAddresses())
+		isCopy = errors.Is(err, errOwnerIsRunning) && m.isAtOtherURL(found, head, archived)
+	}
+	if isCopy {
+		_, err = m.selectCopyTarget(ctx, found, head, archived)
+	}
+	if err != nil {
+		return false, connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
+	m.process.Logger.Warn("an administrator has authorized a recovery", "caller", caller.Name, "archive", found.URL(), "as_copy", isCopy)
+	if isCopy {
+		m.process.Node.DeclareCopy()
+	} else {
+		m.process.Node.AuthorizeRecovery()
+	}
+	return isCopy, nil
 }

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
-	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
 	"github.com/fathom-archive/chunksched/internal/scheduler/archiver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
@@ -23,11 +23,39 @@ import (
 
 // This file builds the first state of a new epoch, and seals the archive.
 
+const (
+	// immediateSealCount recoveries in a row need no delay. It then doubles from a second, up to maxSealDelay.
+	immediateSealCount = 4
+	maxSealDelay       = time.Hour
+)
+
 // sealPayload is a stored format.
 type sealPayload struct {
 	FounderIDs []string `json:"founder_ids"`
-	// ReplacedClusterID is that of the cluster that a backup has replaced.
+	// ReplacedClusterID is that of the cluster that a backup or a copy has replaced.
 	ReplacedClusterID string `json:"replaced_cluster_id,omitempty"`
+	// SealCount counts the seals since a recovery last ended, this one included.
+	SealCount int `json:"seal_count,omitempty"`
+	// RecoveredNumber is the catalog's last number before the first of those. It is zero if an earlier release wrote that seal.
+	RecoveredNumber uint64 `json:"recovered_number,omitempty"`
+}
+
+// newSealPayload describes the seal that follows head, and continues from current.
+func newSealPayload(head *archive.Head, current *catalog.Catalog) sealPayload {
+	if current.RecoveredSequence() == 0 {
+		return sealPayload{SealCount: 1, RecoveredNumber: current.LastNumber()}
+	}
+	former := decodeSealPayload(head)
+	return sealPayload{SealCount: former.SealCount + 1, RecoveredNumber: former.RecoveredNumber}
+}
+
+// getDelay returns how long a process must have run before it writes this seal. Each seal restarts the schedulers.
+func (p sealPayload) getDelay() time.Duration {
+	const maxDoublings = 20
+	if p.SealCount <= immediateSealCount {
+		return 0
+	}
+	return min(time.Second<<min(p.SealCount-immediateSealCount-1, maxDoublings), maxSealDelay)
 }
 
 // RecoverFromArchive implements consensus.Config.Recover.
@@ -42,58 +70,77 @@ func (m *Manager) RecoverFromArchive(ctx context.Context, recovery *consensus.Re
 	if err := m.archiveLocator.CheckIsOnlyArchive(ctx, found); err != nil {
 		return err
 	}
-	// This also verifies an archive whose content a disk has, because the next recovery may need it.
 	archived, head, err := loadCatalog(ctx, found)
 	if err != nil || recovery.IsSuperseded(head.History) {
 		return err
 	}
-	state, diskErr := replayDisk(recovery)
-	if diskErr == nil {
-		diskErr = found.CheckState(ctx, head, archive.State{
-			ClusterID: state.ClusterID(), Epoch: state.Catalog().Epoch(), ArchivedSequence: state.ArchivedSequence(), Records: archiver.Records(state.UnarchivedRecords()),
-		})
-		if diskErr != nil && !errors.Is(diskErr, archive.ErrFenced) && !errors.Is(diskErr, archive.ErrDiverged) {
-			return diskErr
-		}
+	if recovery.IsCopy {
+		return m.sealAsCopy(ctx, recovery, found, head, archived)
 	}
-	if reference, _ := m.readArchiveReference(); errors.Is(diskErr, errUnconvertedDisk) && reference.URL == "" && !recovery.IsAuthorized {
-		// An old copy looks like a cluster that has undone its upgrade, and run on since.
-		return fmt.Errorf("%w, and may be newer than the archive: choose another --archive, or discard it with 'chunksched recover'", diskErr)
+	if err := m.checkOwnership(ctx, found, head, archived, recovery.Addresses); err != nil {
+		return err
 	}
-	if diskErr != nil {
-		m.process.Logger.Warn("recovering from the archive alone", "reason", diskErr)
+	mayBeCopy := !hasArchivedAddresses(head, recovery.Addresses) || m.isAtOtherURL(found, head, archived)
+	state, unusableReason, err := m.loadDiskState(ctx, recovery, found, head)
+	if err != nil {
+		return err
+	}
+	if unusableReason != nil {
+		m.process.Logger.Warn("recovering from the archive alone", "reason", unusableReason)
 		state = placement.NewFromCatalog(archived)
 	}
 	view := m.driver.Lock()
-	lostEpoch := view.Core.GetLostEpoch()
+	lostEpoch, isLossAccepted := view.Core.GetLostEpoch(), view.Core.IsLossAccepted()
 	view.Unlock()
-	if err := state.BeginRecovery(max(head.Epoch, lostEpoch)+1, 0); err != nil {
+	payload := newSealPayload(head, state.Catalog())
+	if remaining := payload.getDelay() - time.Since(m.startedAt); remaining > 0 && !recovery.IsAuthorized && !isLossAccepted {
+		return fmt.Errorf("the last %d recoveries have not ended, so the next one waits for %s: remove their cause, and then run 'chunksched recover' to skip the delay",
+			payload.SealCount-1, remaining.Round(time.Second))
+	}
+	if isLossAccepted {
+		// Without a known number, every earlier one counts as lost.
+		err = m.beginEpochAfterLoss(state, max(head.Epoch, lostEpoch), max(payload.RecoveredNumber, 1))
+	} else {
+		err = m.beginNextEpoch(state, head.Epoch, lostEpoch)
+	}
+	if err != nil {
 		return err
 	}
-	var seal archive.Seal
-	for _, record := range state.UnarchivedRecords()[head.LastSequence-state.ArchivedSequence():] {
-		encoded, err := proto.Marshal(record)
-		if err != nil {
-			return err
-		}
-		seal.Records = append(seal.Records, encoded)
+	if mayBeCopy {
+		state.Catalog().InheritUploads()
 	}
-	return m.sealArchive(ctx, recovery, found, head, state, seal)
+	return m.sealArchive(ctx, recovery, found, head, state, payload)
 }
 
-// checkAddresses keeps a copy of the cluster from fencing the original, and replaced schedulers from fencing their successors.
-func checkAddresses(head *archive.Head, recovery *consensus.Recovery) error {
-	knownCount := 0
-	for name, address := range recovery.Addresses {
-		if head.Schedulers[name] == address {
-			knownCount++
-		}
+// CheckDisk implements consensus.Config.CheckDisk.
+func (m *Manager) CheckDisk(ctx context.Context, recovery *consensus.Recovery) error {
+	found, head, err := m.findArchive(ctx)
+	if err != nil || recovery.IsCopy {
+		return err
 	}
-	if 2*knownCount > len(head.Schedulers) || recovery.IsAuthorized {
-		return nil
+	_, _, err = m.loadDiskState(ctx, recovery, found, head)
+	return err
+}
+
+// loadDiskState returns the state of this disk, or the reason to use the archive alone. After err, the archive must not be sealed.
+func (m *Manager) loadDiskState(ctx context.Context, recovery *consensus.Recovery, found *archive.Archive, head *archive.Head) (state *placement.State, unusableReason, err error) {
+	state, err = replayDisk(recovery)
+	if reference, _ := m.readArchiveReference(); errors.Is(err, errUnconvertedDisk) && reference.URL == "" && !recovery.IsAuthorized {
+		// An old copy looks like a cluster that has undone its upgrade, and run on since.
+		return nil, nil, fmt.Errorf("%w, and may be newer than the archive: choose another --archive, or discard it with 'chunksched recover'", err)
+	} else if err != nil {
+		return nil, err, nil
 	}
-	return fmt.Errorf("the archive belongs to the schedulers %v, and these are %v: if those are lost, run 'chunksched recover'; a copy of a cluster needs its own --archive",
-		head.Schedulers, recovery.Addresses)
+	err = found.CheckState(ctx, head, archive.State{
+		ClusterID: state.ClusterID(), Epoch: state.Catalog().Epoch(), ArchivedSequence: state.ArchivedSequence(), Records: archiver.Records(state.UnarchivedRecords()),
+	})
+	switch {
+	case errors.Is(err, archive.ErrFenced), errors.Is(err, archive.ErrDiverged):
+		return nil, err, nil
+	case errors.Is(err, archive.ErrDamaged):
+		return nil, nil, fmt.Errorf("%w: put the archive back, or vouch; to accept the loss, empty the data directory of %s", err, m.process.Name)
+	}
+	return state, nil, err
 }
 
 func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog, *archive.Head, error) {
@@ -114,20 +161,23 @@ func loadCatalog(ctx context.Context, source *archive.Archive) (*catalog.Catalog
 	return loaded, contents.Head, nil
 }
 
-// sealArchive completes seal, which has the content. The state is stored first, so that a failing disk uses up no epoch.
-func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, state *placement.State, seal archive.Seal) (err error) {
-	seal.Epoch, seal.Schedulers = nodeprotocol.GetEpoch(state.Number()), m.process.GetSchedulerAddresses()
-	maps.Copy(seal.Schedulers, head.Schedulers)
-	maps.Copy(seal.Schedulers, recovery.Addresses)
-	payload := sealPayload{FounderIDs: recovery.FounderIDs}
-	if state.ClusterID() != head.ClusterId {
+// sealArchive makes state the archive's content. The state is stored first, so that a failing disk uses up no epoch.
+func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, state *placement.State, payload sealPayload) (err error) {
+	seal := archive.Seal{Epoch: state.Catalog().Epoch(), ClusterID: state.ClusterID(), Schedulers: m.process.GetSchedulerAddresses()}
+	if payload.FounderIDs = recovery.FounderIDs; state.ClusterID() == head.ClusterId {
+		maps.Copy(seal.Schedulers, head.Schedulers)
+	} else {
 		payload.ReplacedClusterID = head.ClusterId
 	}
+	maps.Copy(seal.Schedulers, recovery.Addresses)
 	if seal.Payload, err = json.Marshal(payload); err != nil {
 		return err
 	}
 	if seal.History, err = recovery.StageHistory(seal.Epoch, driver.NewDetachedCheckpoint(state)); err != nil {
 		return fmt.Errorf("store the recovered state: %w", err)
+	}
+	if seal.Checkpoint, err = target.WriteCheckpoint(ctx, head, state.Catalog().Sequence(), driver.NewDetachedCheckpoint(state).Encode); err != nil {
+		return err
 	}
 	if _, err := target.Seal(ctx, head, seal); err != nil {
 		return err
@@ -140,7 +190,6 @@ func (m *Manager) sealArchive(ctx context.Context, recovery *consensus.Recovery,
 // replaceClusterByBackup makes the schedulers continue the cluster of backup, and returns the first
 // number of the new epoch. It takes ownership of backup. The schedulers restart within a second afterwards.
 func (m *Manager) replaceClusterByBackup(ctx context.Context, backup *catalog.Catalog) (number uint64, err error) {
-	backupNumber := backup.LastNumber()
 	err = m.process.Node.Recover(ctx, func(ctx context.Context, recovery *consensus.Recovery) error {
 		found, _, err := m.findArchive(ctx)
 		if err != nil {
@@ -151,29 +200,32 @@ func (m *Manager) replaceClusterByBackup(ctx context.Context, backup *catalog.Ca
 		if err != nil {
 			return err
 		}
-		effects := []*pb.CatalogEffect{catalog.NewArchiveEffect(found.URL()), catalog.NewRosterEffect(nil, backup.Roster().GetNames())}
-		effects = append(effects, backup.ListInvitationEffects(replaced)...)
+		effects := backup.ListInvitationEffects(replaced)
 		for _, name := range replaced.RevokedNodes() {
 			effects = append(effects, catalog.NewRevokeEffect(name))
 		}
-		for _, effect := range effects {
-			if err := backup.Apply(effect, catalog.Commit{Number: backupNumber}).Err; err != nil {
-				return err
-			}
-		}
-		state := placement.NewFromCatalog(backup)
-		nodeEpoch, err := driver.ReadLocal(m.driver, func(view driver.View) (uint64, error) { return view.Core.FindRefusedEpoch(state), nil })
-		if err := errors.Join(err, state.BeginRecovery(max(nodeEpoch, head.Epoch, backup.Epoch())+1, backupNumber)); err != nil {
-			return err
-		}
-		seal, content := archive.Seal{ClusterID: state.ClusterID()}, driver.NewDetachedCheckpoint(state)
-		if seal.Checkpoint, err = found.WriteCheckpoint(ctx, head, backup.Sequence(), content.Encode); err != nil {
-			return err
-		}
-		number = state.Number()
-		return m.sealArchive(ctx, recovery, found, head, state, seal)
+		number, err = m.fillArchive(ctx, recovery, found, head, backup, effects)
+		return err
 	})
 	return number, err
+}
+
+// fillArchive seals target with source and effects, and returns the first number. Whatever followed source is a lost history.
+func (m *Manager) fillArchive(ctx context.Context, recovery *consensus.Recovery, target *archive.Archive, head *archive.Head, source *catalog.Catalog, effects []*pb.CatalogEffect) (uint64, error) {
+	lastNumber := source.LastNumber()
+	for _, effect := range append(effects, catalog.NewArchiveEffect(target.URL()), catalog.NewRosterEffect(nil, source.Roster().GetNames())) {
+		if err := source.Apply(effect, catalog.Commit{Number: lastNumber}).Err; err != nil {
+			return 0, err
+		}
+	}
+	state := placement.NewFromCatalog(source)
+	view := m.driver.Lock()
+	nodeEpoch := view.Core.FindRefusedEpoch(state)
+	view.Unlock()
+	if err := m.beginEpochAfterLoss(state, max(nodeEpoch, head.Epoch), lastNumber); err != nil {
+		return 0, err
+	}
+	return state.Number(), m.sealArchive(ctx, recovery, target, head, state, sealPayload{SealCount: 1})
 }
 
 // HandleArchiveConflict follows the proof that the leader's log lacks commits, or is superseded. It may be called with the driver's mutex.
@@ -200,6 +252,7 @@ func (m *Manager) HandleArchiveConflict(cause error) {
 				return
 			}
 			m.process.Logger.Error("cannot recover from the archive", "error", err)
+			m.conflictFailure.Store(new(fmt.Errorf("%w, and the recovery fails: %w", cause, err)))
 			// The next leader finds the conflict again.
 			if !ctxtime.Sleep(m.process.Context, m.process.GetTimeout()) || m.process.Node.Barrier(m.process.Context) != nil {
 				m.hasConflict.Store(false)

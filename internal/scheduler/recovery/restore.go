@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
@@ -33,11 +35,19 @@ func (m *Manager) TryBeginRestore() bool { return m.restoreSlots.TryAcquire(1) }
 func (m *Manager) EndRestore() { m.restoreSlots.Release(1) }
 
 // RestoreBackup takes ownership of rollback.Backup.
-func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, isForced bool) (*pb.RestoreResponse, error) {
+func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, isForced, asCopy bool) (*pb.RestoreResponse, error) {
+	if asCopy {
+		if rollback.Backup.ClusterID() == m.driver.GetClusterID() {
+			return nil, catalog.Errorf(catalog.Conflict, "nothing was restored: the backup is of this cluster, %q, and --as-copy fills another", m.driver.GetClusterID())
+		}
+		rollback.Backup.BecomeCopy(rand.Text())
+	}
 	call := &restoreCall{m, rollback, isForced}
 	restoreBackup := call.rollBackDatasets
 	if rollback.Backup.ClusterID() != m.driver.GetClusterID() {
 		restoreBackup = call.replaceCluster
+	} else {
+		m.waitUntilNodesAreHeard(ctx)
 	}
 	response, err := restoreBackup(ctx)
 	if err != nil {
@@ -45,6 +55,17 @@ func (m *Manager) RestoreBackup(ctx context.Context, rollback catalog.Rollback, 
 	}
 	m.process.Logger.Warn("restored a backup", "caller", rollback.Author, "forced", call.isForced, "replaced_cluster", response.GetReplacedCluster())
 	return response, nil
+}
+
+// waitUntilNodesAreHeard outlasts the refusals of a recovery that needs no administrator, because a client cannot repeat a restore.
+func (m *Manager) waitUntilNodesAreHeard(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, m.process.GetSettings().WitnessLease())
+	defer cancel()
+	ctxtime.Poll(ctx, archiveReferenceInterval, func() bool {
+		view := m.driver.Lock()
+		defer view.Unlock()
+		return view.Core.CheckArchiveIsCurrent() == nil
+	})
 }
 
 func (c *restoreCall) checkReasons(reasons []string, forcedAction string) error {

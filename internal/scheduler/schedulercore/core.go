@@ -81,6 +81,10 @@ type Config struct {
 	// leader of a new cluster. Zero settings select the defaults.
 	ClusterID       string
 	InitialSettings settings.Settings
+	// FormerClusterID is the last cluster for which IsInUse was true under these credentials, or empty.
+	FormerClusterID string
+	// ProofKey authenticates each pb.ArchiveProof. It is secret, and equal on all schedulers that ever serve the cluster.
+	ProofKey []byte
 	// OnLostCommits must start a recovery, because nodes have applied commits that the log lacks. It may be nil.
 	OnLostCommits func()
 	// ReadWallClock gives the age of a change, for display. It may be nil if no command has a time.

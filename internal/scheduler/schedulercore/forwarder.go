@@ -25,6 +25,8 @@ type forwarder struct {
 	byteCount          int
 	flushedAt, flushAt time.Duration
 	isOverloaded       bool
+	// hasRevocations means that a report of the batch has revoked_nodes.
+	hasRevocations bool
 }
 
 // getBatchDelay is the longest that a report or a requested barrier waits for others.

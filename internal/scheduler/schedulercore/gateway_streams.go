@@ -46,6 +46,9 @@ func (c *Core) OpenGatewayStream(id StreamID, name string, hello *pb.Hello, now 
 	// A gateway that may be serving this cluster's chunks must get their corrections.
 	welcome.AwaitsRestore = c.isUnpublishedAndAwaitingRestore(now)
 	welcome.AbsentWorkers = c.listAbsentWorkers()
+	for _, lost := range c.state.Catalog().LostHistories() {
+		welcome.LostNumbers = append(welcome.LostNumbers, &pb.NumberRange{First: lost.GetLastKnownNumber() + 1, Last: lost.GetNextNumber() - 1})
+	}
 	c.output.SendToGateway(id, &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: welcome}})
 	if c.namesOtherCluster(hello) || welcome.GetAwaitsRestore() {
 		return nil

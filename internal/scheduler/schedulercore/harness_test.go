@@ -73,6 +73,8 @@ type scriptedWorker struct {
 	// tunnels is that of its reports.
 	tunnels         []string
 	refusesGateways bool
+	// proof is that of its last heartbeat with one.
+	proof *pb.ArchiveProof
 }
 
 const gatewayStream = 1000
@@ -130,6 +132,7 @@ func (h *harness) SendToWorker(stream schedulercore.StreamID, update *pb.WorkerU
 	worker.lastAssignment = cmp.Or(update.GetAssignment(), worker.lastAssignment)
 	if heartbeat := update.GetHeartbeat(); heartbeat != nil && !worker.isFrozen {
 		worker.position, worker.challenge = cmp.Or(heartbeat.Position, worker.position), cmp.Or(heartbeat.Challenge, worker.challenge)
+		worker.proof = cmp.Or(heartbeat.ArchiveProof, worker.proof)
 		worker.isReportDue = worker.isReportDue || heartbeat.ReportNow
 		if heartbeat.AcknowledgedSequence != 0 {
 			worker.leaseExpiresAt = time.Duration(heartbeat.AcknowledgedSequence) + h.machine.State().Settings().WitnessLease()

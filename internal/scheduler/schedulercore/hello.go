@@ -61,6 +61,7 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	if epoch, own := nodeprotocol.GetEpoch(hello.GetApplied()), nodeprotocol.GetEpoch(c.state.Number()); epoch > own && !c.namesOtherCluster(hello) {
 		if c.leader != nil {
 			c.leader.observeLostNumber(hello.GetApplied(), now)
+			c.leader.observeEvidence(c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes()))
 		}
 		return nil, catalog.Errorf(catalog.Unavailable, "node %q has epoch %d, and this scheduler has epoch %d", name, epoch, own)
 	}
@@ -98,7 +99,12 @@ func (c *Core) FindRefusedEpoch(backup *placement.State) (epoch uint64) {
 	return epoch
 }
 
-// findWaitingNode returns the node that shows that this cluster stands in for a lost one, or the zero value.
+// IsInUse reports whether the cluster has chunks, or a backup has filled it.
+func (c *Core) IsInUse() bool {
+	return c.machine.routing.VersionCount() > 0 || len(c.state.Catalog().LostHistories()) > 0
+}
+
+// findWaitingNode returns the node that shows that this cluster stands in for a lost one, or the zero value. It has no name if the credentials show that.
 // No node stops a cluster that is in use: one that was restored, or has published and has a gateway, even a silent one.
 func (c *Core) findWaitingNode(now time.Duration) foreignNode {
 	hasGateway := len(c.state.Gateways())+len(c.state.SilentGateways()) > 0
@@ -108,6 +114,9 @@ func (c *Core) findWaitingNode(now time.Duration) foreignNode {
 		return c.foreignGateway
 	case !c.hasPublished() && c.areWorkersWaiting(now):
 		return c.foreignWorkers[len(c.foreignWorkers)-1]
+	}
+	if former := c.config.FormerClusterID; former != "" && former != c.state.ClusterID() && !c.IsInUse() {
+		return foreignNode{clusterID: former}
 	}
 	return foreignNode{}
 }
@@ -140,6 +149,9 @@ func (c *Core) CheckNotAwaitingRestore(now time.Duration) error {
 	switch {
 	case node.clusterID == "":
 		return nil
+	case node.name == "":
+		return catalog.Errorf(catalog.Conflict, "these schedulers have no chunks, and their credentials have served cluster %q: correct --archive and empty their data directories, "+
+			"or restore that cluster's backup; or, if this cluster is meant to be new, create new credentials with 'chunksched init'", node.clusterID)
 	case c.hasPublished():
 		return catalog.Errorf(catalog.Conflict, "these schedulers have no gateway, and gateway %q belongs to cluster %q: restore that cluster's backup, or stop the gateway",
 			node.name, node.clusterID)

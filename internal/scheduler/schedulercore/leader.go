@@ -152,6 +152,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		barrier.TransferNumbers = l.gateways.listTransferNumbers()
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)
+		l.recordIssuedNumbers()
 		l.prepareNextProof(barrier, now)
 	}
 	barrier.Batches = l.listProvenBatches(now)
@@ -196,6 +197,9 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		}
 	}
 	l.observeRecords(commit.Records, now)
+	if slices.ContainsFunc(commit.Records, isAwaitedRecord) {
+		l.witnesses.recordedNumber = l.state.Number()
+	}
 	if l.isUrgentCommit(commit) {
 		l.requestCycle(now)
 	}
@@ -227,6 +231,8 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 	expectedNumber := min(l.core.commitTimes.GetNumberAt(now-l.settings.SilenceTimeout()), l.core.barrierTimes.GetNumberAt(now-2*l.settings.HeartbeatInterval))
 	for _, report := range batch.GetWorkers() {
 		l.observeArchivedSequence(report.GetName(), max(report.GetArchivedSequence(), report.GetStoredArchivedSequence()))
+		// A follower of an earlier release forwards these fields unverified.
+		l.observeEvidence(l.core.verifyEvidence(report.GetArchiveProof(), report.GetRevokedNodes()))
 		l.observeWorkerContact(report, now)
 		l.receiveWorkerReport(report, source, expectedNumber, now)
 	}

@@ -1,6 +1,7 @@
 package schedulercore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
@@ -35,7 +36,21 @@ func (c *Core) GetLostEpoch() uint64 {
 	return c.leader.recovery.nodeEpoch
 }
 
-// isArchiveRolledBack believes a gateway, or over a third of the workers that know a sequence.
+// IsLossAccepted reports whether the next seal must record a lost history, because an administrator has accepted that.
+func (c *Core) IsLossAccepted() bool {
+	if c.leader == nil || !c.state.IsRestoring() || c.state.Catalog().IsRecoveringFromLoss() {
+		return false
+	}
+	recovery := &c.leader.recovery
+	return recovery.isRollbackAccepted || recovery.isWaived && recovery.nodeEpoch != 0
+}
+
+// awaitsRevocations reports whether running workers may still return the revocations that followed a backup.
+func (l *leader) awaitsRevocations(now time.Duration) bool {
+	return l.state.Catalog().IsRecoveringFromLoss() && len(l.workers.byName) == 0 && now-l.startedAt < l.getFenceTimeout()
+}
+
+// isArchiveRolledBack believes a proof, a gateway, or over a third of the workers that know a sequence.
 // It does not use the roster, which is as old as the archive.
 func (l *leader) isArchiveRolledBack() bool {
 	if !l.state.IsRestoring() || l.recovery.isRollbackAccepted {
@@ -49,15 +64,24 @@ func (l *leader) isArchiveRolledBack() bool {
 			}
 		}
 	}
-	return l.recovery.witnessSequences[gatewayWitness] > recovered || 3*aheadCount > workerCount
+	return l.recovery.isRollbackProven || l.recovery.witnessSequences[gatewayWitness] > recovered || 3*aheadCount > workerCount
 }
 
-// CheckArchiveIsCurrent fails while the leader knows of a longer archive, whose return would discard every new effect.
+// CheckArchiveIsCurrent fails until the nodes have had the time to reveal a longer archive, whose return would discard every new effect.
 func (c *Core) CheckArchiveIsCurrent() error {
-	if c.leader != nil && c.leader.isArchiveRolledBack() {
+	l := c.leader
+	switch {
+	case !c.state.IsRestoring():
+		return nil
+	case l == nil:
+		return ErrNotLeader
+	case l.isArchiveRolledBack():
 		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
+	case c.state.Catalog().IsRecoveringFromLoss() && !l.awaitsRevocations(l.lastTickAt),
+		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !c.IsLossAccepted():
+		return nil
 	}
-	return nil
+	return catalog.Errorf(catalog.Unavailable, "the recovery has not yet heard the nodes, which may know of later changes: it waits for %s", cmp.Or(l.recovery.waitingReason, "their reports"))
 }
 
 // findLostHistory returns what the first snapshot waits for because of that history, or "".
@@ -66,6 +90,9 @@ func (l *leader) findLostHistory(now time.Duration) string {
 		// The next leader must hear the workers again.
 		l.recovery.hasMajority = false
 		return "an administrator, because " + rollbackAdvice
+	}
+	if l.recovery.isRollbackAccepted {
+		return "the seal that records the accepted loss"
 	}
 	isBackup := l.state.Catalog().IsEpochFromBackup()
 	// One node can use up epochs here, so each such seal needs an administrator's command.

@@ -42,6 +42,12 @@ func TestRestartedWorkersRevealARollbackToEveryRecovery(t *testing.T) {
 	_, err := h.core.WaiveWorkerMajority(h.now)
 	require.NoError(t, err)
 	h.runFor(time.Minute)
+	require.Error(t, h.core.CheckArchiveIsCurrent(), "before the loss is recorded")
+	require.Equal(t, 1, h.lostCommitsCount)
+	require.True(t, h.core.IsLossAccepted())
+	h.acceptLoss()
+	h.restartWorkers(lostSequence, lostSequence)
+	h.runFor(time.Minute)
 	assert.False(t, h.machine.State().IsRestoring())
 }
 

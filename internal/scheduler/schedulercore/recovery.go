@@ -33,8 +33,10 @@ type recoveryProgress struct {
 	// inventoryDeadline is when the next page of an inventory would have arrived.
 	inventoryDeadline time.Duration
 	// witnessSequences has the highest archived sequence that each witness has reported.
-	witnessSequences   map[string]uint64
-	isRollbackAccepted bool
+	witnessSequences                     map[string]uint64
+	isRollbackProven, isRollbackAccepted bool
+	// repeatedRevocations has the names that this term has revoked on a worker's evidence.
+	repeatedRevocations map[string]bool
 	// nodeEpoch is the highest epoch that a node has from a lost history, if that is not below this one's.
 	nodeEpoch   uint64
 	nodeEpochAt time.Duration
@@ -43,8 +45,8 @@ type recoveryProgress struct {
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
 	return recoveryProgress{
-		witnessSequences: map[string]uint64{},
-		hasMajority:      timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now),
+		witnessSequences: map[string]uint64{}, repeatedRevocations: map[string]bool{},
+		hasMajority: timers.GetRestoreMilliseconds() > 0, majorityAt: resumeTimer(timers.GetRestoreMilliseconds(), now),
 	}
 }
 
@@ -66,11 +68,15 @@ func (c *Core) WaiveWorkerMajority(now time.Duration) (bool, error) {
 		return true, nil
 	}
 	recovery := &c.leader.recovery
-	if !c.state.IsRestoring() || recovery.hasMajority && !c.leader.isArchiveRolledBack() {
+	switch {
+	case c.leader.isArchiveRolledBack():
+		recovery.isRollbackAccepted = true
+		c.leader.reportLostCommits()
+	case !c.state.IsRestoring() || recovery.hasMajority || recovery.isRollbackAccepted:
 		return false, nil
+	default:
+		recovery.hasMajority, recovery.majorityAt, recovery.isWaived = true, now, true
 	}
-	recovery.hasMajority, recovery.majorityAt, recovery.isRollbackAccepted = true, now, c.leader.isArchiveRolledBack()
-	recovery.isWaived = true
 	return true, nil
 }
 
@@ -107,7 +113,8 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	}
 	if !l.recovery.hasMajority {
 		roster := l.getRoster()
-		if count := countNames(roster, l.hasLeftFormerEpoch); len(roster) > 0 && 2*count <= len(roster) {
+		// The acceptance of a loss includes the waiver.
+		if count := countNames(roster, l.hasLeftFormerEpoch); len(roster) > 0 && 2*count <= len(roster) && !l.state.Catalog().IsRecoveringFromLoss() {
 			return fmt.Sprintf("a majority of the workers, and has %d of %d; if the others are lost and no former scheduler runs, run 'chunksched recover'", count, len(roster))
 		}
 		l.recovery.hasMajority, l.recovery.majorityAt = true, step.Now

@@ -18,7 +18,9 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 	tracker := t.byName[report.GetName()]
 	if tracker == nil || tracker.session != report.GetSession() {
 		if report.GetIncarnation() == 0 && (tracker == nil || tracker.formerSession != report.GetSession()) {
-			t.registrations = append(t.registrations, report)
+			if !l.awaitsRevocations(now) {
+				t.registrations = append(t.registrations, report)
+			}
 			if tracker == nil || tracker.session == 0 {
 				l.observeLostNumber(report.GetApplied(), now)
 			}

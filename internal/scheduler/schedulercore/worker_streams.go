@@ -36,6 +36,8 @@ type workerStream struct {
 	// witness is that of the latest report, and pushedSequence the last that pushPosition has sent.
 	witness        *pb.WitnessReport
 	pushedSequence uint64
+	// evidence is that of the Hello.
+	evidence nodeEvidence
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *catalog.Error.
@@ -48,7 +50,8 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 		if earlier := c.findWorkerStream(name); earlier != nil {
 			c.closeStream(earlier.id, catalog.Errorf(catalog.Unavailable, "node %q has opened another stream", name))
 		}
-		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator})
+		evidence := c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes())
+		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, evidence: evidence})
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil
@@ -73,6 +76,9 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 	if err := validateWorkerReport(report, size); err != nil {
 		c.closeStream(id, err)
 		return
+	}
+	if c.attachEvidence(report, &stream.evidence); report.GetArchiveProof() != nil {
+		size = proto.Size(report)
 	}
 	report.Name, report.Operator = stream.name, stream.operator
 	if report.GetIncarnation() == 0 {
@@ -206,7 +212,7 @@ func (c *Core) pushSettings(delta *pb.SnapshotDelta) {
 
 func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 	c.renewMemberLeases()
-	batch, position := c.findAcknowledgedBatch(barrier), c.getPosition()
+	batch, position, proof := c.findAcknowledgedBatch(barrier), c.getPosition(), c.buildArchiveProof()
 	for _, stream := range c.workers.all {
 		if !stream.isSynchronized {
 			c.synchronizeWorker(stream)
@@ -216,7 +222,7 @@ func (c *Core) pushWorkerHeartbeats(barrier *pb.Barrier) {
 		}
 		heartbeat := &pb.Heartbeat{Number: c.state.Number(), Restoring: c.state.IsRestoring(), Challenge: barrier.GetChallenge()}
 		heartbeat.ReportNow = barrier.GetFirstOfTerm() || barrier.GetRequestsVotes() && c.committee.memberLeases[stream.name] != 0
-		heartbeat.ArchivedSequence = c.state.AnnouncedSequence()
+		heartbeat.ArchivedSequence, heartbeat.ArchiveProof = proof.GetSequence(), proof
 		if stream.hasRoute {
 			heartbeat.Relays = c.takeUnsentRelays(&stream.streamHeader)
 		}

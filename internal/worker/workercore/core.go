@@ -32,9 +32,11 @@ type Config struct {
 	RevokedNodes []string
 	// ArchivedSequence is the last result of GetArchivedSequence.
 	ArchivedSequence uint64
-	Copies           []Copy
-	Partials         []Partial
-	Leaving          bool
+	// ArchiveProof is the last result of GetArchiveProof.
+	ArchiveProof *pb.ArchiveProof
+	Copies       []Copy
+	Partials     []Partial
+	Leaving      bool
 	// HasLocalFile, if set, reports whether the adopt directory has a file with the
 	// chunk's size and SHA-256.
 	HasLocalFile func(chunk *pb.ChunkSpec) bool
@@ -84,6 +86,7 @@ type Core struct {
 	highestNumber uint64
 	// archivedSequence and storedArchivedSequence are those of pb.WorkerReport.
 	archivedSequence, storedArchivedSequence uint64
+	archiveProof                             *pb.ArchiveProof
 	stream                                   streamState
 	session                                  sessionState
 	witness                                  witnessState
@@ -156,6 +159,7 @@ func New(config Config, output Output, now time.Duration) *Core {
 		revokedNodes:     config.RevokedNodes,
 
 		storedArchivedSequence: config.ArchivedSequence,
+		archiveProof:           config.ArchiveProof,
 		replicas:               make(map[uint64]replica, len(config.Copies)),
 		referenceCounts:        map[sharedFile]int32{},
 		downloads:              map[uint64]*download{},

@@ -42,10 +42,14 @@ func (c *Core) StreamOpened(now time.Duration) {
 	c.StreamClosed()
 	c.stream.open = true
 	c.extendContact(now)
-	c.output.SendHello(&pb.Hello{
+	hello := &pb.Hello{
 		ProtocolVersion: nodeprotocol.ProtocolVersion, FeatureLevel: nodeprotocol.FeatureLevel,
-		ClusterId: c.clusterID, Applied: c.highestNumber, HasNoChunks: len(c.replicas) == 0,
-	})
+		ClusterId: c.clusterID, Applied: c.highestNumber, HasNoChunks: len(c.replicas) == 0, ArchiveProof: c.archiveProof,
+	}
+	if c.archiveProof != nil && len(c.revokedNodes) <= nodeprotocol.MaxReportEntries {
+		hello.RevokedNodes = c.revokedNodes
+	}
+	c.output.SendHello(hello)
 	c.sendReport(now)
 }
 
@@ -108,7 +112,7 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome, now time.Duration) error {
 // changeCluster follows a restore into the empty schedulers that this worker had joined.
 func (c *Core) changeCluster(clusterID string, now time.Duration) {
 	c.clusterID, c.highestNumber, c.archivedSequence, c.storedArchivedSequence = clusterID, 0, 0, 0
-	c.hasCommittedSettings, c.revokedNodes, c.witness = false, nil, witnessState{}
+	c.hasCommittedSettings, c.revokedNodes, c.witness, c.archiveProof = false, nil, witnessState{}, nil
 	c.output.SaveCluster(clusterID, 0)
 	c.renewSession(now)
 }
@@ -127,6 +131,7 @@ func (c *Core) receiveHeartbeat(heartbeat *pb.Heartbeat, now time.Duration) erro
 	}
 	c.stream.inContact, c.stream.timeoutCount = true, 0
 	c.archivedSequence = cmp.Or(heartbeat.ArchivedSequence, c.archivedSequence)
+	c.archiveProof = nodeprotocol.SelectHigherProof(c.archiveProof, heartbeat.ArchiveProof)
 	c.witness.receiveHeartbeat(heartbeat, c.settings.WitnessLease())
 	c.extendContact(now)
 	if c.stream.synchronized && c.stream.firstPage == nil && heartbeat.Number > c.session.applied {

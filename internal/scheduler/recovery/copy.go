@@ -1,0 +1,152 @@
+package recovery
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/archive"
+	"github.com/fathom-archive/chunksched/internal/scheduler/archiver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/consensus"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+)
+
+// This file tells the cluster that owns an archive from a copy of it. A copy takes a new
+// cluster ID, which keeps it from its source's archive, backups and nodes.
+
+const copyAdvice = "a copy of a cluster needs its own --archive, and 'chunksched recover --as-copy'"
+
+var errOwnerIsRunning = errors.New("the archive's cluster is running")
+
+func hasArchivedAddresses(head *archive.Head, addresses map[string]string) bool {
+	knownCount := 0
+	for name, address := range addresses {
+		if head.Schedulers[name] == address {
+			knownCount++
+		}
+	}
+	return 2*knownCount > len(head.Schedulers)
+}
+
+// checkAddresses keeps a copy of the cluster from fencing the original, and replaced schedulers from fencing their successors.
+func checkAddresses(head *archive.Head, recovery *consensus.Recovery) error {
+	if hasArchivedAddresses(head, recovery.Addresses) || recovery.IsAuthorized || recovery.IsCopy {
+		return nil
+	}
+	return fmt.Errorf("the archive belongs to the schedulers %v, and these are %v: if those are lost, run 'chunksched recover'; %s",
+		head.Schedulers, recovery.Addresses, copyAdvice)
+}
+
+// isAtOtherURL reports whether found is not where its cluster wrote it, or was moving it to.
+func (m *Manager) isAtOtherURL(found *archive.Archive, head *archive.Head, archived *catalog.Catalog) bool {
+	if archived.ArchiveURL() == "" || archived.ArchiveURL() == head.MovedFrom {
+		return false
+	}
+	source, err := m.archiveLocator.OpenURL(archived.ArchiveURL())
+	return err != nil || source.URL() != found.URL()
+}
+
+// checkOwnership fails on evidence that the schedulers at addresses must not continue the cluster of found. No authorization overrides it.
+func (m *Manager) checkOwnership(ctx context.Context, found *archive.Archive, head *archive.Head, archived *catalog.Catalog, addresses map[string]string) error {
+	if !hasArchivedAddresses(head, addresses) {
+		if configured, err := m.archiveLocator.Find(ctx, ""); err != nil || configured.URL() != found.URL() {
+			return fmt.Errorf("only the data directory names the archive %s, which belongs to the schedulers %v: if those are lost, give that store to --archive; %s",
+				found.URL(), head.Schedulers, copyAdvice)
+		}
+		if err := m.checkOwnersHaveStopped(ctx, head, addresses); err != nil {
+			return err
+		}
+	}
+	if !m.isAtOtherURL(found, head, archived) {
+		return nil
+	}
+	// The source may be lost, which is what a replica of an archive is for.
+	if source, err := m.archiveLocator.OpenURL(archived.ArchiveURL()); err == nil {
+		if newest, err := source.ReadHead(ctx); err == nil && newest.ClusterId == head.ClusterId && (newest.Epoch > head.Epoch || newest.LastSequence > head.LastSequence) {
+			return fmt.Errorf("the archive %s ends at sequence %d, and is a copy of %s, which ends at %d: give that store to --archive; %s",
+				found.URL(), head.LastSequence, source.URL(), newest.LastSequence, copyAdvice)
+		}
+	}
+	return nil
+}
+
+// checkOwnersHaveStopped fails if a scheduler is ready at an archived address that is not in addresses.
+// A member of this recovery is not ready, under whichever address.
+func (m *Manager) checkOwnersHaveStopped(ctx context.Context, head *archive.Head, addresses map[string]string) error {
+	ctx, cancel := context.WithTimeout(ctx, m.process.GetTimeout())
+	defer cancel()
+	probes, ctx := errgroup.WithContext(ctx)
+	for name, address := range head.Schedulers {
+		probes.Go(func() error {
+			if address == addresses[name] || !m.isSchedulerReady(ctx, name, address) {
+				return nil
+			}
+			return fmt.Errorf("%w: %s is ready at %s; stop its schedulers if these replace them; %s", errOwnerIsRunning, name, address, copyAdvice)
+		})
+	}
+	return probes.Wait()
+}
+
+func (m *Manager) isSchedulerReady(ctx context.Context, name, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := m.peers.NewTransport(ctx, name).RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// selectCopyTarget returns the configured store, if a copy of the cluster of found may write to it. That is found, or an empty one.
+func (m *Manager) selectCopyTarget(ctx context.Context, found *archive.Archive, head *archive.Head, archived *catalog.Catalog) (*archive.Archive, error) {
+	target, err := m.archiveLocator.SelectTarget(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	if target.URL() == found.URL() && m.isAtOtherURL(found, head, archived) && !m.isAliasOfSource(ctx, target, archived) {
+		return target, nil
+	}
+	if _, err = target.ReadHead(ctx); errors.Is(err, archive.ErrNotFound) {
+		return target, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%s is the archive of the copy's source: %s", target.URL(), copyAdvice)
+}
+
+// isAliasOfSource reports whether target is the source's store under another URL. A copy need not reach its source.
+func (m *Manager) isAliasOfSource(ctx context.Context, target *archive.Archive, archived *catalog.Catalog) bool {
+	source, err := m.archiveLocator.OpenURL(archived.ArchiveURL())
+	if err != nil {
+		return false
+	}
+	isSame, _ := target.IsSameStore(ctx, source)
+	return isSame
+}
+
+// sealAsCopy takes ownership of archived. It only reads found, unless that is the configured store.
+func (m *Manager) sealAsCopy(ctx context.Context, recovery *consensus.Recovery, found *archive.Archive, head *archive.Head, archived *catalog.Catalog) error {
+	target, err := m.selectCopyTarget(ctx, found, head, archived)
+	if err != nil {
+		return err
+	}
+	if target.URL() != found.URL() {
+		state := archive.State{
+			ClusterID: head.ClusterId, Epoch: head.Epoch, History: head.History, Schedulers: head.Schedulers, ArchivedSequence: head.LastSequence, Records: archiver.Records{},
+		}
+		// The next attempt finds that copy of the archive, and seals it.
+		return target.NewWriter().Adopt(ctx, state, driver.NewDetachedCheckpoint(placement.NewFromCatalog(archived)))
+	}
+	archived.BecomeCopy(rand.Text())
+	_, err = m.fillArchive(ctx, recovery, target, head, archived, nil)
+	return err
+}

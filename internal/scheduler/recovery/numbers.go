@@ -1,0 +1,47 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+)
+
+// This file chooses the first number of an epoch. After a loss, nothing records the numbers that were
+// issued, and two losses can start from one backup. Only the wall clock orders those histories.
+
+const (
+	// lostEpochCount is the number of recoveries that a lost history is assumed to have had, unless a node shows more.
+	lostEpochCount = 64
+	// numberInterval is far below the average time between two numbers or IDs of a cluster.
+	numberInterval = 4 * time.Millisecond
+	// maxNumberOffset leaves half of an epoch's numbers, and is reached 69 years after numberOrigin.
+	maxNumberOffset = 1 << (nodeprotocol.EpochShift - 1)
+)
+
+var numberOrigin = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// computeFirstNumber exceeds the numbers of a lost history that had begun the same epoch before now.
+func computeFirstNumber(epoch uint64, now time.Time) uint64 {
+	return epoch<<nodeprotocol.EpochShift + uint64(min(max(int64(now.Sub(numberOrigin)/numberInterval), 0), maxNumberOffset))
+}
+
+// beginEpochAfterLoss exceeds knownEpoch, and records the numbers above lastKnownNumber as lost.
+func (m *Manager) beginEpochAfterLoss(state *placement.State, knownEpoch, lastKnownNumber uint64) error {
+	epoch := max(knownEpoch, state.Catalog().Epoch()+lostEpochCount) + 1
+	return state.BeginRecoveryAt(computeFirstNumber(epoch, m.process.ReadMedianClock()), lastKnownNumber)
+}
+
+// beginNextEpoch is for a recovery that accepts no loss. lostEpoch is that of a node, or zero.
+func (m *Manager) beginNextEpoch(state *placement.State, archivedEpoch, lostEpoch uint64) error {
+	epoch, current := max(archivedEpoch, lostEpoch)+1, state.Catalog()
+	if len(current.LostHistories()) == 0 {
+		return state.BeginRecovery(epoch, 0)
+	}
+	extendsLoss := lostEpoch != 0 && current.IsRecoveringFromLoss()
+	err := state.BeginRecoveryAt(computeFirstNumber(epoch, m.process.ReadMedianClock()), 0)
+	if err == nil && extendsLoss {
+		current.ExtendLostHistory()
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package schedulercore
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file gives workers a proof of the archive's length and of the revocations. Volunteers are not
+// trusted, but none can forge it, so one that returns it suffices to show what a scheduler has lost.
+
+func hashRevocations(names []string) []byte {
+	const digestLength = 16
+	hash := sha256.New()
+	for _, name := range names {
+		fmt.Fprintf(hash, "%d:%s", len(name), name)
+	}
+	return hash.Sum(nil)[:digestLength]
+}
+
+func (c *Core) computeProofMAC(proof *pb.ArchiveProof) []byte {
+	const macLength = 16
+	hash := hmac.New(sha256.New, c.config.ProofKey)
+	fmt.Fprintf(hash, "%q %d %d %x", c.state.ClusterID(), proof.GetEpochStart(), proof.GetSequence(), proof.GetRevocationsDigest())
+	return hash.Sum(nil)[:macLength]
+}
+
+// buildArchiveProof returns nil while no sequence is announced.
+func (c *Core) buildArchiveProof() *pb.ArchiveProof {
+	proof := &pb.ArchiveProof{EpochStart: c.state.Catalog().EpochStart(), Sequence: c.state.AnnouncedSequence()}
+	if proof.Sequence == 0 {
+		return nil
+	}
+	proof.RevocationsDigest = hashRevocations(c.state.RevokedNodes())
+	proof.Mac = c.computeProofMAC(proof)
+	return proof
+}
+
+// nodeEvidence is what a worker has proven. Its fields may be nil.
+type nodeEvidence struct {
+	proof        *pb.ArchiveProof
+	revokedNames []string
+}
+
+// verifyEvidence omits whatever no scheduler of this cluster has issued.
+func (c *Core) verifyEvidence(proof *pb.ArchiveProof, revokedNames []string) nodeEvidence {
+	if proof == nil || !hmac.Equal(proof.GetMac(), c.computeProofMAC(proof)) {
+		return nodeEvidence{}
+	}
+	// The copy has no unknown fields, which could have any size.
+	evidence := nodeEvidence{proof: &pb.ArchiveProof{EpochStart: proof.EpochStart, Sequence: proof.Sequence, RevocationsDigest: proof.RevocationsDigest, Mac: proof.Mac}}
+	if bytes.Equal(proof.GetRevocationsDigest(), hashRevocations(revokedNames)) {
+		evidence.revokedNames = revokedNames
+	}
+	return evidence
+}
+
+// lacksProvenHistory reports whether proof shows archived records that the state lacks, and whose loss nobody has accepted.
+func (c *Core) lacksProvenHistory(proof *pb.ArchiveProof) bool {
+	current := c.state.Catalog()
+	losses := current.LostHistories()
+	switch {
+	case proof == nil, current.IsRecoveringFromLoss(), len(losses) > 0 && proof.GetEpochStart() < losses[len(losses)-1].GetNextNumber():
+		return false
+	case c.state.IsRestoring():
+		return proof.GetEpochStart() >= current.EpochStart() || proof.GetSequence() > current.RecoveredSequence()
+	}
+	return proof.GetEpochStart() > current.EpochStart() || proof.GetEpochStart() == current.EpochStart() && proof.GetSequence() > c.state.ArchivedSequence()
+}
+
+// attachEvidence sets the report's fields for the leader. Each batch has at most one list of revocations.
+func (c *Core) attachEvidence(report *pb.WorkerReport, evidence *nodeEvidence) {
+	if !slices.ContainsFunc(evidence.revokedNames, func(name string) bool { return !c.state.IsRevoked(name) }) {
+		evidence.revokedNames = nil
+	}
+	report.ArchiveProof, report.RevokedNodes = nil, nil
+	if len(evidence.revokedNames) > 0 && !c.forwarder.hasRevocations {
+		report.ArchiveProof, report.RevokedNodes, c.forwarder.hasRevocations = evidence.proof, evidence.revokedNames, true
+	} else if c.lacksProvenHistory(evidence.proof) {
+		report.ArchiveProof = evidence.proof
+	}
+}
+
+// observeEvidence repeats the revocations that the catalog has lost.
+func (l *leader) observeEvidence(evidence nodeEvidence) {
+	switch {
+	case !l.core.lacksProvenHistory(evidence.proof):
+	case l.state.IsRestoring():
+		l.recovery.isRollbackProven = true
+	default:
+		l.witnesses.recordProof(evidence.proof)
+	}
+	for _, name := range evidence.revokedNames {
+		if !l.state.IsRevoked(name) && !l.recovery.repeatedRevocations[name] {
+			l.recovery.repeatedRevocations[name] = true
+			l.core.output.Propose(placement.NewEffectCommand(catalog.NewRevokeEffect(name)))
+		}
+	}
+}

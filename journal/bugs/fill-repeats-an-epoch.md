@@ -1,0 +1,15 @@
+# A backup that filled a cluster repeated the numbers of a lost history
+
+**Found by** independent testers (models) of the known issues and of the earlier regressions.
+
+**Symptom.** A fill took the epoch of a lost recovery, and accepted a base from it. Two fills from one backup both began at snapshot 1099511627776, so a gateway went backward, and answered a correction's `min_snapshot` with the replaced rows.
+
+**Cause.** The epoch followed the highest one that the backup and the running nodes knew.
+
+**Fix.** An accepted loss skips 64 epochs. Two fills share no memory but the wall clock, so from then on an epoch's first number has an offset of 250 for each second since 2026. The second fill thus starts above the first, whose numbers fall into its lost history. A further seal for a node's higher epoch extends that history.
+
+Numbers can still repeat if the first fill's history had a recovery of its own, and none of its nodes reaches the second fill. An epoch has 13 bits, which cannot hold a time as well, and wider numbers would exceed 2^53.
+
+**Cost.** A cluster has room for about 120 successive accepted losses. Schedulers of v0.4.0 need more memory for the replica records of such an epoch.
+
+**Tests.** `TestSecondFillFromOneBackupRepeatsNoNumber`.

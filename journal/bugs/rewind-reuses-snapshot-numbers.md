@@ -1,0 +1,15 @@
+# A rewind reused snapshot numbers
+
+**Found by** an independent tester (a model) of the archive.
+
+**Symptom.** The schedulers' machines were rewound while the nodes restarted. A gateway went from snapshot 38 to 8, and a job with the base 38 overwrote a correction.
+
+**Cause.** Commits that change only the placement have no record, so the archive could not show their loss.
+
+**Fix.** The leader commits an empty record in each heartbeat interval in which the number has advanced. A rewound leader finds it in the archive, or in a worker's proof, and recovers into a new epoch.
+
+A rewind remains unnoticed if it loses less than one interval, or lies within an outage of the archive, and every gateway and most workers restart too. No surviving state then differs from a history without those commits. A reservation of numbers does not help, because the rewind restores it. Only a write to the archive before each commit would, and repairs would then stop in each outage.
+
+**Cost.** Up to one write to the archive, and one of each worker's state file, in each heartbeat interval of a cluster whose placement changes. Checkpoints of the archive follow that rate.
+
+**Tests.** `TestNumbersWithoutARecordReachTheArchiveWithinAHeartbeat`.
