@@ -162,3 +162,20 @@ tests:
       - expr: ALERTS
         eval_time: 26m
         exp_samples: []
+
+  - name: queries fail if their clients give up, engines disagree or a root is unknown
+    interval: 1m
+    input_series:
+      - {series: 'chunksched_gateway_requests_total{job="a",code="client_closed"}', values: 0+60x20}
+      - {series: 'chunksched_gateway_abandoned_requests_total{job="a"}', values: 0+60x20}
+      - {series: 'chunksched_gateway_requests_total{job="b",code="no_agreement"}', values: 0+60x20}
+      - {series: 'chunksched_gateway_requests_total{job="c",code="root_unknown"}', values: 0+60x20}
+      - {series: 'chunksched_gateway_requests_total{job="d",code="client_closed"}', values: 0+60x20}
+      - {series: 'chunksched_gateway_abandoned_requests_total{job="d"}', values: 0x20}
+    promql_expr_test:
+      - expr: sum by (job) (ALERTS{alertname="ChunkschedQueriesFailing",alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{job="a"}', value: 1}
+          - {labels: '{job="b"}', value: 1}
+          - {labels: '{job="c"}', value: 1}

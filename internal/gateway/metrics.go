@@ -11,9 +11,10 @@ import (
 )
 
 type metrics struct {
-	requests  *prometheus.CounterVec
-	durations *prometheus.HistogramVec
-	sentBytes *prometheus.CounterVec
+	requests          *prometheus.CounterVec
+	durations         *prometheus.HistogramVec
+	sentBytes         *prometheus.CounterVec
+	abandonedRequests prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomic.Int64, gate *admission.Gate) *metrics {
@@ -28,6 +29,9 @@ func newMetrics(registry prometheus.Registerer, queryCount, followerCount *atomi
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "chunksched_gateway_requests_total", Help: "API requests by result: ok, client_closed, or the code of the problem.",
 		}, []string{"endpoint", "code"}),
+		abandonedRequests: factory.NewCounter(prometheus.CounterOpts{
+			Name: "chunksched_gateway_abandoned_requests_total", Help: "API requests whose client left before the first byte, without those that wait for a change.",
+		}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "chunksched_gateway_request_duration_seconds", Help: "Time until the last byte of an API request.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2.5, 16),

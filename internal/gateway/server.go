@@ -134,6 +134,9 @@ func (s *server) newEndpointHandler(route endpoint) http.HandlerFunc {
 			failure = newProblem(codeClientClosed, "the client closed the connection")
 		}
 		observe(failure.Code, startedAt, current.sentBytes)
+		if failure.Code == codeClientClosed && !current.headerSent && !request.URL.Query().Has(waitParameter) {
+			s.metrics.abandonedRequests.Inc()
+		}
 		if s.config.AccessLog {
 			current.logAccess(route.name, failure, startedAt)
 		}

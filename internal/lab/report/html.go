@@ -78,7 +78,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		r.buildPlot("Query latency", formatSeconds,
 			metric{"p50", func(s Sample) float64 { return s.QueryLatency.omitIfEmpty().P50 }},
 			metric{"p99", func(s Sample) float64 { return s.QueryLatency.omitIfEmpty().P99 }}),
-		r.buildPlot("Worker fill", formatShare,
+		r.buildPlot("Worker fill by listed replicas", formatShare,
 			metric{"mean", func(s Sample) float64 { return s.MeanFill }},
 			metric{"max", func(s Sample) float64 { return s.MaxFill }},
 			metric{"min", func(s Sample) float64 { return s.MinFill }}),

@@ -191,7 +191,7 @@ func (r *Report) formatRows() []row {
 		{"bytes moved", fmt.Sprintf("%s (%s)", units.FormatSize(r.BytesMoved), strings.Join(reasons, ", "))},
 		{"  from the origin", fmt.Sprintf("%s, and %s more to schedulers", units.FormatSize(r.OriginBytes), units.FormatSize(r.OriginCheckBytes))},
 		{"bytes required", fmt.Sprintf("%s, amplification %s", units.FormatSize(r.BytesRequired), amplification)},
-		{"peak use", fmt.Sprintf("budget %.3f, disk %.3f, retired %s", r.MaxBudgetUse, r.MaxDiskUse, units.FormatSize(r.RetiredBytesPeak))},
+		{"peak use", fmt.Sprintf("budget %.3f, disk %.3f (the fullest worker, with retired copies and downloads), retired %s", r.MaxBudgetUse, r.MaxDiskUse, units.FormatSize(r.RetiredBytesPeak))},
 		{"parts", fmt.Sprintf("%d chunks; at most %s, and %.1f%% of the free space", r.Parts.ChunkCount, units.FormatSize(r.Parts.BytesPeak), 100*r.Parts.FreeSpaceSharePeak)},
 		{"  until whole copies", r.Parts.WholeCopySeconds.String()},
 		{"fill max/mean", fmt.Sprintf("%.3f", r.FillMaxOverMean)},

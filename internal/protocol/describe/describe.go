@@ -105,7 +105,8 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; correct --archive or --origin and empty their data directories, or if the archive was lost too, restore a backup", clusterID))
 	}
 	if problem := status.GetArchive().GetProblem(); problem != "" {
-		warnings = append(warnings, "no change is acknowledged or published until the archive can be written: "+problem)
+		warnings = append(warnings, fmt.Sprintf("no change is acknowledged or published until the archive can be written: %s; remedy: check the origin or store %s, and the schedulers' access to it",
+			problem, cmp.Or(status.GetArchive().GetUrl(), "of --archive")))
 	}
 	if status.GetMassFailure() {
 		warnings = append(warnings, "over a third of the workers are silent, so only last copies are repaired; 'node mark-dead --all-suspect' confirms their loss")

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"html/template"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -25,6 +26,8 @@ const (
 	contentSecurityPolicy = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 	// pageTimeout limits the API calls of one page.
 	pageTimeout = 15 * time.Second
+	// sectionTimeout limits each call for a table of the overview, which is shown without that table.
+	sectionTimeout = 3 * time.Second
 	// diagnosisTimeout limits the query of the schedulers that follows a failure of those calls.
 	diagnosisTimeout = 5 * time.Second
 )
@@ -55,14 +58,24 @@ type page struct {
 	// both Content and Error.
 	Content any
 	Error   string
+	// Status gives every page its warnings. It is nil if no leader has answered.
+	Status *pb.GetStatusResponse
 	// Outage is set if the page failed because no leader works.
 	Outage *pb.ListSchedulersResponse
 }
 
+// maxDiskUse is the threshold of the alert ChunkschedDiskFull.
+const maxDiskUse = 0.9
+
+// AreDisksFull reports whether the workers that are not dead use more than maxDiskUse.
+func (p page) AreDisksFull() bool {
+	return float64(p.Status.GetUsedBytes()) > maxDiskUse*float64(p.Status.GetCapacityBytes())
+}
+
 // ListSchedulers returns those of the header, or nil.
 func (p page) ListSchedulers() []*pb.SchedulerInfo {
-	if overview, isOverview := p.Content.(*overviewPage); isOverview {
-		return overview.Status.GetSchedulers()
+	if p.Status != nil {
+		return p.Status.GetSchedulers()
 	}
 	return p.Outage.GetSchedulers()
 }
@@ -87,8 +100,14 @@ func NewHandler(source Source) http.Handler {
 		mux.HandleFunc("GET "+PathPrefix+cmp.Or(path, "{$}"), func(writer http.ResponseWriter, request *http.Request) {
 			ctx, cancel := context.WithTimeout(request.Context(), pageTimeout)
 			defer cancel()
-			content, err := route.load(source, request.WithContext(ctx))
+			shared := statusSource{source, sync.OnceValues(func() (*pb.GetStatusResponse, error) { return source.GetStatus(ctx, &pb.GetStatusRequest{}) })}
+			// The page's own calls may wait for the archive until the timeout, and the status does not.
+			go shared.getStatus() //nolint:errcheck // The next call returns the result.
+			content, err := route.load(shared, request.WithContext(ctx))
 			current := page{Name: route.name, Content: content}
+			if status, err := shared.getStatus(); err == nil {
+				current.Status = status
+			}
 			if getHTTPStatus(err) == http.StatusServiceUnavailable {
 				current.Outage = diagnoseOutage(request.Context(), source)
 			}
@@ -97,6 +116,16 @@ func NewHandler(source Source) http.Handler {
 	}
 	mux.HandleFunc("GET "+PathPrefix+"style.css", serveStyleSheet)
 	return addSecurityHeaders(mux)
+}
+
+// statusSource asks for the status once for a page and its warnings.
+type statusSource struct {
+	Source
+	getStatus func() (*pb.GetStatusResponse, error)
+}
+
+func (s statusSource) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	return s.getStatus()
 }
 
 func serveStyleSheet(writer http.ResponseWriter, request *http.Request) {
@@ -141,12 +170,18 @@ func getHTTPStatus(failure error) int {
 	return http.StatusServiceUnavailable
 }
 
-func writePage(writer http.ResponseWriter, current page, failure error) {
+// describeFailure returns "" for nil.
+func describeFailure(failure error) string {
 	if refusal, ok := errors.AsType[*connect.Error](failure); ok {
-		current.Error = refusal.Message()
+		return refusal.Message()
 	} else if failure != nil {
-		current.Error = failure.Error()
+		return failure.Error()
 	}
+	return ""
+}
+
+func writePage(writer http.ResponseWriter, current page, failure error) {
+	current.Error = describeFailure(failure)
 	// The buffer keeps a failed template from sending half a page.
 	var body bytes.Buffer
 	if err := templates.ExecuteTemplate(&body, "layout.html", current); err != nil {

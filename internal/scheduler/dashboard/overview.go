@@ -2,8 +2,10 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
+	"sync"
 
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -30,6 +32,8 @@ type overviewPage struct {
 	// LaggingNodes holds the first of the LaggingNodeCount lagging nodes, furthest behind first.
 	LaggingNodes     []laggingNode
 	LaggingNodeCount int
+	// Each failure of a call replaces the sections that need it.
+	NodesFailure, ChangesFailure, EndedChangesFailure, ChunksFailure string
 }
 
 type conditionCount struct {
@@ -55,25 +59,24 @@ type budgetSummary struct {
 }
 
 func loadOverview(source Source, request *http.Request) (any, error) {
-	ctx := request.Context()
-	nodes, err := source.ListNodes(ctx, &pb.ListNodesRequest{})
-	if err != nil {
-		return nil, err
-	}
-	changes, err := source.ListChanges(ctx, &pb.ListChangesRequest{OldestPending: true, Limit: maxChangeRows})
-	if err != nil {
-		return nil, err
-	}
-	recent, err := source.ListChanges(ctx, &pb.ListChangesRequest{LatestEnded: true, Limit: maxChangeRows})
-	if err != nil {
-		return nil, err
-	}
-	belowFloor, err := source.ListChunks(ctx, &pb.ListChunksRequest{BelowFloor: true, Limit: maxChangeRows})
-	if err != nil {
-		return nil, err
-	}
-	status, err := source.GetStatus(ctx, &pb.GetStatusRequest{})
-	if err != nil {
+	ctx, cancel := context.WithTimeout(request.Context(), sectionTimeout)
+	defer cancel()
+	var changes, recent *pb.ListChangesResponse
+	var belowFloor *pb.ListChunksResponse
+	var changesErr, recentErr, belowFloorErr error
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		changes, changesErr = source.ListChanges(ctx, &pb.ListChangesRequest{OldestPending: true, Limit: maxChangeRows})
+	})
+	calls.Go(func() {
+		recent, recentErr = source.ListChanges(ctx, &pb.ListChangesRequest{LatestEnded: true, Limit: maxChangeRows})
+	})
+	calls.Go(func() {
+		belowFloor, belowFloorErr = source.ListChunks(ctx, &pb.ListChunksRequest{BelowFloor: true, Limit: maxChangeRows})
+	})
+	nodes, nodesErr := source.ListNodes(request.Context(), &pb.ListNodesRequest{})
+	status, err := source.GetStatus(request.Context(), &pb.GetStatusRequest{})
+	if calls.Wait(); err != nil {
 		return nil, err
 	}
 	workers := describeWorkers(nodes.GetWorkers())
@@ -83,6 +86,8 @@ func loadOverview(source Source, request *http.Request) (any, error) {
 		EndedChanges: recent.GetChanges(), ChunksBelowFloor: belowFloor.GetChunks(),
 		OmittedChunkCount: max(status.GetChunksBelowFloor()-int64(len(belowFloor.GetChunks())), 0),
 		Grid:              buildGrid(workers), Histogram: buildHistogram(workers), Budget: summarizeBudget(workers),
+		NodesFailure: describeFailure(nodesErr), ChangesFailure: describeFailure(changesErr),
+		EndedChangesFailure: describeFailure(recentErr), ChunksFailure: describeFailure(belowFloorErr),
 		LaggingNodes: truncateRows(laggingNodes, maxSummaryRows), LaggingNodeCount: len(laggingNodes),
 	}, nil
 }

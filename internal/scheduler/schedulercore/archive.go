@@ -238,6 +238,13 @@ func (l *leader) describeArchive(now time.Duration) *pb.ArchiveStatus {
 	if status.UnarchivedRecords > 0 || status.Problem != "" {
 		status.LagSeconds = (now - l.archive.currentAt).Seconds()
 	}
+	// A new leader inherits the lag, and its first request to a hung store has yet to fail.
+	if records := l.listUnarchivedRecords(); len(records) > 0 && l.archive.currentAt == l.startedAt && records[0].GetUnixMilliseconds() > 0 {
+		lag := l.core.config.ReadWallClock().Sub(time.UnixMilli(records[0].GetUnixMilliseconds()))
+		if status.LagSeconds = max(status.LagSeconds, lag.Seconds()); status.Problem == "" && lag > l.settings.SilenceTimeout() {
+			status.Problem = "it lacks records of an earlier leader, and has not yet answered this one"
+		}
+	}
 	if l.archive.damage != nil {
 		status.Problem = joinReasons(status.Problem, "a recovery could fail: "+l.archive.damage.Error())
 		status.LagSeconds = max(status.LagSeconds, (now - l.archive.damagedAt).Seconds())

@@ -1,0 +1,48 @@
+package dashboard_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/fathom-archive/chunksched/internal/scheduler/dashboard"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// archiveOutageSource fails or delays the calls that wait for the archive.
+type archiveOutageSource struct{ *mockSource }
+
+func (archiveOutageSource) ListChanges(context.Context, *pb.ListChangesRequest) (*pb.ListChangesResponse, error) {
+	return nil, errors.New("the answer is not yet archived")
+}
+
+func (archiveOutageSource) ListChunks(ctx context.Context, _ *pb.ListChunksRequest) (*pb.ListChunksResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestOverviewShowsTheStatusIfOtherCallsFail(t *testing.T) {
+	source := generateFleet(4)
+	source.status.UnavailableChunks = 1
+	url, _ := startProxy(t, dashboard.NewHandler(archiveOutageSource{source}))
+	page := fetchPage(t, url, http.StatusOK)
+	assert.Contains(t, page.GetText(), "Below floor 4,871 1 unavailable")
+	assert.Contains(t, page.FindAll("#changes")[0].GetText(), "Not available: the answer is not yet archived")
+	assert.Contains(t, page.FindAll("#repairs")[0].GetText(), "Not available")
+	assert.NotContains(t, page.GetText(), "No change is pending")
+}
+
+func TestEveryPageNamesAFailingArchiveAndFullDisks(t *testing.T) {
+	source := generateFleet(4)
+	source.status.Archive.Problem, source.status.UsedBytes = "connection refused", source.status.CapacityBytes*93/100
+	url, _ := startProxy(t, dashboard.NewHandler(archiveOutageSource{source}))
+	for path, status := range map[string]int{"": 200, "workers": 200, "gateways": 200, "usage": 200, "changes": 503, "chunk": 200} {
+		text := fetchPage(t, url+path, status).GetText()
+		assert.Contains(t, text, "connection refused; remedy: check the origin or store s3://archive/catalog/", path)
+		assert.Contains(t, text, "The workers use 93% of their capacity", path)
+	}
+	assert.NotContains(t, fetchPage(t, startDashboard(t, generateFleet(4)), http.StatusOK).GetText(), "The workers use")
+}

@@ -1,0 +1,12 @@
+# The dashboard and the alerts hid faults
+
+**Found by** an independent tester (a model), in a browser and under Prometheus.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| In an outage of the archive, the overview was one error line. | Any failed call failed the page, and lists wait for the archive. | The page needs only the status. Each other call has 3 s, and its failure replaces its section. | `TestOverviewShowsTheStatusIfOtherCallsFail` |
+| Only the overview had warnings. That of the archive named no store and no remedy, and full disks had none. | They were part of its template. | The layout has them. | `TestEveryPageNamesAFailingArchiveAndFullDisks` |
+| After a change of leader, the archive's warning vanished, and its lag started again. | Both were in the leader's memory. | The lag is at least the age of the oldest unarchived record. | `TestNewLeaderKeepsTheArchivesLagAndProblem` |
+| `ChunkschedQueriesFailing` stayed inactive while every query timed out at its client. | It lacked `client_closed`, which also counts followers and readers that stop early, and two other codes. | A counter of requests that were abandoned before their first byte. | `TestQueryThatItsClientAbandonsIsCounted`, `deploy/alerts_test.yml` |
+
+The simulator's report now says that its plot of the fill has only listed replicas, and its table all bytes on disk. A plot's second line is dashed, so that it hides no equal one.
