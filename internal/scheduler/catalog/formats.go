@@ -81,8 +81,8 @@ func (d Dataset) resolveFormats(adds []Version, areDetected bool) error {
 		}
 	}
 	for _, version := range adds {
-		// A move or repair publishes a format that is visible already.
-		isDetected := areDetected && d.findTwin(version).IsZero()
+		// An empty object shows no format, and a move or repair publishes one that is visible already.
+		isDetected := areDetected && version.size > 0 && d.findTwin(version).IsZero()
 		if version.Format() == formatUnknown && isProvisionallyOpaque {
 			version.format, isDetected = packEnum(version.getFormatByExtension()), true
 		} else if version.Format() == formatUnknown {

@@ -82,7 +82,8 @@ func (r *resolver) checkStamps(compared difference) error {
 		}
 		return r.newDecisionConflict(conflict, text)
 	}
-	if r.base != 0 {
+	// The base of expected_versions can precede a cancellation, for which the upgrade has stored only a hash.
+	if r.request.GetBasedOn() != 0 || r.request.GetRevertChange() != 0 {
 		return nil
 	}
 	if index := slices.IndexFunc(compared.newChunks, r.catalog.hasFrozenHash); index >= 0 {

@@ -195,6 +195,9 @@ func TestDetectedFormatsOfNewChunksMustAgree(t *testing.T) {
 	request := newAddition(newChunk("A", 0, 10), newChunk("B", 10, 20))
 	request.Add[1].Format, request.DetectedFormats = formatOpaque, true
 	f.requireRefusal(request, Conflict, "state its format")
+	empty := proto.CloneOf(request)
+	empty.Add[1].Size, empty.AllowEmpty = 0, true
+	f.mustApply(NewFailEffect(f.mustSubmit(empty).GetId(), "failed"))
 	request.DetectedFormats = false
 	f.publishRequest(request)
 	request.Add[1].Url, request.DetectedFormats = "s3://other/B-moved", true

@@ -145,6 +145,8 @@ func TestFrozenHashRefusesTheSameBytesWithoutABase(t *testing.T) {
 
 	request := newAddition(newChunk("A", 0, 10))
 	upgraded.requireRefusal(request, KeyConflict, "before the upgrade")
+	request.ExpectedVersions = []uint64{upgraded.publishRequest(newAddition(newChunk("B", 0, 10))).GetFirstVersion()}
+	upgraded.requireRefusal(request, KeyConflict, "before the upgrade")
 	request.BasedOn = new(upgraded.number)
 	upgraded.mustSubmit(newAddition(newChunk("A", 10, 20)))
 	upgraded.mustSubmit(request)
