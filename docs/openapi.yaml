@@ -123,6 +123,7 @@ paths:
             Chunksched-Stale: {$ref: "#/components/headers/Stale"}
             Chunksched-Proven: {$ref: "#/components/headers/Proven"}
             Chunksched-Worker: {$ref: "#/components/headers/Worker"}
+            Chunksched-Newest-Snapshot: {description: "The gateway's snapshot, only for a replaced version. It is no base for a change.", schema: {$ref: "#/components/schemas/Number"}}
             ETag: {description: "The SHA-256 in quotes, for a table with its name.", schema: {type: string}}
           content:
             application/octet-stream: {}

@@ -43,6 +43,7 @@ func (c *checker) checkRead(r *read) {
 	c.content.Reset()
 	var expected []byte
 	if r.Kind == readBytes {
+		c.checkRule("current version", slices.Contains(c.getCatalog(r.ContentSnapshot), chunks[0]), "the named snapshot lacks %v: %+v", chunks[0], r)
 		chunks[0].writeRows(&c.content, 0, datasetKeys)
 		expected = c.content.Bytes()[min(r.From, int64(c.content.Len())):min(r.To, int64(c.content.Len()))]
 	} else {

@@ -126,9 +126,10 @@ type read struct {
 	TransportError string
 	SendCount      int
 
-	HeaderAt               time.Duration
-	Snapshot               uint64
-	IsStale, HasRetryAfter bool
+	HeaderAt time.Duration
+	// Snapshot is the gateway's. ContentSnapshot is the one that the answer names, which is lower for a replaced version.
+	Snapshot, ContentSnapshot uint64
+	IsStale, HasRetryAfter    bool
 	// RequiresLease omits allow_stale=true from the request.
 	RequiresLease bool
 	// Status is zero without a response. Code and Detail are those of a problem document.

@@ -24,13 +24,14 @@ var mutations = map[string]func(h *history){
 		later.Start, later.Snapshot = later.End+1, later.Snapshot-1
 		h.Reads = append(h.Reads, &later)
 	},
-	"P3 floor":   func(h *history) { h.Damaged, h.Samples[len(h.Samples)-1].Chunks[0].Replicas = nil, nil },
-	"P3 files":   func(h *history) { h.Damaged, getLastScan(h).Digests = nil, map[uint64]uint64{1: 1} },
-	"P4 catalog": func(h *history) { h.Samples[len(h.Samples)-1].Chunks = nil },
-	"P4 numbers": func(h *history) { h.Samples[len(h.Samples)-1].Snapshot = 1 },
-	"P5 budget":  func(h *history) { getLastScan(h).Complete[0] = 1 << 40 },
-	"P6 rows":    func(h *history) { findRead(h, readRows).Length-- },
-	"P6 bytes":   func(h *history) { findRead(h, readBytes).Digest++ },
+	"P3 floor":        func(h *history) { h.Damaged, h.Samples[len(h.Samples)-1].Chunks[0].Replicas = nil, nil },
+	"P3 files":        func(h *history) { h.Damaged, getLastScan(h).Digests = nil, map[uint64]uint64{1: 1} },
+	"P4 catalog":      func(h *history) { h.Samples[len(h.Samples)-1].Chunks = nil },
+	"P4 numbers":      func(h *history) { h.Samples[len(h.Samples)-1].Snapshot = 1 },
+	"P5 budget":       func(h *history) { getLastScan(h).Complete[0] = 1 << 40 },
+	"P6 rows":         func(h *history) { findRead(h, readRows).Length-- },
+	"current version": func(h *history) { findRead(h, readBytes).ContentSnapshot = 0 },
+	"P6 bytes":        func(h *history) { findRead(h, readBytes).Digest++ },
 	"P7 capacity": func(h *history) {
 		for _, scan := range h.Scans["worker-1"] {
 			scan.Partial[0] = capacityBytes

@@ -68,7 +68,11 @@ func (c *cluster) recordResponse(r *read, response *http.Response, consume func(
 		r.FramingError = "the body has neither a Content-Length nor chunked encoding"
 	}
 	r.HeaderAt, r.Status, r.IsStale = c.getTime(), response.StatusCode, response.Header.Get("Chunksched-Stale") == "true"
-	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
+	r.ContentSnapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
+	if r.Snapshot = r.ContentSnapshot; r.Kind == readBytes {
+		newest, _ := strconv.ParseUint(response.Header.Get("Chunksched-Newest-Snapshot"), 10, 64)
+		r.Snapshot = max(r.Snapshot, newest)
+	}
 	if r.Status < http.StatusBadRequest {
 		r.IsComplete = consume(response.Body) == nil
 		return

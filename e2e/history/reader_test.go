@@ -25,7 +25,8 @@ func (c *cluster) sendQuery(r *read, gateway *node, path string) []byte {
 	response, body, err := c.sendRequest("http://"+gateway.listenAddress+path, r.ByteRange, r.EngineQuery)
 	r.entityTag = response.Header.Get("ETag")
 	r.End, r.IsStale = c.getTime(), response.Header.Get("Chunksched-Stale") == "true"
-	r.Snapshot, _ = strconv.ParseUint(response.Header.Get("Chunksched-Snapshot"), 10, 64)
+	// The checks of a version's bytes need the snapshot of the gateway.
+	r.Snapshot, _ = strconv.ParseUint(cmp.Or(response.Header.Get("Chunksched-Newest-Snapshot"), response.Header.Get("Chunksched-Snapshot")), 10, 64)
 	if err != nil {
 		r.Failure = err.Error()
 	} else if response.StatusCode != http.StatusOK && (r.ByteRange == "" || response.StatusCode != http.StatusPartialContent) {

@@ -27,6 +27,7 @@ func TestReplacedVersionNamesASnapshotInWhichItWasCurrent(t *testing.T) {
 		require.Equal(t, http.StatusOK, whole.status)
 		for _, actual := range []answer{whole, g.send(http.MethodHead, target, nil), g.get(target, "Range", "bytes=0-1"), g.get(target, "If-None-Match", whole.header.Get("Etag"))} {
 			assert.Equal(t, fmt.Sprint(lastCurrent), actual.header.Get("Chunksched-Snapshot"), "%s, status %d", target, actual.status)
+			assert.Equal(t, fmt.Sprint(newest), actual.header.Get("Chunksched-Newest-Snapshot"))
 		}
 	}
 	assert.Equal(t, fmt.Sprint(newest), g.get(g.listChunks("").Chunks[0].URL).header.Get("Chunksched-Snapshot"))

@@ -7,7 +7,7 @@ import (
 
 // exposedHeaders are the response headers that a script needs and that CORS hides by default.
 var exposedHeaders = []string{strings.Join([]string{
-	snapshotHeader, staleHeader, provenHeader, workerHeader, endMarkerHeader, "Accept-Ranges", "Content-Range", "ETag", "Retry-After",
+	snapshotHeader, newestSnapshotHeader, staleHeader, provenHeader, workerHeader, endMarkerHeader, "Accept-Ranges", "Content-Range", "ETag", "Retry-After",
 }, ", ")}
 
 // allowCrossOrigin lets the web pages of allowedOrigin read every answer, and answers their

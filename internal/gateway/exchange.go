@@ -20,6 +20,8 @@ const (
 	staleHeader    = "Chunksched-Stale"
 	provenHeader   = "Chunksched-Proven"
 	workerHeader   = "Chunksched-Worker"
+	// newestSnapshotHeader has the gateway's snapshot for a replaced version, whose snapshotHeader is an earlier one.
+	newestSnapshotHeader = "Chunksched-Newest-Snapshot"
 	// endMarkerHeader is also a request header.
 	endMarkerHeader = "Chunksched-End-Marker"
 )

@@ -124,6 +124,7 @@ func (e *exchange) pinVersion() (*router.Chunk, error) {
 	if chunk != nil && !chunk.IsPart() && chunk.Dataset() == e.request.PathValue("dataset") {
 		// Clients use the number as a base or as since, so it must not include the replacement.
 		if chunk.ReplacedAt != 0 {
+			e.writer.Header().Set(newestSnapshotHeader, strconv.FormatUint(pinned.Number(), 10))
 			e.setSnapshotHeader(chunk.ReplacedAt - 1)
 		}
 		return chunk, e.checkSHA256(chunk)

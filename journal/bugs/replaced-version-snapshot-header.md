@@ -6,8 +6,8 @@
 
 **Cause.** The header always named the gateway's pinned snapshot.
 
-**Fix.** A replaced or deleted version's answer names the snapshot before its replacement, also for tables, ranges, HEAD and 304.
+**Fix.** A replaced or deleted version's answer names the snapshot before its replacement, also for tables, ranges, HEAD and 304. `Chunksched-Newest-Snapshot` then has the gateway's own, by which leases and monotonicity can still be checked.
 
 **Cost.** At such a URL, the header can be below `min_snapshot`.
 
-**Tests.** `TestReplacedVersionNamesASnapshotInWhichItWasCurrent`.
+**Tests.** `TestReplacedVersionNamesASnapshotInWhichItWasCurrent`, and the rule "current version" of `TestPromisesHoldUnderFaults`.
