@@ -42,10 +42,11 @@ type ChangeOptions struct {
 	Priority pb.ChangePriority
 	// AllowEmpty permits an added chunk without bytes or rows.
 	AllowEmpty bool
-	// AllowShrink lets a change replace keys with under half their former bytes,
+	// AllowShrink lets a change replace keys with under half their former bytes or Parquet rows,
 	// and Import remove keys that none of its chunks covers.
 	AllowShrink bool
-	// AllowSchemaChange permits a Parquet chunk whose schema is not that of a chunk that it replaces or adjoins.
+	// AllowSchemaChange permits a Parquet or ZIP chunk that lacks a column of one that it replaces, or has
+	// the schema of none that it replaces or adjoins.
 	AllowSchemaChange bool
 	// DryRun validates and describes the change without committing it.
 	DryRun bool
@@ -83,7 +84,13 @@ func (c *Client) Submit(ctx context.Context, dataset string, additions []*pb.Chu
 	if err := c.prepareBase(ctx, &options); err != nil {
 		return nil, err
 	}
-	return c.submitChange(ctx, dataset, additions, options)
+	change, err := c.submitChange(ctx, dataset, additions, options)
+	if err == nil && options.DryRun && len(additions) > 0 {
+		if err := c.checkImportedChunks(ctx, dataset, additions, []*pb.Change{change}, options); err != nil {
+			return nil, err
+		}
+	}
+	return change, err
 }
 
 func (c *Client) submitChange(ctx context.Context, dataset string, additions []*pb.ChunkSpec, options ChangeOptions) (*pb.Change, error) {

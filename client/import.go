@@ -66,7 +66,13 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 			return nil, err
 		}
 	}
-	return c.submitImport(ctx, dataset, chunks, options)
+	changes, err := c.submitImport(ctx, dataset, chunks, options)
+	if err == nil && options.DryRun {
+		if err := c.checkImportedChunks(ctx, dataset, chunks, changes, options.ChangeOptions); err != nil {
+			return nil, err
+		}
+	}
+	return changes, err
 }
 
 func (c *Client) submitImport(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, options ImportOptions) ([]*pb.Change, error) {

@@ -129,12 +129,9 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 		if err := refuseSmallerObject(replaced, chunk); err != nil {
 			return nil, err
 		}
-		if err := c.refuseSmallerTables(ctx, replaced, chunk, content, options.OnWarning); err != nil {
-			return nil, err
-		}
 	}
 	if addsVersion && format.HasSchema(contentFormat) {
-		if err := c.checkSchema(ctx, dataset, chunk, content, options.AllowSchemaChange); err != nil {
+		if err := c.checkContent(ctx, dataset, chunk, content, options.ChangeOptions); err != nil {
 			return nil, object.annotateError(err)
 		}
 	}

@@ -1,23 +1,111 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// checkSchema sets the schema hash of a Parquet or ZIP chunk, and refuses a schema that would fail its change.
-func (c *Client) checkSchema(ctx context.Context, dataset string, chunk *pb.ChunkSpec, content File, allowsChange bool) error {
-	schema, err := format.ReadSchema(io.NewSectionReader(content, 0, content.Size()), chunk.Format)
+// This file asks the leader for its verdict on Parquet and ZIP chunks before their submission.
+
+const (
+	// checkBatchSize is the number of chunks after which a request ends, unless a replaced chunk connects them with the next.
+	checkBatchSize = 64
+	// checkTimeoutFactor allows for the leader's reads of the origin.
+	checkTimeoutFactor = 4
+)
+
+// checkContent sets the schema hash of a Parquet or ZIP chunk, and refuses tables that would fail its change.
+func (c *Client) checkContent(ctx context.Context, dataset string, chunk *pb.ChunkSpec, content File, options ChangeOptions) error {
+	file := io.NewSectionReader(content, 0, content.Size())
+	schema, err := format.ReadSchema(file, chunk.Format)
 	if err != nil {
 		return err
 	}
 	chunk.SchemaHash = schema.ComputeHash()
-	if !allowsChange {
-		request := &pb.CheckSchemaRequest{Dataset: dataset, Keys: &pb.KeyRange{Start: chunk.Start, End: chunk.End}, Columns: schema}
-		_, err = callScheduler(ctx, c, schedulerService.CheckSchema, request)
+	sizes, err := format.ReadTableSizes(file, chunk.Format)
+	if err != nil || options.AllowSchemaChange && options.AllowShrink {
+		return err
 	}
-	return err
+	return c.checkChunks(ctx, dataset, []*pb.ChunkSpec{chunk}, &pb.TableDescription{Columns: schema, TableSizes: sizes}, options)
+}
+
+// checkChunks leaves what cannot be checked now to the check after the submission, which a dry run does not have.
+func (c *Client) checkChunks(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, description *pb.TableDescription, options ChangeOptions) error {
+	request := &pb.CheckChunksRequest{
+		Dataset: dataset, Description: description, AllowEmpty: options.AllowEmpty, AllowShrink: options.AllowShrink, AllowSchemaChange: options.AllowSchemaChange,
+	}
+	for _, chunk := range chunks {
+		request.Chunks = append(request.Chunks, &pb.ChunkSpec{
+			Start: chunk.Start, End: chunk.End, Url: chunk.Url, Size: chunk.Size, Sha256: chunk.Sha256, Format: chunk.Format, SchemaHash: chunk.SchemaHash,
+		})
+	}
+	response, err := callSchedulerWithTimeoutFactor(ctx, c, checkTimeoutFactor, schedulerService.CheckChunks, request)
+	reason := response.GetUncheckedReason()
+	switch {
+	case hasRefusalCode(err, connect.CodeUnimplemented), hasRefusalCode(err, connect.CodePermissionDenied) && !isCredentialsRefusal(err):
+		return nil // A leader of an earlier release has no such check, and the dry run has authorized the chunks.
+	case hasRefusalCode(err, connect.CodeResourceExhausted):
+		reason = err.Error()
+	case err != nil:
+		return err
+	}
+	if reason != "" && options.DryRun {
+		return fmt.Errorf("the dry run cannot check the tables: %s", reason)
+	}
+	return nil
+}
+
+// checkImportedChunks completes a dry run. previews are the changes that it would submit.
+func (c *Client) checkImportedChunks(ctx context.Context, dataset string, chunks []*pb.ChunkSpec, previews []*pb.Change, options ChangeOptions) error {
+	var changed []*pb.KeyRange
+	for _, preview := range previews {
+		if preview.Id == 0 && preview.AddedCount > 0 {
+			changed = append(changed, preview.Ranges...)
+		}
+	}
+	definition, err := c.GetDataset(ctx, dataset)
+	if err != nil {
+		return err
+	}
+	chunks = slices.DeleteFunc(sortChunks(chunks), func(chunk *pb.ChunkSpec) bool {
+		return !format.HasSchema(cmp.Or(chunk.Format, definition.Format, format.Parquet)) || len(replacement.SelectOverlapping(changed, chunk.Start, chunk.End)) == 0
+	})
+	var replaced []*pb.ChunkSpec
+	if len(options.Replace) > 0 && len(chunks) > checkBatchSize {
+		for info, err := range c.ListChunks(ctx, dataset, &pb.KeyRange{Start: chunks[0].Start, End: chunks[len(chunks)-1].End}) {
+			if err != nil {
+				return err
+			}
+			replaced = append(replaced, info.Chunk)
+		}
+	}
+	connectsChunks := func(previous, next *pb.ChunkSpec) bool {
+		overlapped := replacement.SelectOverlapping(replaced, previous.End-1, previous.End)
+		return len(overlapped) > 0 && overlapped[0].End > next.Start
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentBatches)
+	for len(chunks) > 0 && ctx.Err() == nil {
+		count := min(checkBatchSize, len(chunks))
+		for count < len(chunks) && connectsChunks(chunks[count-1], chunks[count]) {
+			count++
+		}
+		batch := chunks[:count]
+		chunks = chunks[count:]
+		group.Go(func() error { return c.checkChunks(ctx, dataset, batch, nil, options) })
+	}
+	if err := group.Wait(); err != nil || len(chunks) == 0 {
+		return err
+	}
+	return ctx.Err()
 }

@@ -105,10 +105,11 @@ func TestImportCannotTruncateATable(t *testing.T) {
 	w.runCommand(importCommand + " --allow-shrink")
 	assert.Equal(t, buildRows(0, 2, 2), requireResponse(t, "GET", getTableURL(t, gateway, "events", "blocks"), "", 200))
 
-	// A missing object is no reference.
+	// A missing object can be replaced, but waives no guard.
 	require.NoError(t, os.Remove(w.getPath("objects", "0-1000-2-2")))
 	writeManifest(describeObject(0, 1000, 0, 3))
-	w.runCommand(importCommand)
+	assert.Contains(t, w.runFailingCommand(importCommand), "--allow-shrink")
+	w.runCommand(importCommand + " --allow-shrink")
 }
 
 func TestExampleIndexerFollowsAReorganization(t *testing.T) {

@@ -74,7 +74,7 @@ func TestEveryMethodChecksRole(t *testing.T) {
 		pki.RoleOrigin:    {},
 		pki.RolePublisher: {
 			"ListDatasets", "CreateUpload", "ConfirmUpload", "CompleteUpload", "SubmitChange", "SubmitChanges",
-			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL", "CheckSchema", "GetSnapshot",
+			"GetChange", "ListChanges", "CancelChange", "ListChunks", "ExplainChunk", "GetChunkURL", "CheckSchema", "CheckChunks", "GetSnapshot",
 		},
 	}
 	for _, method := range listMethods(pb.File_chunksched_v1_api_proto) {

@@ -6,7 +6,7 @@
 
 **Cause.** Only the footer had a limit. Quoting multiplied the name, each check and request kept its own description, and the caches counted entries.
 
-**Fix.** `ReadSchema` refuses a schema whose escaped size would exceed 8 MiB, before it builds it. The caches take only schemas of up to 64 KiB. A gateway charges a larger one to its budget without waiting.
+**Fix.** `ReadSchema` refuses a schema whose escaped size would exceed 8 MiB, before it builds it. The caches take only schemas of up to 64 KiB. A gateway charges a larger one to its budget without waiting, and at most four of the leader's checks hold one.
 
 **Cost.** Files with more than about 150,000 columns are refused. One that is already visible keeps its rows, but its dataset has no description while it is the last chunk.
 

@@ -3,7 +3,6 @@ package format
 import (
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
@@ -68,23 +67,6 @@ func decodeSchemaTree(footer []byte) (SchemaNode, error) {
 	}
 	root, _, err := parseSchemaTree(metadata.Schema, 0)
 	return root, err
-}
-
-// DescribeDifference names a column in which s differs from expected, or returns "".
-func (s Schema) DescribeDifference(expected Schema) string {
-	for _, name := range slices.Sorted(maps.Keys(expected)) {
-		if actual, exists := s[name]; !exists {
-			return fmt.Sprintf("%s is missing", describeSchemaKey(name))
-		} else if actual != expected[name] {
-			return fmt.Sprintf("%s has the type %.100s, expected %.100s", describeSchemaKey(name), actual, expected[name])
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(s)) {
-		if _, exists := expected[name]; !exists {
-			return fmt.Sprintf("%s is new", describeSchemaKey(name))
-		}
-	}
-	return ""
 }
 
 // ComputeHash returns a value other than zero that is equal for equal schemas.

@@ -126,9 +126,9 @@ func readDirectory(file io.ReaderAt, size int64) (tables []Table, _ error) {
 	return tables, nil
 }
 
-// annotateError names the table in a defect, and makes that an ErrInvalidZip.
+// annotateError names a ZIP file's table in a defect, and makes that an ErrInvalidZip.
 func (t Table) annotateError(err error) error {
-	if IsInvalid(err) {
+	if IsInvalid(err) && t.Name != "" {
 		return fmt.Errorf("%w: %s: %s", ErrInvalidZip, t.GetFileName(), err.Error())
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/fathom-archive/chunksched/internal/base/units"
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
@@ -53,7 +54,8 @@ func New(additions []*pb.ChunkSpec, replaced []*pb.KeyRange) Replacement {
 	return Replacement{sortByStart(additions), covered, mergeRanges(slices.Concat(covered, replaced))}
 }
 
-// CompareWith takes disjoint chunks in key order.
+// CompareWith takes disjoint chunks in key order. It leaves Parquet and ZIP chunks that keep their format to
+// TableSizes, because a small file is mostly footer.
 func (r Replacement) CompareWith(former []*pb.ChunkSpec) []Shrinkage {
 	return append(r.findUncoveredKeys(former), r.findSmallerAdditions(former)...)
 }
@@ -80,14 +82,22 @@ func (r Replacement) findUncoveredKeys(former []*pb.ChunkSpec) (found []Shrinkag
 func (r Replacement) findSmallerAdditions(former []*pb.ChunkSpec) (found []Shrinkage) {
 	// parts holds the additions that former chunks connect.
 	var parts []Shrinkage
+	comparesBytes := false
+	compareParts := func() {
+		if comparesBytes {
+			found = append(found, findSmallerParts(parts)...)
+		}
+		parts, comparesBytes = parts[:0], false
+	}
 	for _, chunk := range former {
 		for index, addition := range SelectOverlapping(r.additions, chunk.Start, chunk.End) {
 			if len(parts) == 0 || addition.End > parts[len(parts)-1].End {
 				if index == 0 {
-					found, parts = append(found, findSmallerParts(parts)...), parts[:0]
+					compareParts()
 				}
 				parts = append(parts, Shrinkage{Start: addition.Start, End: addition.End, NewBytes: float64(addition.Size)})
 			}
+			comparesBytes = comparesBytes || !format.HasSchema(chunk.Format) || cmp.Or(addition.Format, chunk.Format) != chunk.Format
 			part := &parts[len(parts)-1]
 			if chunk.Sha256 != "" && strings.EqualFold(chunk.Sha256, addition.Sha256) {
 				// The same bytes have the same size, whatever a pending import states.
@@ -97,7 +107,8 @@ func (r Replacement) findSmallerAdditions(former []*pb.ChunkSpec) (found []Shrin
 			}
 		}
 	}
-	return append(found, findSmallerParts(parts)...)
+	compareParts()
+	return found
 }
 
 // findSmallerParts checks the sum of a repartition, and then each part. Rows may be spread unevenly

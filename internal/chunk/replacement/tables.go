@@ -14,19 +14,38 @@ import (
 // TableSizes has, for each file name, the key range of each chunk with that table and the table's size in it.
 type TableSizes map[string][]*pb.ChunkSpec
 
-// AddChunk must be called in key order.
-func (s TableSizes) AddChunk(chunk *pb.ChunkSpec, tables []format.Table) {
-	for _, table := range tables {
-		s[table.GetFileName()] = append(s[table.GetFileName()], &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: table.Size})
+// AddChunk takes the result of format.ReadTableSizes. It must be called in key order.
+func (s TableSizes) AddChunk(chunk *pb.ChunkSpec, sizes map[string]int64) {
+	for fileName, size := range sizes {
+		s[fileName] = append(s[fileName], &pb.ChunkSpec{Start: chunk.Start, End: chunk.End, Size: size})
 	}
+}
+
+// IsEmpty reports whether no table has a row.
+func (s TableSizes) IsEmpty() bool {
+	for _, chunks := range s {
+		if slices.ContainsFunc(chunks, func(chunk *pb.ChunkSpec) bool { return chunk.Size > 0 }) {
+			return false
+		}
+	}
+	return true
 }
 
 // CompareWith returns an ErrShrink for the first table that has a Shrinkage. A missing table is a change of the schema instead.
 func (s TableSizes) CompareWith(former TableSizes) error {
 	for _, fileName := range slices.Sorted(maps.Keys(s)) {
-		if shrinkages := New(s[fileName], nil).CompareWith(former[fileName]); len(shrinkages) > 0 {
-			return fmt.Errorf("table %q: %w", strings.TrimSuffix(fileName, path.Ext(fileName)), shrinkages[0].BuildError())
+		shrinkages := New(s[fileName], nil).CompareWith(former[fileName])
+		if len(shrinkages) == 0 {
+			continue
 		}
+		found, err := shrinkages[0], shrinkages[0].BuildError()
+		if format.GetByExtension(fileName) == format.Parquet {
+			err = fmt.Errorf("only %.0f rows would replace all %.0f rows of the keys %d:%d, so %w", found.NewBytes, found.FormerBytes, found.Start, found.End, ErrShrink)
+		}
+		if name := strings.TrimSuffix(fileName, path.Ext(fileName)); name != "" {
+			return fmt.Errorf("table %q: %w", name, err)
+		}
+		return err
 	}
 	return nil
 }

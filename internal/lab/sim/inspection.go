@@ -71,6 +71,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 	delay := s.drawRoundTrip(p.site, scenario.OriginSite) + s.scenario.OriginFirstByte
 	object, exists := findObject(check.Spec.Url)
 	var byteCount int64
+	isShared := check.Spec.Root != "" && !check.NeedsSHA256
 	switch {
 	case s.areSitesPartitioned(p.site, scenario.OriginSite):
 		result.Error, delay = "the origin does not answer", s.settings.SilenceTimeout()
@@ -84,6 +85,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 		result.State, result.Error, result.ContentsWrong = catalog.ObjectWrong, errWrongHash.Error(), true
 	default:
 		result.State, result.Root, result.Format = catalog.ObjectVerified, encodeRoot(object), pb.ChunkFormat_CHUNK_FORMAT_OPAQUE
+		result.Sha256Valid = s.isAttested(check) || !isShared
 		if !s.isAttested(check) {
 			byteCount = check.Spec.Size
 		}
@@ -93,7 +95,7 @@ func (p *schedulerProcess) CheckObject(check schedulercore.ObjectCheck) {
 		rate = backgroundHashRate
 	}
 	p.runAfter(delay, func() {
-		p.hashObject(byteCount, rate, check.Spec.Root != "", func() { p.scheduler.ObjectChecked(result, p.readClock()) })
+		p.hashObject(byteCount, rate, isShared, func() { p.scheduler.ObjectChecked(result, p.readClock()) })
 	})
 }
 

@@ -36,6 +36,7 @@ var apiRules = map[string]apiRule{
 	api.SchedulerServiceExplainChunkProcedure:      {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetChunkURLProcedure:       {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceCheckSchemaProcedure:       {allowsPublisher: true, isReadOnly: true},
+	api.SchedulerServiceCheckChunksProcedure:       {allowsPublisher: true, isReadOnly: true},
 	api.SchedulerServiceGetStatusProcedure:         {isReadOnly: true},
 	api.SchedulerServiceListSchedulersProcedure:    {isLocal: true},
 	api.SchedulerServiceAuthorizeRecoveryProcedure: {isLocal: true},

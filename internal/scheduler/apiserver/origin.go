@@ -3,19 +3,15 @@ package apiserver
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"strings"
 
 	"connectrpc.com/connect/v2"
 
-	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
 	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
-	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
-	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -127,28 +123,4 @@ func (s *apiService) GetChunkURL(ctx context.Context, request *pb.GetChunkURLReq
 	}
 	resolved, err := s.origins.ResolveURL(ctx, objectURL)
 	return &pb.GetChunkURLResponse{Url: resolved}, err
-}
-
-// CheckSchema lets a publisher refuse a file before its upload.
-func (s *apiService) CheckSchema(ctx context.Context, request *pb.CheckSchemaRequest) (*pb.CheckSchemaResponse, error) {
-	schema := format.Schema(request.GetColumns())
-	references, err := driver.ReadAsLeader(s.driver, func(view driver.View) ([]*pb.ChunkSpec, error) {
-		dataset := view.State.Dataset(request.GetDataset())
-		if dataset.IsZero() || !apicall.GetCaller(ctx).CanPublish(dataset.Name()) {
-			return nil, catalog.Errorf(catalog.NotFound, "dataset %.80q does not exist, or these credentials do not cover it", request.GetDataset())
-		}
-		references := dataset.ListSchemaReferences(request.GetKeys().GetStart(), request.GetKeys().GetEnd())
-		if catalog.IsKnownSchema(schema.ComputeHash(), references) {
-			return nil, nil
-		}
-		return schedulercore.DescribeVersions(references), nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	// After any other error, the check that follows the submission decides.
-	if err := s.objects.CompareSchemas(ctx, schema, references); errors.Is(err, objectcheck.ErrOtherSchema) {
-		return nil, catalog.Errorf(catalog.Invalid, "%v", err)
-	}
-	return &pb.CheckSchemaResponse{}, nil
 }

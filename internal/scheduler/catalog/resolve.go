@@ -136,15 +136,13 @@ func (r *resolver) resolveContents(whole contents, defaultBase uint64) (Change, 
 	}
 	change.priority, change.reverts = request.GetPriority(), request.GetRevertChange()
 	change.newObjects, change.needsRows = request.GetNewObjects() || change.reverts != 0, !request.GetAllowEmpty() && change.reverts == 0
-	for _, version := range change.adds {
-		version.needsSchemaCheck = !request.GetAllowSchemaChange() && change.reverts == 0
-	}
 	if err := skipped.describeIn(change); err != nil {
 		return Change{}, err
 	}
 	if err := r.validateAdditions(change); err != nil {
 		return Change{}, err
 	}
+	change.requireSchemaChecks(request.GetAllowSchemaChange())
 	r.resolveDetails(change)
 	return change, nil
 }
@@ -330,7 +328,7 @@ func (r *resolver) validateAdditions(change Change) error {
 
 func describeSizes(versions []Version) (chunks []*pb.ChunkSpec) {
 	for _, version := range versions {
-		chunks = append(chunks, &pb.ChunkSpec{Start: version.start, End: version.end, Size: version.size, Sha256: hex.EncodeToString(version.sha256[:])})
+		chunks = append(chunks, &pb.ChunkSpec{Start: version.start, End: version.end, Size: version.size, Format: version.Format(), Sha256: hex.EncodeToString(version.sha256[:])})
 	}
 	return chunks
 }

@@ -19,8 +19,8 @@ func (r *resolver) resolveDetails(change Change) {
 	partSpecs := r.selectPartSpecs(change, requested)
 	for _, version := range change.adds {
 		var checksum uint64
-		if len(change.removes) > 0 || version.Patch() != nil {
-			// Workers read the objects of an append, which can have millions.
+		if len(change.removes) > 0 || version.Patch() != nil || partSpecs[version] != nil {
+			// Workers read the whole objects of an append, which can have millions.
 			checksum = requested[version.Start()].GetOriginChecksum()
 		}
 		if specs := partSpecs[version]; specs != nil || checksum != 0 {

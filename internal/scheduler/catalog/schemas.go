@@ -7,8 +7,8 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// An added Parquet or ZIP chunk must have the schema of a chunk that it replaces or adjoins. The catalog
-// holds only hashes of schemas. Unless one of them matches, the leader compares the files' footers.
+// The catalog holds only hashes of schemas. Unless one of them matches, the leader compares the files'
+// footers. This file has what Apply uses, and guards.go the leader's stricter rule.
 
 // AwaitsSchemaCheck reports whether the version cannot become visible before a pb.AcceptSchema.
 func (v Version) AwaitsSchemaCheck() bool { return v.AwaitsColumnCheck() || v.AwaitsTableCheck() }

@@ -6,7 +6,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 )
 
-// A truncated table hardly changes the size of its chunk, and only the objects have the sizes of
+// A truncated table hardly changes the size of its chunk, and only the objects have the rows of
 // tables. So the leader compares those before the decision of a change without allow_shrink.
 
 // AwaitsTableCheck reports whether the version's pb.AcceptSchema needs a comparison of ListConnectedVersions.
@@ -31,16 +31,13 @@ func (c Change) listConnected(addition Version) (adds, removes []Version) {
 
 // requireTableChecks marks one of each set of connected additions that replaces tables by other bytes.
 func (c Change) requireTableChecks() {
-	mayBeZip := func(version Version) bool {
-		return version.Format() == format.Zip || version.Format() == formatUnknown
-	}
 	for index := 0; index < len(c.adds); index++ {
 		first := c.adds[index]
-		if !mayBeZip(first) {
+		if !first.mayHaveSchema() {
 			continue
 		}
 		adds, removes := c.listConnected(first)
-		first.needsTableCheck = slices.ContainsFunc(removes, func(version Version) bool { return version.Format() == format.Zip }) &&
+		first.needsTableCheck = slices.ContainsFunc(removes, func(version Version) bool { return format.HasSchema(version.Format()) }) &&
 			!slices.EqualFunc(adds, removes, Version.hasContentsOf)
 		index += len(adds) - 1 - slices.Index(adds, first)
 	}

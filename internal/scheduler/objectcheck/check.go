@@ -35,26 +35,49 @@ const (
 	rateIntervalCycles     = 5
 )
 
-var errOtherContents = errors.New("the object has other contents")
+var (
+	errOtherContents = errors.New("the object has other contents")
+	errNoRows        = fmt.Errorf("%w: it has no rows; to publish an empty chunk, set AllowEmpty (--allow-empty)", errOtherContents)
+)
 
 // CheckObject implements schedulercore.Output.
 func (c *Checker) CheckObject(check schedulercore.ObjectCheck) {
 	c.process.Go(func() {
-		report := c.confirmDescribedObject(check)
-		if report == nil {
-			report = c.checkObjectWithPeers(check)
-		}
-		for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == catalog.ObjectWrong; attempt++ {
-			// The core spreads the checks of a pending version's refusal over time, without holding a slot.
-			if report.GetContentsWrong() || check.IsBackground {
-				ctxtime.Sleep(c.process.Context, c.process.GetSettings().Cycle)
-			}
-			report = c.checkObjectWithPeers(check)
-		}
+		report := c.checkTablesAndContents(check)
 		if c.process.Context.Err() == nil {
 			c.driver.RunEvent(func(view driver.View) { view.Core.ObjectChecked(report, view.Now) })
 		}
 	})
+}
+
+func (c *Checker) checkTablesAndContents(check schedulercore.ObjectCheck) *pb.ObjectReport {
+	if check.Tables == nil || !check.ReadsContents {
+		return c.checkObjectRepeatedly(check)
+	}
+	tableCheck := check
+	tableCheck.ReadsContents, check.Tables = false, nil
+	tables := c.checkObjectRepeatedly(tableCheck)
+	if tables.GetState() != catalog.ObjectPresent {
+		return tables
+	}
+	report := c.checkObjectRepeatedly(check)
+	report.AcceptedSchema, report.FootersValid, report.JsonTablesValid = tables.GetAcceptedSchema(), tables.GetFootersValid(), tables.GetJsonTablesValid()
+	return report
+}
+
+func (c *Checker) checkObjectRepeatedly(check schedulercore.ObjectCheck) *pb.ObjectReport {
+	report := c.confirmDescribedObject(check)
+	if report == nil {
+		report = c.checkObjectWithPeers(check)
+	}
+	for attempt := 1; attempt < wrongObjectAttempts && report.GetState() == catalog.ObjectWrong; attempt++ {
+		// The core spreads the checks of a pending version's refusal over time, without holding a slot.
+		if report.GetContentsWrong() || check.IsBackground {
+			ctxtime.Sleep(c.process.Context, c.process.GetSettings().Cycle)
+		}
+		report = c.checkObjectWithPeers(check)
+	}
+	return report
 }
 
 func (c *Checker) checkObject(ctx context.Context, check schedulercore.ObjectCheck) *pb.ObjectReport {
@@ -67,7 +90,9 @@ func (c *Checker) checkObject(ctx context.Context, check schedulercore.ObjectChe
 	if ctx.Err() != nil {
 		return report
 	}
-	if report.GetContentsWrong() || c.isObjectAtFault(check, err) {
+	// The added object was readable, so the core fails the change if that of a reference stays unreadable.
+	_, isReferenceUnreadable := errors.AsType[*referenceError](err)
+	if report.GetContentsWrong() || isReferenceUnreadable || c.isObjectAtFault(check, err) {
 		report.State = catalog.ObjectWrong
 	} else {
 		report.Inconclusive = isInconclusive(check, err)
@@ -77,7 +102,7 @@ func (c *Checker) checkObject(ctx context.Context, check schedulercore.ObjectChe
 }
 
 func isContentsError(err error) bool {
-	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, ErrOtherSchema) || errors.Is(err, replacement.ErrShrink)
+	return format.IsInvalid(err) || errors.Is(err, errOtherContents) || errors.Is(err, errOtherSchema) || errors.Is(err, replacement.ErrShrink)
 }
 
 // isInconclusive returns pb.ObjectReport.Inconclusive.
@@ -145,8 +170,8 @@ func (c *Checker) readObject(ctx context.Context, check schedulercore.ObjectChec
 	if !check.ReadsContents {
 		// The answer to a ranged request states the object's size.
 		report.State = catalog.ObjectPresent
-		if check.ComparesSchema || len(check.AddedChunks) > 0 {
-			return c.checkSchema(ctx, check, report)
+		if check.Tables != nil {
+			return c.CheckTables(ctx, check, report)
 		}
 		if check.DetectsFormat && object.Size > 0 {
 			prefix, err := format.ReadPrefix(object)
@@ -200,7 +225,7 @@ func verifyContents(object origin.ObjectReader, check schedulercore.ObjectCheck,
 	result, err := validator.Finish(object)
 	report.Root, report.Format = root[:], result.Format
 	if err == nil && check.NeedsRows && result.IsEmpty && result.Format != format.Opaque {
-		return fmt.Errorf("%w: it has no rows; to publish an empty chunk, set AllowEmpty (--allow-empty)", errOtherContents)
+		return errNoRows
 	}
 	if check.IsPublished && format.MayBePublished(err) {
 		// An earlier release has published it unchecked, and it still needs its root.

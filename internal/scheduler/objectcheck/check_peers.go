@@ -67,7 +67,7 @@ func (c *Checker) checkObjectWithPeers(check schedulercore.ObjectCheck) *pb.Obje
 		return ownReport, nil
 	}, nil)
 	report = cmp.Or(report, ownReport)
-	report.Version = check.Version
+	report.Version, report.Sha256Valid = check.Version, report.GetState() == catalog.ObjectVerified
 	return report
 }
 

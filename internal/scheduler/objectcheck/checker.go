@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
@@ -23,14 +24,15 @@ import (
 
 // Checker implements schedulercore.Output.CheckObject, and HashObject, HashRange and ProbeOrigin of PeerService.
 type Checker struct {
-	process         *process.Process
-	driver          *driver.Driver
-	peers           *peers.Client
-	origins         *origin.Set
-	originClient    *origin.Client
-	archiveLocator  *archive.Locator
-	schemas         *schemaCache
-	backgroundReads *rate.Limiter
+	process           *process.Process
+	driver            *driver.Driver
+	peers             *peers.Client
+	origins           *origin.Set
+	originClient      *origin.Client
+	archiveLocator    *archive.Locator
+	schemas           *schemaCache
+	largeSchemaChecks *semaphore.Weighted
+	backgroundReads   *rate.Limiter
 	// isProbingOrigin allows one run of ObserveOriginFailure at a time.
 	isProbingOrigin atomic.Bool
 	hashingPeer     atomic.Pointer[peerPreference]
@@ -43,7 +45,8 @@ func NewChecker(process *process.Process, driver *driver.Driver, peers *peers.Cl
 	return &Checker{
 		process: process, driver: driver, peers: peers, origins: origins, archiveLocator: archiveLocator,
 		originClient: origin.NewClient(process.Credentials, "chunksched-scheduler"),
-		schemas:      newSchemaCache(), backgroundReads: rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
+		schemas:      newSchemaCache(), largeSchemaChecks: semaphore.NewWeighted(maxLargeSchemaChecks),
+		backgroundReads:  rate.NewLimiter(backgroundBytesPerSecond, objectBufferBytes),
 		objectCheckBytes: process.NewCounter("object_check_bytes_total", "Bytes that this scheduler has read from the origin to check objects."),
 		attestedObjects:  process.NewCounter("attested_objects_total", "Objects that this scheduler has checked by the origin's checksum, without reading them."),
 	}

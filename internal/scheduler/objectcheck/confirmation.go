@@ -18,7 +18,7 @@ import (
 )
 
 // This file confirms a pending version's object without one scheduler reading all of it: by the origin's
-// checksum, or by its root, whose ranges the schedulers hash in parallel. Workers verify that the root
+// checksum, or by its root, whose ranges the schedulers hash in parallel. Holders of whole copies verify that the root
 // and the SHA-256 describe the same bytes. Any failure is left to the full check, which classifies it.
 
 const (
@@ -37,10 +37,11 @@ func (c *Checker) confirmDescribedObject(check schedulercore.ObjectCheck) *pb.Ob
 	if err != nil || !check.ReadsContents || check.IsBackground || check.DetectsFormat {
 		return nil
 	}
-	if !c.isObjectAttested(check.Spec) && !c.matchesRoot(check.Spec, root) {
+	isAttested := c.isObjectAttested(check.Spec)
+	if !isAttested && (check.NeedsSHA256 || !c.matchesRoot(check.Spec, root)) {
 		return nil
 	}
-	return &pb.ObjectReport{Version: check.Version, State: catalog.ObjectVerified, Root: root[:], Format: check.Spec.GetFormat()}
+	return &pb.ObjectReport{Version: check.Version, State: catalog.ObjectVerified, Root: root[:], Format: check.Spec.GetFormat(), Sha256Valid: isAttested}
 }
 
 func (c *Checker) isObjectAttested(object *pb.ChunkSpec) bool {

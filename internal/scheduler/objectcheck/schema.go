@@ -5,18 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
-	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// ErrOtherSchema is the refusal of CompareSchemas.
-var ErrOtherSchema = errors.New("the schema differs")
+const (
+	schemaRemedy = "set AllowSchemaChange (--allow-schema-change)"
+	// maxLargeSchemaChecks limits the checks that hold a schema above format.MaxCachedSchemaSize.
+	maxLargeSchemaChecks = 4
+)
+
+var errOtherSchema = errors.New("the schema differs")
 
 // schemaCache holds the schemas of recent references, because all chunks of an import can have the same one.
 type schemaCache = lru.Cache[objectIdentity, format.Schema]
@@ -29,65 +33,116 @@ func newSchemaCache() *schemaCache {
 	return cache
 }
 
-// checkSchema sets report.AcceptedSchema, unless it fails.
-func (c *Checker) checkSchema(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
-	accepted := &pb.AcceptSchema{Version: check.Version, HadReferences: len(check.SchemaReferences) > 0}
+// checkSchema returns the hash of the schema that readSchema returns.
+func (c *Checker) checkSchema(ctx context.Context, check *schedulercore.TableCheck, readSchema func() (format.Schema, error)) (uint64, error) {
+	schema, err := readSchema()
+	if err == nil && schema.EstimateSize() > format.MaxCachedSchemaSize {
+		if !c.largeSchemaChecks.TryAcquire(1) {
+			// The wait must not hold the schema, so it is read again.
+			if err := c.largeSchemaChecks.Acquire(ctx, 1); err != nil {
+				return 0, err
+			}
+			schema, err = readSchema()
+		}
+		defer c.largeSchemaChecks.Release(1)
+	}
+	if err != nil {
+		return 0, err
+	}
+	hash := schema.ComputeHash()
+	if check.StatedSchemaHash != 0 && check.StatedSchemaHash != hash {
+		return 0, fmt.Errorf("%w: its schema_hash is that of another schema; omit it, or run `chunk manifest` again", errOtherContents)
+	}
 	if check.ComparesSchema {
-		schema, err := c.readSchema(ctx, check.Spec)
-		if err != nil {
-			return err
-		}
-		if err := c.CompareSchemas(ctx, schema, check.SchemaReferences); err != nil {
-			return err
-		}
-		accepted.SchemaHash = schema.ComputeHash()
+		err = c.compareSchemas(ctx, schema, hash, check)
 	}
-	if err := c.compareTableSizes(ctx, check); err != nil {
-		return err
-	}
-	report.AcceptedSchema = accepted
-	return nil
+	return hash, err
 }
 
-// isUnusableReference reports whether err is that of a missing or invalid object, which a correction must be able to replace.
-func isUnusableReference(err error) bool {
-	kind := origin.GetKind(err)
-	return format.IsInvalid(err) || kind == origin.KindObject || kind == origin.KindAccess
+func newSchemaError(reference schedulercore.Reference, difference string) error {
+	return fmt.Errorf("%w from that of chunk %d:%d: %s; to publish it, %s", errOtherSchema, reference.Spec.GetStart(), reference.Spec.GetEnd(), difference, schemaRemedy)
 }
 
-// CompareSchemas requires that schema is that of one of references.
-func (c *Checker) CompareSchemas(ctx context.Context, schema format.Schema, references []*pb.ChunkSpec) error {
+// compareSchemas applies the rule of catalog.SchemaReferences. It reads no reference whose stored hash is hash.
+func (c *Checker) compareSchemas(ctx context.Context, schema format.Schema, hash uint64, check *schedulercore.TableCheck) error {
+	hasHash := func(reference schedulercore.Reference) bool { return reference.SchemaHash == hash }
+	references := slices.Concat(check.RemovedSchemas, check.NeighborSchemas)
+	isMatched := slices.ContainsFunc(references, hasHash)
 	var readErr, differenceErr error
-	for _, reference := range references {
-		identity := objectIdentity{reference.GetUrl(), reference.GetSha256()}
-		expected, isCached := c.schemas.Get(identity)
-		if !isCached {
-			var err error
-			if expected, err = c.readSchema(ctx, reference); err != nil {
-				if !isUnusableReference(err) {
-					// A wrapped error would be taken for a fault of the added object.
-					readErr = fmt.Errorf("read the schema of chunk %d:%d: %s", reference.GetStart(), reference.GetEnd(), err.Error())
-				}
-				continue
-			}
-			if expected.EstimateSize() <= format.MaxCachedSchemaSize {
-				c.schemas.Add(identity, expected)
-			}
+	for index, reference := range references {
+		isRemoved := index < len(check.RemovedSchemas)
+		if hasHash(reference) || isMatched && !isRemoved {
+			continue
 		}
-		difference := schema.DescribeDifference(expected)
-		if difference == "" {
-			return nil
+		expected, err := c.readReferenceSchema(ctx, reference)
+		if err != nil && isRemoved {
+			return err
 		}
-		differenceErr = cmp.Or(differenceErr, fmt.Errorf("%w from that of chunk %d:%d: %s; to publish it, set AllowSchemaChange (--allow-schema-change)",
-			ErrOtherSchema, reference.GetStart(), reference.GetEnd(), difference))
+		if readErr = cmp.Or(readErr, err); expected == nil {
+			continue
+		}
+		if loss := schema.DescribeLoss(expected); loss != "" && isRemoved {
+			return newSchemaError(reference, loss)
+		}
+		if difference := schema.DescribeDifference(expected); difference != "" {
+			differenceErr = cmp.Or(differenceErr, newSchemaError(reference, difference))
+		} else if err := c.compareUndeterminedTypes(ctx, schema.SelectUndetermined(expected), hash, check.DistantSchemas); err != nil {
+			differenceErr = cmp.Or(differenceErr, err)
+		} else {
+			isMatched = true
+		}
+	}
+	if isMatched {
+		return nil
 	}
 	return cmp.Or(readErr, differenceErr)
 }
 
-func (c *Checker) readSchema(ctx context.Context, spec *pb.ChunkSpec) (format.Schema, error) {
-	object, err := c.openObject(ctx, spec)
-	if err != nil {
-		return nil, err
+// compareUndeterminedTypes keeps a chunk of nulls from connecting two types of one column.
+func (c *Checker) compareUndeterminedTypes(ctx context.Context, columns format.Schema, hash uint64, references []schedulercore.Reference) error {
+	for _, reference := range references {
+		if len(columns) == 0 || reference.SchemaHash == hash {
+			break
+		}
+		expected, err := c.readReferenceSchema(ctx, reference)
+		if err != nil {
+			return err
+		}
+		shared := format.Schema{}
+		for name := range columns {
+			if columnType, exists := expected[name]; exists {
+				shared[name] = columnType
+			}
+		}
+		if loss := columns.DescribeLoss(shared); loss != "" {
+			return newSchemaError(reference, loss)
+		}
+		columns = columns.SelectUndetermined(expected)
 	}
-	return format.ReadSchema(io.NewSectionReader(object, 0, object.Size), spec.GetFormat())
+	return nil
+}
+
+// readReferenceSchema returns nil for a chunk that never had a schema. Any error is a *referenceError.
+func (c *Checker) readReferenceSchema(ctx context.Context, reference schedulercore.Reference) (format.Schema, error) {
+	identity := objectIdentity{reference.Spec.GetUrl(), reference.Spec.GetSha256()}
+	if schema, isCached := c.schemas.Get(identity); isCached {
+		return schema, nil
+	}
+	schema, err := readReference(ctx, c, reference, schemaRemedy, format.ReadSchema)
+	if schema != nil && schema.EstimateSize() <= format.MaxCachedSchemaSize {
+		c.schemas.Add(identity, schema)
+	}
+	return schema, err
+}
+
+// CheckDescription applies the guards of check to a chunk that is not yet in the origin.
+func (c *Checker) CheckDescription(ctx context.Context, check schedulercore.ObjectCheck, description *pb.TableDescription) error {
+	schema := format.Schema(description.GetColumns())
+	if schema.EstimateSize() > format.MaxSchemaSize || len(description.GetTableSizes()) > format.MaxTableCount {
+		return fmt.Errorf("%w: its description exceeds %d MiB of columns, or %d tables", errOtherContents, format.MaxSchemaSize>>20, format.MaxTableCount)
+	}
+	if _, err := c.checkSchema(ctx, check.Tables, func() (format.Schema, error) { return schema, nil }); err != nil {
+		return err
+	}
+	return c.compareTableSizes(ctx, check, func() (map[string]int64, error) { return description.GetTableSizes(), nil })
 }

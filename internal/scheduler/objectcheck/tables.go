@@ -2,61 +2,142 @@ package objectcheck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/replacement"
+	"github.com/fathom-archive/chunksched/internal/origin"
 	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-const maxConcurrentDirectoryReads = 16
+const (
+	maxConcurrentTableReads = 16
+	shrinkRemedy            = "set AllowShrink (--allow-shrink)"
+)
 
-// compareTableSizes applies the rule of package replacement to each table of check.AddedChunks.
-func (c *Checker) compareTableSizes(ctx context.Context, check schedulercore.ObjectCheck) error {
-	chunks := slices.Concat(check.AddedChunks, check.RemovedChunks)
-	tables := make([][]format.Table, len(chunks))
+var errWrongReference = errors.New("its object in the origin is missing or wrong")
+
+// referenceError means that a guard cannot be applied, because another chunk's object is unreadable.
+// It does not wrap its cause, which would be taken for a fault of the added object.
+type referenceError struct {
+	message string
+	// isDefinite is false if the origin has not answered.
+	isDefinite bool
+}
+
+func (e *referenceError) Error() string { return e.message }
+
+// IsRefusal reports whether err, of CheckTables or CheckDescription, would fail the change however often it is checked.
+func IsRefusal(err error) bool {
+	unreadable, isUnreadable := errors.AsType[*referenceError](err)
+	return isContentsError(err) || isUnreadable && unreadable.isDefinite
+}
+
+// readReference returns the zero value for a chunk that never had valid tables. Any error is a *referenceError.
+func readReference[Result any](ctx context.Context, c *Checker, reference schedulercore.Reference, remedy string,
+	read func(*io.SectionReader, pb.ChunkFormat) (Result, error),
+) (result Result, err error) {
+	var file *io.SectionReader
+	if reference.HasWrongObject {
+		err = errWrongReference
+	} else if file, err = c.openTables(ctx, reference.Spec); err == nil {
+		result, err = read(file, reference.Spec.GetFormat())
+	}
+	if err == nil || format.IsInvalid(err) && reference.SchemaHash == 0 {
+		return result, nil
+	}
+	kind := origin.GetKind(err)
+	return result, &referenceError{
+		message: fmt.Sprintf("it cannot be compared with chunk %d:%d; repair that chunk's object, or %s: %s",
+			reference.Spec.GetStart(), reference.Spec.GetEnd(), remedy, err.Error()),
+		isDefinite: reference.HasWrongObject || format.IsInvalid(err) || kind == origin.KindObject || kind == origin.KindAccess,
+	}
+}
+
+// CheckTables applies check.Tables to the object of check.Spec, and records what has passed in report.
+func (c *Checker) CheckTables(ctx context.Context, check schedulercore.ObjectCheck, report *pb.ObjectReport) error {
+	file, err := c.openTables(ctx, check.Spec)
+	if err != nil {
+		return err
+	}
+	tables, chunkFormat := check.Tables, check.Spec.GetFormat()
+	hash, err := c.checkSchema(ctx, tables, func() (format.Schema, error) { return format.ReadSchema(file, chunkFormat) })
+	if err != nil {
+		return err
+	}
+	if tables.ValidatesKeys {
+		if hasRows, err := format.ValidateKeys(file, check.Spec, check.KeyField, tables.ReadsJSONTables); err != nil {
+			return err
+		} else if check.NeedsRows && !hasRows {
+			return errNoRows
+		}
+	}
+	if err := c.compareTableSizes(ctx, check, func() (map[string]int64, error) { return format.ReadTableSizes(file, chunkFormat) }); err != nil {
+		return err
+	}
+	report.FootersValid, report.JsonTablesValid = tables.ValidatesKeys, tables.ValidatesKeys && tables.ReadsJSONTables
+	report.AcceptedSchema = &pb.AcceptSchema{Version: check.Version, SchemaHash: hash, HadReferences: len(tables.RemovedSchemas)+len(tables.NeighborSchemas) > 0}
+	return nil
+}
+
+// compareTableSizes applies the rule of package replacement to each table of the added chunks. readOwnSizes is for check.Spec.
+func (c *Checker) compareTableSizes(ctx context.Context, check schedulercore.ObjectCheck, readOwnSizes func() (map[string]int64, error)) error {
+	addedChunks, removedChunks := check.Tables.AddedChunks, check.Tables.RemovedChunks
+	addedSizes, removedSizes := make([]map[string]int64, len(addedChunks)), make([]map[string]int64, len(removedChunks))
 	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentDirectoryReads)
-	for index, chunk := range chunks {
+	reads.SetLimit(maxConcurrentTableReads)
+	for index, chunk := range addedChunks {
 		reads.Go(func() (err error) {
-			isAdded := index < len(check.AddedChunks)
-			tables[index], err = c.readTables(ctx, chunk)
-			switch {
-			case err == nil || isAdded && chunk.GetStart() == check.Spec.GetStart():
-				return err
-			case !isAdded && isUnusableReference(err), chunk.GetFormat() == format.Unspecified && format.IsInvalid(err):
-				return nil
+			if chunk.GetStart() == check.Spec.GetStart() {
+				addedSizes[index], err = readOwnSizes()
+			} else if format.HasSchema(chunk.GetFormat()) {
+				addedSizes[index], err = c.readSiblingSizes(ctx, chunk)
 			}
-			// A wrapped error would be taken for a fault of check.Spec.
-			return fmt.Errorf("read the tables of chunk %d:%d: %s", chunk.GetStart(), chunk.GetEnd(), err.Error())
+			return err
 		})
+	}
+	for index, reference := range removedChunks {
+		if format.HasSchema(reference.Spec.GetFormat()) {
+			reads.Go(func() (err error) {
+				removedSizes[index], err = readReference(ctx, c, reference, shrinkRemedy, format.ReadTableSizes)
+				return err
+			})
+		}
 	}
 	if err := reads.Wait(); err != nil {
 		return err
 	}
 	added, removed := replacement.TableSizes{}, replacement.TableSizes{}
-	for index, chunk := range chunks {
-		if index < len(check.AddedChunks) {
-			added.AddChunk(chunk, tables[index])
-		} else {
-			removed.AddChunk(chunk, tables[index])
-		}
+	for index, chunk := range addedChunks {
+		added.AddChunk(chunk, addedSizes[index])
+	}
+	for index, reference := range removedChunks {
+		removed.AddChunk(reference.Spec, removedSizes[index])
+	}
+	if !check.NeedsRows && added.IsEmpty() {
+		return nil
 	}
 	return added.CompareWith(removed)
 }
 
-func (c *Checker) readTables(ctx context.Context, chunk *pb.ChunkSpec) ([]format.Table, error) {
-	if chunk.GetFormat() != format.Zip && chunk.GetFormat() != format.Unspecified {
-		return nil, nil
+// readSiblingSizes does not wrap its error, because the sibling's own check classifies that.
+func (c *Checker) readSiblingSizes(ctx context.Context, chunk *pb.ChunkSpec) (sizes map[string]int64, _ error) {
+	file, err := c.openTables(ctx, chunk)
+	if err == nil {
+		sizes, err = format.ReadTableSizes(file, chunk.GetFormat())
 	}
-	object, err := c.openObject(ctx, chunk)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read the tables of chunk %d:%d: %s", chunk.GetStart(), chunk.GetEnd(), err.Error())
 	}
-	return format.ListTables(io.NewSectionReader(object, 0, object.Size))
+	return sizes, nil
+}
+
+func (c *Checker) openTables(ctx context.Context, spec *pb.ChunkSpec) (*io.SectionReader, error) {
+	object, err := c.openObject(ctx, spec)
+	return io.NewSectionReader(newRangeCache(object, object.Size), 0, object.Size), err
 }

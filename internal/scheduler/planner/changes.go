@@ -317,7 +317,7 @@ func (t *changeTracker) countReadiness(task *task) {
 	if task.verifiedIn == t.StepCount {
 		t.tasks.markDirty(task)
 	}
-	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified)
+	setCountedFlag(&task.isReady, &current.readyCount, hasFloor && isVerified && t.ExplainMissingValidation(version) == "")
 	t.updatePriority(current)
 	if current.readyCount == int64(len(current.change.Adds())) {
 		t.publishable.Set(current.change.ID(), current)

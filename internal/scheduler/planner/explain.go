@@ -133,7 +133,7 @@ func (p *Planner) ExplainVersion(version placement.Version) string {
 	case task.failureMessage != "" && p.Now < task.retryAt:
 		return task.describeFailure()
 	case version.Phase() == catalog.Pending:
-		return p.State.ExplainUnverified(version)
+		return cmp.Or(p.State.ExplainUnverified(version), p.ExplainMissingValidation(version))
 	case task.isBelowFloor:
 		return "waiting for silent workers to return, or for repair_delay"
 	}

@@ -110,7 +110,7 @@ func (p *Planner) explainParts(version placement.Version) string {
 		return p.tasks.byVersion[part] == nil || !p.tasks.byVersion[part].hasFloor
 	})
 	if index < 0 {
-		return p.State.ExplainUnverified(version)
+		return cmp.Or(p.State.ExplainUnverified(version), p.ExplainMissingValidation(version))
 	}
 	return fmt.Sprintf("%d of %d parts are complete; part %d: %s", p.tasks.countCompleteParts(version), len(parts), index+1, cmp.Or(p.ExplainVersion(parts[index]), "queued"))
 }

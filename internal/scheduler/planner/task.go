@@ -161,6 +161,11 @@ func (t *taskTable) collectConfirmations() {
 	if len(t.confirming) > 0 {
 		t.confirming = map[replicaKey]bool{}
 	}
+	for _, version := range t.Step.ValidatedVersions {
+		if version.Phase() == catalog.Pending {
+			t.MarkVersion(version)
+		}
+	}
 	for _, operation := range t.Step.Operations {
 		kind := operation.GetKind()
 		if kind != placement.OpRecordComplete && kind != placement.OpSetRoot && kind != placement.OpSetObjectState {

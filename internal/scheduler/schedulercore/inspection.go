@@ -43,11 +43,10 @@ type ObjectCheck struct {
 	ReadsContents bool
 	// DetectsFormat requests the format that the first bytes show.
 	DetectsFormat bool
-	// ComparesSchema, without ReadsContents, requires the schema of one of SchemaReferences.
-	ComparesSchema   bool
-	SchemaReferences []*pb.ChunkSpec
-	// AddedChunks, without ReadsContents, must have no table that is much smaller than in RemovedChunks.
-	AddedChunks, RemovedChunks []*pb.ChunkSpec
+	// NeedsSHA256 means that no worker ties the root to the SHA-256, so the root does not prove the contents.
+	NeedsSHA256 bool
+	// Tables, unless nil, is checked first.
+	Tables *TableCheck
 	// NeedsRows is as in pb.DownloadOrder.
 	NeedsRows bool
 	// IsBackground means that the version is visible, so that no change waits for the check.

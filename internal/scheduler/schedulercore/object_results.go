@@ -49,6 +49,10 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 	task := l.objects.getTask(version)
 	task.report, task.lastError, task.isReportedWrong, task.isAwaited = report, report.GetError(), false, false
 	l.objects.markDirty(task)
+	hasPassed := task.recordValidations(report)
+	if hasPassed {
+		l.objects.validated = append(l.objects.validated, version)
+	}
 	isWrong, isPending := report.GetState() == catalog.ObjectWrong, version.Phase() == catalog.Pending
 	if isWrong || report.GetState() == catalog.ObjectUnchecked {
 		limit := maxRecheckDelays * l.settings.RepairDelay
@@ -74,7 +78,8 @@ func (l *leader) receiveObjectReport(report *pb.ObjectReport, now time.Duration)
 	} else if task.inconclusiveDeadline = cmp.Or(task.inconclusiveDeadline, now+minInconclusiveCycles*l.settings.Cycle); now >= task.inconclusiveDeadline {
 		report.State = catalog.ObjectWrong
 	}
-	if isWrong && isPending || l.isAwaitingPublication(version) {
+	needsNextCheck := hasPassed && task.listMissingValidations() != 0 && !version.Change().IsBulk()
+	if isWrong && isPending || needsNextCheck || l.isAwaitingPublication(version) {
 		l.requestCycle(now)
 	}
 }
@@ -91,16 +96,16 @@ func (l *leader) addObjectOperations(step *planner.Step) {
 	t := &l.objects
 	dirty := t.dirty
 	t.dirty = nil
+	step.ValidatedVersions, t.validated, step.ExplainMissingValidation = t.validated, nil, l.explainMissingValidation
 	for _, task := range dirty {
 		task.isDirty = false
-		kind := l.getNeededCheck(task)
-		switch {
-		case t.tasks[task.version] != task:
-		case task.report != nil && !step.IsFull():
-			if !l.addObjectResult(step, task.version, task.report) {
-				task.report = nil
-			}
-			t.markDirty(task)
+		if t.tasks[task.version] != task {
+			continue
+		}
+		if task.report != nil && !step.IsFull() && !l.addObjectResult(step, task.version, task.report) {
+			task.report = nil
+		}
+		switch kind := l.getNeededCheck(task); {
 		case task.report == nil && kind == checkNothing:
 			if task.version.Phase() != catalog.Pending {
 				delete(t.tasks, task.version)

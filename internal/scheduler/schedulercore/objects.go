@@ -10,7 +10,7 @@ import (
 
 // This file schedules the leader's own reads of the origin: for an object that no worker
 // may ever read because they patch, link or adopt its version, for one that workers are refused or
-// find wrong, and for a root that no publisher has supplied. A new leader finds the unchecked
+// find wrong, for a root that no publisher has supplied, and for object_validation.go. A new leader finds the unchecked
 // objects in the state. A check outlives the term that started it, and its result goes to the
 // current leader, so that frequent failovers cannot starve a long one.
 
@@ -46,6 +46,8 @@ type objectTable struct {
 	queues [checkNothing][]*objectTask
 	// dirty holds the tasks to review in the next cycle.
 	dirty []*objectTask
+	// validated holds the versions that have passed a validation since the last step.
+	validated []placement.Version
 	// takesNewest selects the end of each queue from which the next check starts.
 	takesNewest [checkNothing]bool
 }
@@ -61,6 +63,9 @@ type objectTask struct {
 	isAwaited bool
 	// refusedOperators have had a worker that the origin refused, since the last successful check.
 	refusedOperators []string
+	passed           validations
+	// hadEarlierRelease means that a worker of v0.3.0 has had a replica, even if it is upgraded by now.
+	hadEarlierRelease bool
 	// report is the last result, until it has taken effect.
 	report       *pb.ObjectReport
 	lastError    string
@@ -101,21 +106,27 @@ func (t *objectTable) popTask(kind checkKind) (task *objectTask) {
 
 // observeObject follows every change of a version.
 func (l *leader) observeObject(version placement.Version) {
-	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object() != catalog.ObjectVerified || version.NeedsRoot() || version.AwaitsSchemaCheck()) {
+	if l.objects.tasks[version] != nil || version.IsLive() && (version.Object() != catalog.ObjectVerified || version.NeedsRoot() || version.AwaitsSchemaCheck() || mayNeedValidation(version)) {
 		l.objects.markDirty(l.objects.getTask(version))
 	}
+}
+
+func (l *leader) needsPendingContents(task *objectTask) bool {
+	version := task.version
+	return version.Phase() == catalog.Pending && (!version.HasRoot() || l.state.NeedsObjectHash(version) || task.listMissingValidations()&validationOfSHA256 != 0)
 }
 
 func (l *leader) getNeededCheck(task *objectTask) checkKind {
 	version := task.version
 	needsRoot := version.NeedsRoot()
-	needsContents := version.Phase() == catalog.Pending && (!version.HasRoot() || l.state.NeedsObjectHash(version))
+	missing := task.listMissingValidations()
+	readsWholeObject := l.needsPendingContents(task) || missing&validationOfJSONTables != 0
 	switch {
-	case needsContents && version.Change().IsBulk():
+	case readsWholeObject && version.Change().IsBulk():
 		return checkBulkContents
-	case needsContents:
+	case readsWholeObject:
 		return checkPendingContents
-	case version.Phase() == catalog.Pending && (needsRoot || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || task.isWidelyRefused()):
+	case version.Phase() == catalog.Pending && (missing != 0 || needsRoot || version.AwaitsSchemaCheck() || version.AwaitsObjectCheck() || task.isWidelyRefused()):
 		return checkSize
 	case version.Phase() == catalog.Visible && (needsRoot || task.isReportedWrong || version.Object() == catalog.ObjectWrong),
 		version.Phase() == catalog.Visible && task.isAwaited && version.Object() != catalog.ObjectVerified:
@@ -139,19 +150,14 @@ func (l *leader) startObjectChecks() {
 			running.byVersion[task.version.ID()] = kind
 			running.counts[kind]++
 			check := ObjectCheck{
-				StoredChunk: describeStoredChunk(task.version), ReadsContents: kind != checkSize, DetectsFormat: task.version.NeedsRoot(),
+				StoredChunk: describeStoredChunk(task.version), DetectsFormat: task.version.NeedsRoot(),
+				ReadsContents: task.version.Phase() == catalog.Visible || l.needsPendingContents(task), NeedsSHA256: task.listMissingValidations()&validationOfSHA256 != 0,
 				IsBackground: task.version.Phase() == catalog.Visible,
 				NeedsRows:    task.version.NeedsRows(), IsAwaited: task.isAwaited,
 				IsPublished: task.version.HasPublishedBytes(), References: l.findReferences(task.version), Siblings: findSiblings(task.version),
 			}
 			check.Spec.OriginChecksum = l.state.GetComparableChecksum(task.version)
-			if version := task.version; version.AwaitsColumnCheck() {
-				check.ComparesSchema, check.SchemaReferences = true, DescribeVersions(version.Dataset().ListSchemaReferences(version.Start(), version.End()))
-			}
-			if task.version.AwaitsTableCheck() {
-				adds, removes := task.version.ListConnectedVersions()
-				check.AddedChunks, check.RemovedChunks = DescribeVersions(adds), DescribeVersions(removes)
-			}
+			check.Tables = l.describeTableCheck(task)
 			l.core.output.CheckObject(check)
 		}
 	}

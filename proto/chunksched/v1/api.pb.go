@@ -597,6 +597,192 @@ func (*CheckSchemaResponse) Descriptor() ([]byte, []int) {
 	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
+type CheckChunksRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Dataset string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// Up to 4,096, in key order. Those that replace the same chunk must be in one request.
+	Chunks []*ChunkSpec `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// Stands for the object of a single chunk, which is not yet in the origin.
+	Description *TableDescription `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	// As in ChangeRequest.
+	AllowEmpty        bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	AllowShrink       bool `protobuf:"varint,5,opt,name=allow_shrink,json=allowShrink,proto3" json:"allow_shrink,omitempty"`
+	AllowSchemaChange bool `protobuf:"varint,6,opt,name=allow_schema_change,json=allowSchemaChange,proto3" json:"allow_schema_change,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CheckChunksRequest) Reset() {
+	*x = CheckChunksRequest{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckChunksRequest) ProtoMessage() {}
+
+func (x *CheckChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckChunksRequest.ProtoReflect.Descriptor instead.
+func (*CheckChunksRequest) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckChunksRequest) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *CheckChunksRequest) GetChunks() []*ChunkSpec {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *CheckChunksRequest) GetDescription() *TableDescription {
+	if x != nil {
+		return x.Description
+	}
+	return nil
+}
+
+func (x *CheckChunksRequest) GetAllowEmpty() bool {
+	if x != nil {
+		return x.AllowEmpty
+	}
+	return false
+}
+
+func (x *CheckChunksRequest) GetAllowShrink() bool {
+	if x != nil {
+		return x.AllowShrink
+	}
+	return false
+}
+
+func (x *CheckChunksRequest) GetAllowSchemaChange() bool {
+	if x != nil {
+		return x.AllowSchemaChange
+	}
+	return false
+}
+
+type TableDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CheckSchemaRequest.
+	Columns map[string]string `protobuf:"bytes,1,rep,name=columns,proto3" json:"columns,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The rows of each NAME.parquet, and the bytes of each NAME.jsonl. A Parquet chunk has an empty NAME.
+	TableSizes    map[string]int64 `protobuf:"bytes,2,rep,name=table_sizes,json=tableSizes,proto3" json:"table_sizes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableDescription) Reset() {
+	*x = TableDescription{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableDescription) ProtoMessage() {}
+
+func (x *TableDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableDescription.ProtoReflect.Descriptor instead.
+func (*TableDescription) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TableDescription) GetColumns() map[string]string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *TableDescription) GetTableSizes() map[string]int64 {
+	if x != nil {
+		return x.TableSizes
+	}
+	return nil
+}
+
+type CheckChunksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if an object could not be read.
+	UncheckedReason string `protobuf:"bytes,1,opt,name=unchecked_reason,json=uncheckedReason,proto3" json:"unchecked_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CheckChunksResponse) Reset() {
+	*x = CheckChunksResponse{}
+	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckChunksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckChunksResponse) ProtoMessage() {}
+
+func (x *CheckChunksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckChunksResponse.ProtoReflect.Descriptor instead.
+func (*CheckChunksResponse) Descriptor() ([]byte, []int) {
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckChunksResponse) GetUncheckedReason() string {
+	if x != nil {
+		return x.UncheckedReason
+	}
+	return ""
+}
+
 type GetChunkURLRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -606,7 +792,7 @@ type GetChunkURLRequest struct {
 
 func (x *GetChunkURLRequest) Reset() {
 	*x = GetChunkURLRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	mi := &file_chunksched_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +804,7 @@ func (x *GetChunkURLRequest) String() string {
 func (*GetChunkURLRequest) ProtoMessage() {}
 
 func (x *GetChunkURLRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[11]
+	mi := &file_chunksched_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +817,7 @@ func (x *GetChunkURLRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkURLRequest.ProtoReflect.Descriptor instead.
 func (*GetChunkURLRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetChunkURLRequest) GetVersion() uint64 {
@@ -651,7 +837,7 @@ type GetChunkURLResponse struct {
 
 func (x *GetChunkURLResponse) Reset() {
 	*x = GetChunkURLResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	mi := &file_chunksched_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +849,7 @@ func (x *GetChunkURLResponse) String() string {
 func (*GetChunkURLResponse) ProtoMessage() {}
 
 func (x *GetChunkURLResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[12]
+	mi := &file_chunksched_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +862,7 @@ func (x *GetChunkURLResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChunkURLResponse.ProtoReflect.Descriptor instead.
 func (*GetChunkURLResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetChunkURLResponse) GetUrl() string {
@@ -706,7 +892,7 @@ type CollectOriginRequest struct {
 
 func (x *CollectOriginRequest) Reset() {
 	*x = CollectOriginRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	mi := &file_chunksched_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +904,7 @@ func (x *CollectOriginRequest) String() string {
 func (*CollectOriginRequest) ProtoMessage() {}
 
 func (x *CollectOriginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[13]
+	mi := &file_chunksched_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +917,7 @@ func (x *CollectOriginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectOriginRequest.ProtoReflect.Descriptor instead.
 func (*CollectOriginRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CollectOriginRequest) GetOlderThanMilliseconds() int64 {
@@ -789,7 +975,7 @@ type CollectOriginResponse struct {
 
 func (x *CollectOriginResponse) Reset() {
 	*x = CollectOriginResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[14]
+	mi := &file_chunksched_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +987,7 @@ func (x *CollectOriginResponse) String() string {
 func (*CollectOriginResponse) ProtoMessage() {}
 
 func (x *CollectOriginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[14]
+	mi := &file_chunksched_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +1000,7 @@ func (x *CollectOriginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectOriginResponse.ProtoReflect.Descriptor instead.
 func (*CollectOriginResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CollectOriginResponse) GetObjects() []*OriginObject {
@@ -848,7 +1034,7 @@ type OriginObject struct {
 
 func (x *OriginObject) Reset() {
 	*x = OriginObject{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[15]
+	mi := &file_chunksched_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1046,7 @@ func (x *OriginObject) String() string {
 func (*OriginObject) ProtoMessage() {}
 
 func (x *OriginObject) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[15]
+	mi := &file_chunksched_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1059,7 @@ func (x *OriginObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginObject.ProtoReflect.Descriptor instead.
 func (*OriginObject) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OriginObject) GetUrl() string {
@@ -909,7 +1095,7 @@ type CreateUploadRequest struct {
 
 func (x *CreateUploadRequest) Reset() {
 	*x = CreateUploadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[16]
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1107,7 @@ func (x *CreateUploadRequest) String() string {
 func (*CreateUploadRequest) ProtoMessage() {}
 
 func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[16]
+	mi := &file_chunksched_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1120,7 @@ func (x *CreateUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadRequest.ProtoReflect.Descriptor instead.
 func (*CreateUploadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateUploadRequest) GetDataset() string {
@@ -1001,7 +1187,7 @@ type CreateUploadResponse struct {
 
 func (x *CreateUploadResponse) Reset() {
 	*x = CreateUploadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[17]
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1199,7 @@ func (x *CreateUploadResponse) String() string {
 func (*CreateUploadResponse) ProtoMessage() {}
 
 func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[17]
+	mi := &file_chunksched_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1212,7 @@ func (x *CreateUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUploadResponse.ProtoReflect.Descriptor instead.
 func (*CreateUploadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateUploadResponse) GetUrl() string {
@@ -1082,7 +1268,7 @@ type ConfirmUploadRequest struct {
 
 func (x *ConfirmUploadRequest) Reset() {
 	*x = ConfirmUploadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1280,7 @@ func (x *ConfirmUploadRequest) String() string {
 func (*ConfirmUploadRequest) ProtoMessage() {}
 
 func (x *ConfirmUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[18]
+	mi := &file_chunksched_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1293,7 @@ func (x *ConfirmUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUploadRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmUploadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConfirmUploadRequest) GetDataset() string {
@@ -1132,7 +1318,7 @@ type ConfirmUploadResponse struct {
 
 func (x *ConfirmUploadResponse) Reset() {
 	*x = ConfirmUploadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1330,7 @@ func (x *ConfirmUploadResponse) String() string {
 func (*ConfirmUploadResponse) ProtoMessage() {}
 
 func (x *ConfirmUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[19]
+	mi := &file_chunksched_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1343,7 @@ func (x *ConfirmUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmUploadResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmUploadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 type UploadPart struct {
@@ -1173,7 +1359,7 @@ type UploadPart struct {
 
 func (x *UploadPart) Reset() {
 	*x = UploadPart{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1371,7 @@ func (x *UploadPart) String() string {
 func (*UploadPart) ProtoMessage() {}
 
 func (x *UploadPart) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[20]
+	mi := &file_chunksched_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1384,7 @@ func (x *UploadPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadPart.ProtoReflect.Descriptor instead.
 func (*UploadPart) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UploadPart) GetPutUrl() string {
@@ -1244,7 +1430,7 @@ type CompleteUploadRequest struct {
 
 func (x *CompleteUploadRequest) Reset() {
 	*x = CompleteUploadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1442,7 @@ func (x *CompleteUploadRequest) String() string {
 func (*CompleteUploadRequest) ProtoMessage() {}
 
 func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[21]
+	mi := &file_chunksched_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1455,7 @@ func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
 func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CompleteUploadRequest) GetDataset() string {
@@ -1315,7 +1501,7 @@ type CompleteUploadResponse struct {
 
 func (x *CompleteUploadResponse) Reset() {
 	*x = CompleteUploadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1513,7 @@ func (x *CompleteUploadResponse) String() string {
 func (*CompleteUploadResponse) ProtoMessage() {}
 
 func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[22]
+	mi := &file_chunksched_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1526,7 @@ func (x *CompleteUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUploadResponse.ProtoReflect.Descriptor instead.
 func (*CompleteUploadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 type GetSnapshotRequest struct {
@@ -1353,7 +1539,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1551,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[23]
+	mi := &file_chunksched_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1564,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetSnapshotRequest) GetClusterId() string {
@@ -1399,7 +1585,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1597,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[24]
+	mi := &file_chunksched_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1610,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() uint64 {
@@ -1459,7 +1645,7 @@ type SubmitChangeRequest struct {
 
 func (x *SubmitChangeRequest) Reset() {
 	*x = SubmitChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1657,7 @@ func (x *SubmitChangeRequest) String() string {
 func (*SubmitChangeRequest) ProtoMessage() {}
 
 func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[25]
+	mi := &file_chunksched_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1670,7 @@ func (x *SubmitChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubmitChangeRequest) GetChange() *ChangeRequest {
@@ -1531,7 +1717,7 @@ type SubmitChangeResponse struct {
 
 func (x *SubmitChangeResponse) Reset() {
 	*x = SubmitChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1729,7 @@ func (x *SubmitChangeResponse) String() string {
 func (*SubmitChangeResponse) ProtoMessage() {}
 
 func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[26]
+	mi := &file_chunksched_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1742,7 @@ func (x *SubmitChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangeResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmitChangeResponse) GetChange() *Change {
@@ -1583,7 +1769,7 @@ type SubmitChangesRequest struct {
 
 func (x *SubmitChangesRequest) Reset() {
 	*x = SubmitChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1781,7 @@ func (x *SubmitChangesRequest) String() string {
 func (*SubmitChangesRequest) ProtoMessage() {}
 
 func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[27]
+	mi := &file_chunksched_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1794,7 @@ func (x *SubmitChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesRequest.ProtoReflect.Descriptor instead.
 func (*SubmitChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmitChangesRequest) GetChanges() []*ChangeRequest {
@@ -1656,7 +1842,7 @@ type SubmitChangesResponse struct {
 
 func (x *SubmitChangesResponse) Reset() {
 	*x = SubmitChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1854,7 @@ func (x *SubmitChangesResponse) String() string {
 func (*SubmitChangesResponse) ProtoMessage() {}
 
 func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[28]
+	mi := &file_chunksched_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1867,7 @@ func (x *SubmitChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitChangesResponse.ProtoReflect.Descriptor instead.
 func (*SubmitChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubmitChangesResponse) GetResults() []*SubmitResult {
@@ -1704,7 +1890,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1902,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[29]
+	mi := &file_chunksched_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1915,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmitResult) GetChange() *Change {
@@ -1766,7 +1952,7 @@ type GetChangeRequest struct {
 
 func (x *GetChangeRequest) Reset() {
 	*x = GetChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1964,7 @@ func (x *GetChangeRequest) String() string {
 func (*GetChangeRequest) ProtoMessage() {}
 
 func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[30]
+	mi := &file_chunksched_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1977,7 @@ func (x *GetChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetChangeRequest) GetId() uint64 {
@@ -1824,7 +2010,7 @@ type GetChangeResponse struct {
 
 func (x *GetChangeResponse) Reset() {
 	*x = GetChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2022,7 @@ func (x *GetChangeResponse) String() string {
 func (*GetChangeResponse) ProtoMessage() {}
 
 func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[31]
+	mi := &file_chunksched_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2035,7 @@ func (x *GetChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetChangeResponse) GetChange() *Change {
@@ -1880,7 +2066,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2078,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[32]
+	mi := &file_chunksched_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2091,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListChangesRequest) GetDataset() string {
@@ -1968,7 +2154,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2166,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[33]
+	mi := &file_chunksched_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2179,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListChangesResponse) GetChanges() []*Change {
@@ -2023,7 +2209,7 @@ type CancelChangeRequest struct {
 
 func (x *CancelChangeRequest) Reset() {
 	*x = CancelChangeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2221,7 @@ func (x *CancelChangeRequest) String() string {
 func (*CancelChangeRequest) ProtoMessage() {}
 
 func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[34]
+	mi := &file_chunksched_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2234,7 @@ func (x *CancelChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeRequest.ProtoReflect.Descriptor instead.
 func (*CancelChangeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CancelChangeRequest) GetId() uint64 {
@@ -2081,7 +2267,7 @@ type CancelChangeResponse struct {
 
 func (x *CancelChangeResponse) Reset() {
 	*x = CancelChangeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2279,7 @@ func (x *CancelChangeResponse) String() string {
 func (*CancelChangeResponse) ProtoMessage() {}
 
 func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[35]
+	mi := &file_chunksched_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2292,7 @@ func (x *CancelChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelChangeResponse.ProtoReflect.Descriptor instead.
 func (*CancelChangeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CancelChangeResponse) GetChange() *Change {
@@ -2131,7 +2317,7 @@ type ListChunksRequest struct {
 
 func (x *ListChunksRequest) Reset() {
 	*x = ListChunksRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2329,7 @@ func (x *ListChunksRequest) String() string {
 func (*ListChunksRequest) ProtoMessage() {}
 
 func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[36]
+	mi := &file_chunksched_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2342,7 @@ func (x *ListChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksRequest.ProtoReflect.Descriptor instead.
 func (*ListChunksRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListChunksRequest) GetDataset() string {
@@ -2200,7 +2386,7 @@ type ListChunksResponse struct {
 
 func (x *ListChunksResponse) Reset() {
 	*x = ListChunksResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2398,7 @@ func (x *ListChunksResponse) String() string {
 func (*ListChunksResponse) ProtoMessage() {}
 
 func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[37]
+	mi := &file_chunksched_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2411,7 @@ func (x *ListChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChunksResponse.ProtoReflect.Descriptor instead.
 func (*ListChunksResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListChunksResponse) GetSnapshot() uint64 {
@@ -2278,7 +2464,7 @@ type ChunkInfo struct {
 
 func (x *ChunkInfo) Reset() {
 	*x = ChunkInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2476,7 @@ func (x *ChunkInfo) String() string {
 func (*ChunkInfo) ProtoMessage() {}
 
 func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[38]
+	mi := &file_chunksched_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2489,7 @@ func (x *ChunkInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkInfo.ProtoReflect.Descriptor instead.
 func (*ChunkInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChunkInfo) GetVersion() uint64 {
@@ -2421,7 +2607,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2619,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[39]
+	mi := &file_chunksched_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2632,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicaInfo) GetWorker() string {
@@ -2515,7 +2701,7 @@ type ExplainChunkRequest struct {
 
 func (x *ExplainChunkRequest) Reset() {
 	*x = ExplainChunkRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2713,7 @@ func (x *ExplainChunkRequest) String() string {
 func (*ExplainChunkRequest) ProtoMessage() {}
 
 func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[40]
+	mi := &file_chunksched_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2726,7 @@ func (x *ExplainChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkRequest.ProtoReflect.Descriptor instead.
 func (*ExplainChunkRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExplainChunkRequest) GetDataset() string {
@@ -2567,7 +2753,7 @@ type ExplainChunkResponse struct {
 
 func (x *ExplainChunkResponse) Reset() {
 	*x = ExplainChunkResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2765,7 @@ func (x *ExplainChunkResponse) String() string {
 func (*ExplainChunkResponse) ProtoMessage() {}
 
 func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[41]
+	mi := &file_chunksched_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2778,7 @@ func (x *ExplainChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainChunkResponse.ProtoReflect.Descriptor instead.
 func (*ExplainChunkResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExplainChunkResponse) GetSnapshot() uint64 {
@@ -2617,7 +2803,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2815,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[42]
+	mi := &file_chunksched_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2828,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type GetStatusResponse struct {
@@ -2719,7 +2905,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2917,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[43]
+	mi := &file_chunksched_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2930,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -3073,7 +3259,7 @@ type PartsStatus struct {
 
 func (x *PartsStatus) Reset() {
 	*x = PartsStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3271,7 @@ func (x *PartsStatus) String() string {
 func (*PartsStatus) ProtoMessage() {}
 
 func (x *PartsStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[44]
+	mi := &file_chunksched_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3284,7 @@ func (x *PartsStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartsStatus.ProtoReflect.Descriptor instead.
 func (*PartsStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PartsStatus) GetEnabled() bool {
@@ -3152,7 +3338,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3350,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[45]
+	mi := &file_chunksched_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3363,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ArchiveStatus) GetUrl() string {
@@ -3218,7 +3404,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3416,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[46]
+	mi := &file_chunksched_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3429,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WorkerProblem) GetName() string {
@@ -3275,7 +3461,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3473,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[47]
+	mi := &file_chunksched_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3486,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SiteInfo) GetName() string {
@@ -3365,7 +3551,7 @@ type MigrationStatus struct {
 
 func (x *MigrationStatus) Reset() {
 	*x = MigrationStatus{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3563,7 @@ func (x *MigrationStatus) String() string {
 func (*MigrationStatus) ProtoMessage() {}
 
 func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[48]
+	mi := &file_chunksched_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3576,7 @@ func (x *MigrationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStatus.ProtoReflect.Descriptor instead.
 func (*MigrationStatus) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MigrationStatus) GetAdoptingWorkers() uint32 {
@@ -3456,7 +3642,7 @@ type SchedulerInfo struct {
 
 func (x *SchedulerInfo) Reset() {
 	*x = SchedulerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3654,7 @@ func (x *SchedulerInfo) String() string {
 func (*SchedulerInfo) ProtoMessage() {}
 
 func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[49]
+	mi := &file_chunksched_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3667,7 @@ func (x *SchedulerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulerInfo.ProtoReflect.Descriptor instead.
 func (*SchedulerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SchedulerInfo) GetName() string {
@@ -3541,7 +3727,7 @@ type ListSchedulersRequest struct {
 
 func (x *ListSchedulersRequest) Reset() {
 	*x = ListSchedulersRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3739,7 @@ func (x *ListSchedulersRequest) String() string {
 func (*ListSchedulersRequest) ProtoMessage() {}
 
 func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[50]
+	mi := &file_chunksched_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3752,7 @@ func (x *ListSchedulersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulersRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 type ListSchedulersResponse struct {
@@ -3581,7 +3767,7 @@ type ListSchedulersResponse struct {
 
 func (x *ListSchedulersResponse) Reset() {
 	*x = ListSchedulersResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3779,7 @@ func (x *ListSchedulersResponse) String() string {
 func (*ListSchedulersResponse) ProtoMessage() {}
 
 func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[51]
+	mi := &file_chunksched_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3792,7 @@ func (x *ListSchedulersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulersResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulersResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListSchedulersResponse) GetSchedulers() []*SchedulerInfo {
@@ -3638,7 +3824,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3836,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[52]
+	mi := &file_chunksched_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3849,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type ListNodesResponse struct {
@@ -3677,7 +3863,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3875,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[53]
+	mi := &file_chunksched_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3888,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListNodesResponse) GetSchedulers() []*SchedulerInfo {
@@ -3751,7 +3937,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3763,7 +3949,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[54]
+	mi := &file_chunksched_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3776,7 +3962,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -3886,7 +4072,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4084,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[55]
+	mi := &file_chunksched_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +4097,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -3971,7 +4157,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +4169,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[56]
+	mi := &file_chunksched_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4182,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -4035,7 +4221,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4233,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[57]
+	mi := &file_chunksched_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4246,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 type MarkNodesDeadRequest struct {
@@ -4077,7 +4263,7 @@ type MarkNodesDeadRequest struct {
 
 func (x *MarkNodesDeadRequest) Reset() {
 	*x = MarkNodesDeadRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4275,7 @@ func (x *MarkNodesDeadRequest) String() string {
 func (*MarkNodesDeadRequest) ProtoMessage() {}
 
 func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[58]
+	mi := &file_chunksched_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4288,7 @@ func (x *MarkNodesDeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *MarkNodesDeadRequest) GetNames() []string {
@@ -4134,7 +4320,7 @@ type MarkNodesDeadResponse struct {
 
 func (x *MarkNodesDeadResponse) Reset() {
 	*x = MarkNodesDeadResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4332,7 @@ func (x *MarkNodesDeadResponse) String() string {
 func (*MarkNodesDeadResponse) ProtoMessage() {}
 
 func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[59]
+	mi := &file_chunksched_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4345,7 @@ func (x *MarkNodesDeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodesDeadResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodesDeadResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 type RevokeNodeRequest struct {
@@ -4175,7 +4361,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4373,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[60]
+	mi := &file_chunksched_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4386,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -4232,7 +4418,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4430,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[61]
+	mi := &file_chunksched_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4443,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 type TransferLeaderRequest struct {
@@ -4275,7 +4461,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4287,7 +4473,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[62]
+	mi := &file_chunksched_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4300,7 +4486,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TransferLeaderRequest) GetName() string {
@@ -4333,7 +4519,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4531,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[63]
+	mi := &file_chunksched_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4544,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *TransferLeaderResponse) GetLeader() string {
@@ -4376,7 +4562,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4574,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[64]
+	mi := &file_chunksched_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4587,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 type GetSettingsResponse struct {
@@ -4418,7 +4604,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4616,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[65]
+	mi := &file_chunksched_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4629,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GetSettingsResponse) GetSettings() *Settings {
@@ -4480,7 +4666,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4678,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[66]
+	mi := &file_chunksched_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4691,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -4538,7 +4724,7 @@ type UpdateSettingsResponse struct {
 
 func (x *UpdateSettingsResponse) Reset() {
 	*x = UpdateSettingsResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[67]
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4550,7 +4736,7 @@ func (x *UpdateSettingsResponse) String() string {
 func (*UpdateSettingsResponse) ProtoMessage() {}
 
 func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[67]
+	mi := &file_chunksched_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4563,7 +4749,7 @@ func (x *UpdateSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsResponse.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *UpdateSettingsResponse) GetSettings() *Settings {
@@ -4584,7 +4770,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[68]
+	mi := &file_chunksched_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4596,7 +4782,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[68]
+	mi := &file_chunksched_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4609,7 +4795,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BackupRequest) GetCheckpoint() bool {
@@ -4628,7 +4814,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	mi := &file_chunksched_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4640,7 +4826,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[69]
+	mi := &file_chunksched_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4653,7 +4839,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{69}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -4683,7 +4869,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	mi := &file_chunksched_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +4881,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[70]
+	mi := &file_chunksched_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +4894,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{70}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RestoreRequest) GetData() []byte {
@@ -4769,7 +4955,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[71]
+	mi := &file_chunksched_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4967,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[71]
+	mi := &file_chunksched_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4980,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{71}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RestoreResponse) GetSnapshot() uint64 {
@@ -4835,7 +5021,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[72]
+	mi := &file_chunksched_v1_api_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +5033,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[72]
+	mi := &file_chunksched_v1_api_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +5046,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{72}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RecoveryRequest) GetAsCopy() bool {
@@ -4882,7 +5068,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_chunksched_v1_api_proto_msgTypes[73]
+	mi := &file_chunksched_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5080,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_chunksched_v1_api_proto_msgTypes[73]
+	mi := &file_chunksched_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5093,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{73}
+	return file_chunksched_v1_api_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RecoveryResponse) GetWasNeeded() bool {
@@ -4964,7 +5150,27 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\fColumnsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x15\n" +
-	"\x13CheckSchemaResponse\".\n" +
+	"\x13CheckSchemaResponse\"\x97\x02\n" +
+	"\x12CheckChunksRequest\x12\x18\n" +
+	"\adataset\x18\x01 \x01(\tR\adataset\x120\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkSpecR\x06chunks\x12A\n" +
+	"\vdescription\x18\x03 \x01(\v2\x1f.chunksched.v1.TableDescriptionR\vdescription\x12\x1f\n" +
+	"\vallow_empty\x18\x04 \x01(\bR\n" +
+	"allowEmpty\x12!\n" +
+	"\fallow_shrink\x18\x05 \x01(\bR\vallowShrink\x12.\n" +
+	"\x13allow_schema_change\x18\x06 \x01(\bR\x11allowSchemaChange\"\xa7\x02\n" +
+	"\x10TableDescription\x12F\n" +
+	"\acolumns\x18\x01 \x03(\v2,.chunksched.v1.TableDescription.ColumnsEntryR\acolumns\x12P\n" +
+	"\vtable_sizes\x18\x02 \x03(\v2/.chunksched.v1.TableDescription.TableSizesEntryR\n" +
+	"tableSizes\x1a:\n" +
+	"\fColumnsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a=\n" +
+	"\x0fTableSizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +
+	"\x13CheckChunksResponse\x12)\n" +
+	"\x10unchecked_reason\x18\x01 \x01(\tR\x0funcheckedReason\".\n" +
 	"\x12GetChunkURLRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"'\n" +
 	"\x13GetChunkURLResponse\x12\x10\n" +
@@ -5308,7 +5514,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x10RecoveryResponse\x12\x1d\n" +
 	"\n" +
 	"was_needed\x18\x01 \x01(\bR\twasNeeded\x12\x17\n" +
-	"\ais_copy\x18\x02 \x01(\bR\x06isCopy2\xfe\x18\n" +
+	"\ais_copy\x18\x02 \x01(\bR\x06isCopy2\xd4\x19\n" +
 	"\x10SchedulerService\x12Z\n" +
 	"\rCreateDataset\x12#.chunksched.v1.CreateDatasetRequest\x1a$.chunksched.v1.CreateDatasetResponse\x12Z\n" +
 	"\rUpdateDataset\x12#.chunksched.v1.UpdateDatasetRequest\x1a$.chunksched.v1.UpdateDatasetResponse\x12W\n" +
@@ -5318,7 +5524,8 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\rConfirmUpload\x12#.chunksched.v1.ConfirmUploadRequest\x1a$.chunksched.v1.ConfirmUploadResponse\x12]\n" +
 	"\x0eCompleteUpload\x12$.chunksched.v1.CompleteUploadRequest\x1a%.chunksched.v1.CompleteUploadResponse\x12T\n" +
 	"\vGetChunkURL\x12!.chunksched.v1.GetChunkURLRequest\x1a\".chunksched.v1.GetChunkURLResponse\x12T\n" +
-	"\vCheckSchema\x12!.chunksched.v1.CheckSchemaRequest\x1a\".chunksched.v1.CheckSchemaResponse\x12Z\n" +
+	"\vCheckSchema\x12!.chunksched.v1.CheckSchemaRequest\x1a\".chunksched.v1.CheckSchemaResponse\x12T\n" +
+	"\vCheckChunks\x12!.chunksched.v1.CheckChunksRequest\x1a\".chunksched.v1.CheckChunksResponse\x12Z\n" +
 	"\rCollectOrigin\x12#.chunksched.v1.CollectOriginRequest\x1a$.chunksched.v1.CollectOriginResponse\x12T\n" +
 	"\vGetSnapshot\x12!.chunksched.v1.GetSnapshotRequest\x1a\".chunksched.v1.GetSnapshotResponse\x12W\n" +
 	"\fSubmitChange\x12\".chunksched.v1.SubmitChangeRequest\x1a#.chunksched.v1.SubmitChangeResponse\x12Z\n" +
@@ -5361,7 +5568,7 @@ func file_chunksched_v1_api_proto_rawDescGZIP() []byte {
 	return file_chunksched_v1_api_proto_rawDescData
 }
 
-var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_chunksched_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_chunksched_v1_api_proto_goTypes = []any{
 	(*CreateDatasetRequest)(nil),     // 0: chunksched.v1.CreateDatasetRequest
 	(*CreateDatasetResponse)(nil),    // 1: chunksched.v1.CreateDatasetResponse
@@ -5374,219 +5581,230 @@ var file_chunksched_v1_api_proto_goTypes = []any{
 	(*DeleteDatasetResponse)(nil),    // 8: chunksched.v1.DeleteDatasetResponse
 	(*CheckSchemaRequest)(nil),       // 9: chunksched.v1.CheckSchemaRequest
 	(*CheckSchemaResponse)(nil),      // 10: chunksched.v1.CheckSchemaResponse
-	(*GetChunkURLRequest)(nil),       // 11: chunksched.v1.GetChunkURLRequest
-	(*GetChunkURLResponse)(nil),      // 12: chunksched.v1.GetChunkURLResponse
-	(*CollectOriginRequest)(nil),     // 13: chunksched.v1.CollectOriginRequest
-	(*CollectOriginResponse)(nil),    // 14: chunksched.v1.CollectOriginResponse
-	(*OriginObject)(nil),             // 15: chunksched.v1.OriginObject
-	(*CreateUploadRequest)(nil),      // 16: chunksched.v1.CreateUploadRequest
-	(*CreateUploadResponse)(nil),     // 17: chunksched.v1.CreateUploadResponse
-	(*ConfirmUploadRequest)(nil),     // 18: chunksched.v1.ConfirmUploadRequest
-	(*ConfirmUploadResponse)(nil),    // 19: chunksched.v1.ConfirmUploadResponse
-	(*UploadPart)(nil),               // 20: chunksched.v1.UploadPart
-	(*CompleteUploadRequest)(nil),    // 21: chunksched.v1.CompleteUploadRequest
-	(*CompleteUploadResponse)(nil),   // 22: chunksched.v1.CompleteUploadResponse
-	(*GetSnapshotRequest)(nil),       // 23: chunksched.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 24: chunksched.v1.GetSnapshotResponse
-	(*SubmitChangeRequest)(nil),      // 25: chunksched.v1.SubmitChangeRequest
-	(*SubmitChangeResponse)(nil),     // 26: chunksched.v1.SubmitChangeResponse
-	(*SubmitChangesRequest)(nil),     // 27: chunksched.v1.SubmitChangesRequest
-	(*SubmitChangesResponse)(nil),    // 28: chunksched.v1.SubmitChangesResponse
-	(*SubmitResult)(nil),             // 29: chunksched.v1.SubmitResult
-	(*GetChangeRequest)(nil),         // 30: chunksched.v1.GetChangeRequest
-	(*GetChangeResponse)(nil),        // 31: chunksched.v1.GetChangeResponse
-	(*ListChangesRequest)(nil),       // 32: chunksched.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),      // 33: chunksched.v1.ListChangesResponse
-	(*CancelChangeRequest)(nil),      // 34: chunksched.v1.CancelChangeRequest
-	(*CancelChangeResponse)(nil),     // 35: chunksched.v1.CancelChangeResponse
-	(*ListChunksRequest)(nil),        // 36: chunksched.v1.ListChunksRequest
-	(*ListChunksResponse)(nil),       // 37: chunksched.v1.ListChunksResponse
-	(*ChunkInfo)(nil),                // 38: chunksched.v1.ChunkInfo
-	(*ReplicaInfo)(nil),              // 39: chunksched.v1.ReplicaInfo
-	(*ExplainChunkRequest)(nil),      // 40: chunksched.v1.ExplainChunkRequest
-	(*ExplainChunkResponse)(nil),     // 41: chunksched.v1.ExplainChunkResponse
-	(*GetStatusRequest)(nil),         // 42: chunksched.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 43: chunksched.v1.GetStatusResponse
-	(*PartsStatus)(nil),              // 44: chunksched.v1.PartsStatus
-	(*ArchiveStatus)(nil),            // 45: chunksched.v1.ArchiveStatus
-	(*WorkerProblem)(nil),            // 46: chunksched.v1.WorkerProblem
-	(*SiteInfo)(nil),                 // 47: chunksched.v1.SiteInfo
-	(*MigrationStatus)(nil),          // 48: chunksched.v1.MigrationStatus
-	(*SchedulerInfo)(nil),            // 49: chunksched.v1.SchedulerInfo
-	(*ListSchedulersRequest)(nil),    // 50: chunksched.v1.ListSchedulersRequest
-	(*ListSchedulersResponse)(nil),   // 51: chunksched.v1.ListSchedulersResponse
-	(*ListNodesRequest)(nil),         // 52: chunksched.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 53: chunksched.v1.ListNodesResponse
-	(*WorkerInfo)(nil),               // 54: chunksched.v1.WorkerInfo
-	(*GatewayInfo)(nil),              // 55: chunksched.v1.GatewayInfo
-	(*DrainNodeRequest)(nil),         // 56: chunksched.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 57: chunksched.v1.DrainNodeResponse
-	(*MarkNodesDeadRequest)(nil),     // 58: chunksched.v1.MarkNodesDeadRequest
-	(*MarkNodesDeadResponse)(nil),    // 59: chunksched.v1.MarkNodesDeadResponse
-	(*RevokeNodeRequest)(nil),        // 60: chunksched.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),       // 61: chunksched.v1.RevokeNodeResponse
-	(*TransferLeaderRequest)(nil),    // 62: chunksched.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil),   // 63: chunksched.v1.TransferLeaderResponse
-	(*GetSettingsRequest)(nil),       // 64: chunksched.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),      // 65: chunksched.v1.GetSettingsResponse
-	(*UpdateSettingsRequest)(nil),    // 66: chunksched.v1.UpdateSettingsRequest
-	(*UpdateSettingsResponse)(nil),   // 67: chunksched.v1.UpdateSettingsResponse
-	(*BackupRequest)(nil),            // 68: chunksched.v1.BackupRequest
-	(*BackupResponse)(nil),           // 69: chunksched.v1.BackupResponse
-	(*RestoreRequest)(nil),           // 70: chunksched.v1.RestoreRequest
-	(*RestoreResponse)(nil),          // 71: chunksched.v1.RestoreResponse
-	(*RecoveryRequest)(nil),          // 72: chunksched.v1.RecoveryRequest
-	(*RecoveryResponse)(nil),         // 73: chunksched.v1.RecoveryResponse
-	nil,                              // 74: chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	nil,                              // 75: chunksched.v1.UploadPart.HeadersEntry
-	(*Dataset)(nil),                  // 76: chunksched.v1.Dataset
-	(*Change)(nil),                   // 77: chunksched.v1.Change
-	(*KeyRange)(nil),                 // 78: chunksched.v1.KeyRange
-	(*ChangeRequest)(nil),            // 79: chunksched.v1.ChangeRequest
-	(*Conflict)(nil),                 // 80: chunksched.v1.Conflict
-	(*ChunkSpec)(nil),                // 81: chunksched.v1.ChunkSpec
-	(Liveness)(0),                    // 82: chunksched.v1.Liveness
-	(ReplicaState)(0),                // 83: chunksched.v1.ReplicaState
-	(Reason)(0),                      // 84: chunksched.v1.Reason
-	(*WorkerSpec)(nil),               // 85: chunksched.v1.WorkerSpec
-	(*WorkerStatus)(nil),             // 86: chunksched.v1.WorkerStatus
-	(*Settings)(nil),                 // 87: chunksched.v1.Settings
-	(*RevokeOperatorRequest)(nil),    // 88: chunksched.v1.RevokeOperatorRequest
-	(*CreateInvitationRequest)(nil),  // 89: chunksched.v1.CreateInvitationRequest
-	(*ListInvitationsRequest)(nil),   // 90: chunksched.v1.ListInvitationsRequest
-	(*RevokeInvitationRequest)(nil),  // 91: chunksched.v1.RevokeInvitationRequest
-	(*GetUsageRequest)(nil),          // 92: chunksched.v1.GetUsageRequest
-	(*RevokeOperatorResponse)(nil),   // 93: chunksched.v1.RevokeOperatorResponse
-	(*CreateInvitationResponse)(nil), // 94: chunksched.v1.CreateInvitationResponse
-	(*ListInvitationsResponse)(nil),  // 95: chunksched.v1.ListInvitationsResponse
-	(*RevokeInvitationResponse)(nil), // 96: chunksched.v1.RevokeInvitationResponse
-	(*GetUsageResponse)(nil),         // 97: chunksched.v1.GetUsageResponse
+	(*CheckChunksRequest)(nil),       // 11: chunksched.v1.CheckChunksRequest
+	(*TableDescription)(nil),         // 12: chunksched.v1.TableDescription
+	(*CheckChunksResponse)(nil),      // 13: chunksched.v1.CheckChunksResponse
+	(*GetChunkURLRequest)(nil),       // 14: chunksched.v1.GetChunkURLRequest
+	(*GetChunkURLResponse)(nil),      // 15: chunksched.v1.GetChunkURLResponse
+	(*CollectOriginRequest)(nil),     // 16: chunksched.v1.CollectOriginRequest
+	(*CollectOriginResponse)(nil),    // 17: chunksched.v1.CollectOriginResponse
+	(*OriginObject)(nil),             // 18: chunksched.v1.OriginObject
+	(*CreateUploadRequest)(nil),      // 19: chunksched.v1.CreateUploadRequest
+	(*CreateUploadResponse)(nil),     // 20: chunksched.v1.CreateUploadResponse
+	(*ConfirmUploadRequest)(nil),     // 21: chunksched.v1.ConfirmUploadRequest
+	(*ConfirmUploadResponse)(nil),    // 22: chunksched.v1.ConfirmUploadResponse
+	(*UploadPart)(nil),               // 23: chunksched.v1.UploadPart
+	(*CompleteUploadRequest)(nil),    // 24: chunksched.v1.CompleteUploadRequest
+	(*CompleteUploadResponse)(nil),   // 25: chunksched.v1.CompleteUploadResponse
+	(*GetSnapshotRequest)(nil),       // 26: chunksched.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 27: chunksched.v1.GetSnapshotResponse
+	(*SubmitChangeRequest)(nil),      // 28: chunksched.v1.SubmitChangeRequest
+	(*SubmitChangeResponse)(nil),     // 29: chunksched.v1.SubmitChangeResponse
+	(*SubmitChangesRequest)(nil),     // 30: chunksched.v1.SubmitChangesRequest
+	(*SubmitChangesResponse)(nil),    // 31: chunksched.v1.SubmitChangesResponse
+	(*SubmitResult)(nil),             // 32: chunksched.v1.SubmitResult
+	(*GetChangeRequest)(nil),         // 33: chunksched.v1.GetChangeRequest
+	(*GetChangeResponse)(nil),        // 34: chunksched.v1.GetChangeResponse
+	(*ListChangesRequest)(nil),       // 35: chunksched.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),      // 36: chunksched.v1.ListChangesResponse
+	(*CancelChangeRequest)(nil),      // 37: chunksched.v1.CancelChangeRequest
+	(*CancelChangeResponse)(nil),     // 38: chunksched.v1.CancelChangeResponse
+	(*ListChunksRequest)(nil),        // 39: chunksched.v1.ListChunksRequest
+	(*ListChunksResponse)(nil),       // 40: chunksched.v1.ListChunksResponse
+	(*ChunkInfo)(nil),                // 41: chunksched.v1.ChunkInfo
+	(*ReplicaInfo)(nil),              // 42: chunksched.v1.ReplicaInfo
+	(*ExplainChunkRequest)(nil),      // 43: chunksched.v1.ExplainChunkRequest
+	(*ExplainChunkResponse)(nil),     // 44: chunksched.v1.ExplainChunkResponse
+	(*GetStatusRequest)(nil),         // 45: chunksched.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 46: chunksched.v1.GetStatusResponse
+	(*PartsStatus)(nil),              // 47: chunksched.v1.PartsStatus
+	(*ArchiveStatus)(nil),            // 48: chunksched.v1.ArchiveStatus
+	(*WorkerProblem)(nil),            // 49: chunksched.v1.WorkerProblem
+	(*SiteInfo)(nil),                 // 50: chunksched.v1.SiteInfo
+	(*MigrationStatus)(nil),          // 51: chunksched.v1.MigrationStatus
+	(*SchedulerInfo)(nil),            // 52: chunksched.v1.SchedulerInfo
+	(*ListSchedulersRequest)(nil),    // 53: chunksched.v1.ListSchedulersRequest
+	(*ListSchedulersResponse)(nil),   // 54: chunksched.v1.ListSchedulersResponse
+	(*ListNodesRequest)(nil),         // 55: chunksched.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 56: chunksched.v1.ListNodesResponse
+	(*WorkerInfo)(nil),               // 57: chunksched.v1.WorkerInfo
+	(*GatewayInfo)(nil),              // 58: chunksched.v1.GatewayInfo
+	(*DrainNodeRequest)(nil),         // 59: chunksched.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 60: chunksched.v1.DrainNodeResponse
+	(*MarkNodesDeadRequest)(nil),     // 61: chunksched.v1.MarkNodesDeadRequest
+	(*MarkNodesDeadResponse)(nil),    // 62: chunksched.v1.MarkNodesDeadResponse
+	(*RevokeNodeRequest)(nil),        // 63: chunksched.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),       // 64: chunksched.v1.RevokeNodeResponse
+	(*TransferLeaderRequest)(nil),    // 65: chunksched.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil),   // 66: chunksched.v1.TransferLeaderResponse
+	(*GetSettingsRequest)(nil),       // 67: chunksched.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 68: chunksched.v1.GetSettingsResponse
+	(*UpdateSettingsRequest)(nil),    // 69: chunksched.v1.UpdateSettingsRequest
+	(*UpdateSettingsResponse)(nil),   // 70: chunksched.v1.UpdateSettingsResponse
+	(*BackupRequest)(nil),            // 71: chunksched.v1.BackupRequest
+	(*BackupResponse)(nil),           // 72: chunksched.v1.BackupResponse
+	(*RestoreRequest)(nil),           // 73: chunksched.v1.RestoreRequest
+	(*RestoreResponse)(nil),          // 74: chunksched.v1.RestoreResponse
+	(*RecoveryRequest)(nil),          // 75: chunksched.v1.RecoveryRequest
+	(*RecoveryResponse)(nil),         // 76: chunksched.v1.RecoveryResponse
+	nil,                              // 77: chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	nil,                              // 78: chunksched.v1.TableDescription.ColumnsEntry
+	nil,                              // 79: chunksched.v1.TableDescription.TableSizesEntry
+	nil,                              // 80: chunksched.v1.UploadPart.HeadersEntry
+	(*Dataset)(nil),                  // 81: chunksched.v1.Dataset
+	(*Change)(nil),                   // 82: chunksched.v1.Change
+	(*KeyRange)(nil),                 // 83: chunksched.v1.KeyRange
+	(*ChunkSpec)(nil),                // 84: chunksched.v1.ChunkSpec
+	(*ChangeRequest)(nil),            // 85: chunksched.v1.ChangeRequest
+	(*Conflict)(nil),                 // 86: chunksched.v1.Conflict
+	(Liveness)(0),                    // 87: chunksched.v1.Liveness
+	(ReplicaState)(0),                // 88: chunksched.v1.ReplicaState
+	(Reason)(0),                      // 89: chunksched.v1.Reason
+	(*WorkerSpec)(nil),               // 90: chunksched.v1.WorkerSpec
+	(*WorkerStatus)(nil),             // 91: chunksched.v1.WorkerStatus
+	(*Settings)(nil),                 // 92: chunksched.v1.Settings
+	(*RevokeOperatorRequest)(nil),    // 93: chunksched.v1.RevokeOperatorRequest
+	(*CreateInvitationRequest)(nil),  // 94: chunksched.v1.CreateInvitationRequest
+	(*ListInvitationsRequest)(nil),   // 95: chunksched.v1.ListInvitationsRequest
+	(*RevokeInvitationRequest)(nil),  // 96: chunksched.v1.RevokeInvitationRequest
+	(*GetUsageRequest)(nil),          // 97: chunksched.v1.GetUsageRequest
+	(*RevokeOperatorResponse)(nil),   // 98: chunksched.v1.RevokeOperatorResponse
+	(*CreateInvitationResponse)(nil), // 99: chunksched.v1.CreateInvitationResponse
+	(*ListInvitationsResponse)(nil),  // 100: chunksched.v1.ListInvitationsResponse
+	(*RevokeInvitationResponse)(nil), // 101: chunksched.v1.RevokeInvitationResponse
+	(*GetUsageResponse)(nil),         // 102: chunksched.v1.GetUsageResponse
 }
 var file_chunksched_v1_api_proto_depIdxs = []int32{
-	76, // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	76, // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	76, // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
-	76, // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
-	6,  // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
-	76, // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
-	77, // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
-	78, // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
-	74, // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
-	15, // 9: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
-	20, // 10: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
-	75, // 11: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
-	79, // 12: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
-	77, // 13: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
-	79, // 14: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
-	29, // 15: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
-	77, // 16: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
-	80, // 17: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
-	77, // 18: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
-	77, // 19: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
-	77, // 20: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
-	78, // 21: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
-	38, // 22: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
-	78, // 23: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
-	81, // 24: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
-	39, // 25: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
-	38, // 26: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
-	82, // 27: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
-	83, // 28: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
-	84, // 29: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
-	38, // 30: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
-	49, // 31: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	48, // 32: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
-	46, // 33: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
-	47, // 34: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
-	45, // 35: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
-	44, // 36: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
-	49, // 37: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	49, // 38: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
-	54, // 39: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
-	55, // 40: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
-	85, // 41: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
-	86, // 42: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
-	87, // 43: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	87, // 44: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
-	87, // 45: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
-	77, // 46: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
-	0,  // 47: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
-	2,  // 48: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
-	4,  // 49: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
-	7,  // 50: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
-	16, // 51: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
-	18, // 52: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
-	21, // 53: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
-	11, // 54: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
-	9,  // 55: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
-	13, // 56: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
-	23, // 57: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
-	25, // 58: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
-	27, // 59: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
-	30, // 60: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
-	32, // 61: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
-	34, // 62: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
-	36, // 63: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
-	40, // 64: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
-	42, // 65: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
-	50, // 66: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
-	52, // 67: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
-	56, // 68: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
-	58, // 69: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
-	60, // 70: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
-	88, // 71: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
-	89, // 72: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
-	90, // 73: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
-	91, // 74: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
-	92, // 75: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
-	62, // 76: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
-	64, // 77: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
-	66, // 78: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
-	68, // 79: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
-	70, // 80: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
-	72, // 81: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
-	72, // 82: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
-	1,  // 83: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
-	3,  // 84: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
-	5,  // 85: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
-	8,  // 86: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
-	17, // 87: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
-	19, // 88: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
-	22, // 89: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
-	12, // 90: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
-	10, // 91: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
-	14, // 92: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
-	24, // 93: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
-	26, // 94: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
-	28, // 95: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
-	31, // 96: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
-	33, // 97: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
-	35, // 98: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
-	37, // 99: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
-	41, // 100: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
-	43, // 101: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
-	51, // 102: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
-	53, // 103: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
-	57, // 104: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
-	59, // 105: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
-	61, // 106: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
-	93, // 107: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
-	94, // 108: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
-	95, // 109: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
-	96, // 110: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
-	97, // 111: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
-	63, // 112: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
-	65, // 113: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
-	67, // 114: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
-	69, // 115: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
-	71, // 116: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
-	73, // 117: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
-	73, // 118: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
-	83, // [83:119] is the sub-list for method output_type
-	47, // [47:83] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	81,  // 0: chunksched.v1.CreateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	81,  // 1: chunksched.v1.CreateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	81,  // 2: chunksched.v1.UpdateDatasetRequest.dataset:type_name -> chunksched.v1.Dataset
+	81,  // 3: chunksched.v1.UpdateDatasetResponse.dataset:type_name -> chunksched.v1.Dataset
+	6,   // 4: chunksched.v1.ListDatasetsResponse.datasets:type_name -> chunksched.v1.DatasetInfo
+	81,  // 5: chunksched.v1.DatasetInfo.dataset:type_name -> chunksched.v1.Dataset
+	82,  // 6: chunksched.v1.DeleteDatasetResponse.change:type_name -> chunksched.v1.Change
+	83,  // 7: chunksched.v1.CheckSchemaRequest.keys:type_name -> chunksched.v1.KeyRange
+	77,  // 8: chunksched.v1.CheckSchemaRequest.columns:type_name -> chunksched.v1.CheckSchemaRequest.ColumnsEntry
+	84,  // 9: chunksched.v1.CheckChunksRequest.chunks:type_name -> chunksched.v1.ChunkSpec
+	12,  // 10: chunksched.v1.CheckChunksRequest.description:type_name -> chunksched.v1.TableDescription
+	78,  // 11: chunksched.v1.TableDescription.columns:type_name -> chunksched.v1.TableDescription.ColumnsEntry
+	79,  // 12: chunksched.v1.TableDescription.table_sizes:type_name -> chunksched.v1.TableDescription.TableSizesEntry
+	18,  // 13: chunksched.v1.CollectOriginResponse.objects:type_name -> chunksched.v1.OriginObject
+	23,  // 14: chunksched.v1.CreateUploadResponse.parts:type_name -> chunksched.v1.UploadPart
+	80,  // 15: chunksched.v1.UploadPart.headers:type_name -> chunksched.v1.UploadPart.HeadersEntry
+	85,  // 16: chunksched.v1.SubmitChangeRequest.change:type_name -> chunksched.v1.ChangeRequest
+	82,  // 17: chunksched.v1.SubmitChangeResponse.change:type_name -> chunksched.v1.Change
+	85,  // 18: chunksched.v1.SubmitChangesRequest.changes:type_name -> chunksched.v1.ChangeRequest
+	32,  // 19: chunksched.v1.SubmitChangesResponse.results:type_name -> chunksched.v1.SubmitResult
+	82,  // 20: chunksched.v1.SubmitResult.change:type_name -> chunksched.v1.Change
+	86,  // 21: chunksched.v1.SubmitResult.conflict:type_name -> chunksched.v1.Conflict
+	82,  // 22: chunksched.v1.GetChangeResponse.change:type_name -> chunksched.v1.Change
+	82,  // 23: chunksched.v1.ListChangesResponse.changes:type_name -> chunksched.v1.Change
+	82,  // 24: chunksched.v1.CancelChangeResponse.change:type_name -> chunksched.v1.Change
+	83,  // 25: chunksched.v1.ListChunksRequest.range:type_name -> chunksched.v1.KeyRange
+	41,  // 26: chunksched.v1.ListChunksResponse.chunks:type_name -> chunksched.v1.ChunkInfo
+	83,  // 27: chunksched.v1.ListChunksResponse.next_range:type_name -> chunksched.v1.KeyRange
+	84,  // 28: chunksched.v1.ChunkInfo.chunk:type_name -> chunksched.v1.ChunkSpec
+	42,  // 29: chunksched.v1.ChunkInfo.replicas:type_name -> chunksched.v1.ReplicaInfo
+	41,  // 30: chunksched.v1.ChunkInfo.parts:type_name -> chunksched.v1.ChunkInfo
+	87,  // 31: chunksched.v1.ReplicaInfo.liveness:type_name -> chunksched.v1.Liveness
+	88,  // 32: chunksched.v1.ReplicaInfo.state:type_name -> chunksched.v1.ReplicaState
+	89,  // 33: chunksched.v1.ReplicaInfo.reason:type_name -> chunksched.v1.Reason
+	41,  // 34: chunksched.v1.ExplainChunkResponse.versions:type_name -> chunksched.v1.ChunkInfo
+	52,  // 35: chunksched.v1.GetStatusResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	51,  // 36: chunksched.v1.GetStatusResponse.migration:type_name -> chunksched.v1.MigrationStatus
+	49,  // 37: chunksched.v1.GetStatusResponse.faulty_workers:type_name -> chunksched.v1.WorkerProblem
+	50,  // 38: chunksched.v1.GetStatusResponse.sites:type_name -> chunksched.v1.SiteInfo
+	48,  // 39: chunksched.v1.GetStatusResponse.archive:type_name -> chunksched.v1.ArchiveStatus
+	47,  // 40: chunksched.v1.GetStatusResponse.parts:type_name -> chunksched.v1.PartsStatus
+	52,  // 41: chunksched.v1.ListSchedulersResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	52,  // 42: chunksched.v1.ListNodesResponse.schedulers:type_name -> chunksched.v1.SchedulerInfo
+	57,  // 43: chunksched.v1.ListNodesResponse.workers:type_name -> chunksched.v1.WorkerInfo
+	58,  // 44: chunksched.v1.ListNodesResponse.gateways:type_name -> chunksched.v1.GatewayInfo
+	90,  // 45: chunksched.v1.WorkerInfo.spec:type_name -> chunksched.v1.WorkerSpec
+	91,  // 46: chunksched.v1.WorkerInfo.status:type_name -> chunksched.v1.WorkerStatus
+	92,  // 47: chunksched.v1.GetSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	92,  // 48: chunksched.v1.UpdateSettingsRequest.settings:type_name -> chunksched.v1.Settings
+	92,  // 49: chunksched.v1.UpdateSettingsResponse.settings:type_name -> chunksched.v1.Settings
+	82,  // 50: chunksched.v1.RestoreResponse.changes:type_name -> chunksched.v1.Change
+	0,   // 51: chunksched.v1.SchedulerService.CreateDataset:input_type -> chunksched.v1.CreateDatasetRequest
+	2,   // 52: chunksched.v1.SchedulerService.UpdateDataset:input_type -> chunksched.v1.UpdateDatasetRequest
+	4,   // 53: chunksched.v1.SchedulerService.ListDatasets:input_type -> chunksched.v1.ListDatasetsRequest
+	7,   // 54: chunksched.v1.SchedulerService.DeleteDataset:input_type -> chunksched.v1.DeleteDatasetRequest
+	19,  // 55: chunksched.v1.SchedulerService.CreateUpload:input_type -> chunksched.v1.CreateUploadRequest
+	21,  // 56: chunksched.v1.SchedulerService.ConfirmUpload:input_type -> chunksched.v1.ConfirmUploadRequest
+	24,  // 57: chunksched.v1.SchedulerService.CompleteUpload:input_type -> chunksched.v1.CompleteUploadRequest
+	14,  // 58: chunksched.v1.SchedulerService.GetChunkURL:input_type -> chunksched.v1.GetChunkURLRequest
+	9,   // 59: chunksched.v1.SchedulerService.CheckSchema:input_type -> chunksched.v1.CheckSchemaRequest
+	11,  // 60: chunksched.v1.SchedulerService.CheckChunks:input_type -> chunksched.v1.CheckChunksRequest
+	16,  // 61: chunksched.v1.SchedulerService.CollectOrigin:input_type -> chunksched.v1.CollectOriginRequest
+	26,  // 62: chunksched.v1.SchedulerService.GetSnapshot:input_type -> chunksched.v1.GetSnapshotRequest
+	28,  // 63: chunksched.v1.SchedulerService.SubmitChange:input_type -> chunksched.v1.SubmitChangeRequest
+	30,  // 64: chunksched.v1.SchedulerService.SubmitChanges:input_type -> chunksched.v1.SubmitChangesRequest
+	33,  // 65: chunksched.v1.SchedulerService.GetChange:input_type -> chunksched.v1.GetChangeRequest
+	35,  // 66: chunksched.v1.SchedulerService.ListChanges:input_type -> chunksched.v1.ListChangesRequest
+	37,  // 67: chunksched.v1.SchedulerService.CancelChange:input_type -> chunksched.v1.CancelChangeRequest
+	39,  // 68: chunksched.v1.SchedulerService.ListChunks:input_type -> chunksched.v1.ListChunksRequest
+	43,  // 69: chunksched.v1.SchedulerService.ExplainChunk:input_type -> chunksched.v1.ExplainChunkRequest
+	45,  // 70: chunksched.v1.SchedulerService.GetStatus:input_type -> chunksched.v1.GetStatusRequest
+	53,  // 71: chunksched.v1.SchedulerService.ListSchedulers:input_type -> chunksched.v1.ListSchedulersRequest
+	55,  // 72: chunksched.v1.SchedulerService.ListNodes:input_type -> chunksched.v1.ListNodesRequest
+	59,  // 73: chunksched.v1.SchedulerService.DrainNode:input_type -> chunksched.v1.DrainNodeRequest
+	61,  // 74: chunksched.v1.SchedulerService.MarkNodesDead:input_type -> chunksched.v1.MarkNodesDeadRequest
+	63,  // 75: chunksched.v1.SchedulerService.RevokeNode:input_type -> chunksched.v1.RevokeNodeRequest
+	93,  // 76: chunksched.v1.SchedulerService.RevokeOperator:input_type -> chunksched.v1.RevokeOperatorRequest
+	94,  // 77: chunksched.v1.SchedulerService.CreateInvitation:input_type -> chunksched.v1.CreateInvitationRequest
+	95,  // 78: chunksched.v1.SchedulerService.ListInvitations:input_type -> chunksched.v1.ListInvitationsRequest
+	96,  // 79: chunksched.v1.SchedulerService.RevokeInvitation:input_type -> chunksched.v1.RevokeInvitationRequest
+	97,  // 80: chunksched.v1.SchedulerService.GetUsage:input_type -> chunksched.v1.GetUsageRequest
+	65,  // 81: chunksched.v1.SchedulerService.TransferLeader:input_type -> chunksched.v1.TransferLeaderRequest
+	67,  // 82: chunksched.v1.SchedulerService.GetSettings:input_type -> chunksched.v1.GetSettingsRequest
+	69,  // 83: chunksched.v1.SchedulerService.UpdateSettings:input_type -> chunksched.v1.UpdateSettingsRequest
+	71,  // 84: chunksched.v1.SchedulerService.Backup:input_type -> chunksched.v1.BackupRequest
+	73,  // 85: chunksched.v1.SchedulerService.Restore:input_type -> chunksched.v1.RestoreRequest
+	75,  // 86: chunksched.v1.SchedulerService.AuthorizeRecovery:input_type -> chunksched.v1.RecoveryRequest
+	75,  // 87: chunksched.v1.SchedulerService.WaiveWorkerMajority:input_type -> chunksched.v1.RecoveryRequest
+	1,   // 88: chunksched.v1.SchedulerService.CreateDataset:output_type -> chunksched.v1.CreateDatasetResponse
+	3,   // 89: chunksched.v1.SchedulerService.UpdateDataset:output_type -> chunksched.v1.UpdateDatasetResponse
+	5,   // 90: chunksched.v1.SchedulerService.ListDatasets:output_type -> chunksched.v1.ListDatasetsResponse
+	8,   // 91: chunksched.v1.SchedulerService.DeleteDataset:output_type -> chunksched.v1.DeleteDatasetResponse
+	20,  // 92: chunksched.v1.SchedulerService.CreateUpload:output_type -> chunksched.v1.CreateUploadResponse
+	22,  // 93: chunksched.v1.SchedulerService.ConfirmUpload:output_type -> chunksched.v1.ConfirmUploadResponse
+	25,  // 94: chunksched.v1.SchedulerService.CompleteUpload:output_type -> chunksched.v1.CompleteUploadResponse
+	15,  // 95: chunksched.v1.SchedulerService.GetChunkURL:output_type -> chunksched.v1.GetChunkURLResponse
+	10,  // 96: chunksched.v1.SchedulerService.CheckSchema:output_type -> chunksched.v1.CheckSchemaResponse
+	13,  // 97: chunksched.v1.SchedulerService.CheckChunks:output_type -> chunksched.v1.CheckChunksResponse
+	17,  // 98: chunksched.v1.SchedulerService.CollectOrigin:output_type -> chunksched.v1.CollectOriginResponse
+	27,  // 99: chunksched.v1.SchedulerService.GetSnapshot:output_type -> chunksched.v1.GetSnapshotResponse
+	29,  // 100: chunksched.v1.SchedulerService.SubmitChange:output_type -> chunksched.v1.SubmitChangeResponse
+	31,  // 101: chunksched.v1.SchedulerService.SubmitChanges:output_type -> chunksched.v1.SubmitChangesResponse
+	34,  // 102: chunksched.v1.SchedulerService.GetChange:output_type -> chunksched.v1.GetChangeResponse
+	36,  // 103: chunksched.v1.SchedulerService.ListChanges:output_type -> chunksched.v1.ListChangesResponse
+	38,  // 104: chunksched.v1.SchedulerService.CancelChange:output_type -> chunksched.v1.CancelChangeResponse
+	40,  // 105: chunksched.v1.SchedulerService.ListChunks:output_type -> chunksched.v1.ListChunksResponse
+	44,  // 106: chunksched.v1.SchedulerService.ExplainChunk:output_type -> chunksched.v1.ExplainChunkResponse
+	46,  // 107: chunksched.v1.SchedulerService.GetStatus:output_type -> chunksched.v1.GetStatusResponse
+	54,  // 108: chunksched.v1.SchedulerService.ListSchedulers:output_type -> chunksched.v1.ListSchedulersResponse
+	56,  // 109: chunksched.v1.SchedulerService.ListNodes:output_type -> chunksched.v1.ListNodesResponse
+	60,  // 110: chunksched.v1.SchedulerService.DrainNode:output_type -> chunksched.v1.DrainNodeResponse
+	62,  // 111: chunksched.v1.SchedulerService.MarkNodesDead:output_type -> chunksched.v1.MarkNodesDeadResponse
+	64,  // 112: chunksched.v1.SchedulerService.RevokeNode:output_type -> chunksched.v1.RevokeNodeResponse
+	98,  // 113: chunksched.v1.SchedulerService.RevokeOperator:output_type -> chunksched.v1.RevokeOperatorResponse
+	99,  // 114: chunksched.v1.SchedulerService.CreateInvitation:output_type -> chunksched.v1.CreateInvitationResponse
+	100, // 115: chunksched.v1.SchedulerService.ListInvitations:output_type -> chunksched.v1.ListInvitationsResponse
+	101, // 116: chunksched.v1.SchedulerService.RevokeInvitation:output_type -> chunksched.v1.RevokeInvitationResponse
+	102, // 117: chunksched.v1.SchedulerService.GetUsage:output_type -> chunksched.v1.GetUsageResponse
+	66,  // 118: chunksched.v1.SchedulerService.TransferLeader:output_type -> chunksched.v1.TransferLeaderResponse
+	68,  // 119: chunksched.v1.SchedulerService.GetSettings:output_type -> chunksched.v1.GetSettingsResponse
+	70,  // 120: chunksched.v1.SchedulerService.UpdateSettings:output_type -> chunksched.v1.UpdateSettingsResponse
+	72,  // 121: chunksched.v1.SchedulerService.Backup:output_type -> chunksched.v1.BackupResponse
+	74,  // 122: chunksched.v1.SchedulerService.Restore:output_type -> chunksched.v1.RestoreResponse
+	76,  // 123: chunksched.v1.SchedulerService.AuthorizeRecovery:output_type -> chunksched.v1.RecoveryResponse
+	76,  // 124: chunksched.v1.SchedulerService.WaiveWorkerMajority:output_type -> chunksched.v1.RecoveryResponse
+	88,  // [88:125] is the sub-list for method output_type
+	51,  // [51:88] is the sub-list for method input_type
+	51,  // [51:51] is the sub-list for extension type_name
+	51,  // [51:51] is the sub-list for extension extendee
+	0,   // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_chunksched_v1_api_proto_init() }
@@ -5597,15 +5815,15 @@ func file_chunksched_v1_api_proto_init() {
 	file_chunksched_v1_types_proto_init()
 	file_chunksched_v1_volunteers_proto_init()
 	file_chunksched_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
-	file_chunksched_v1_api_proto_msgTypes[13].OneofWrappers = []any{}
-	file_chunksched_v1_api_proto_msgTypes[54].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
+	file_chunksched_v1_api_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_chunksched_v1_api_proto_rawDesc), len(file_chunksched_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   76,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

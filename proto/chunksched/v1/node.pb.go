@@ -3726,8 +3726,14 @@ type ObjectReport struct {
 	Inconclusive bool `protobuf:"varint,20,opt,name=inconclusive,proto3" json:"inconclusive,omitempty"`
 	// Set if a requested comparison of schemas has succeeded.
 	AcceptedSchema *AcceptSchema `protobuf:"bytes,21,opt,name=accepted_schema,json=acceptedSchema,proto3" json:"accepted_schema,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The keys, rows and schema in the footers of a Parquet or ZIP chunk have passed.
+	FootersValid bool `protobuf:"varint,22,opt,name=footers_valid,json=footersValid,proto3" json:"footers_valid,omitempty"`
+	// So have the rows of its JSON Lines tables.
+	JsonTablesValid bool `protobuf:"varint,23,opt,name=json_tables_valid,json=jsonTablesValid,proto3" json:"json_tables_valid,omitempty"`
+	// A scheduler has computed the object's SHA-256, or the origin has attested it.
+	Sha256Valid   bool `protobuf:"varint,24,opt,name=sha256_valid,json=sha256Valid,proto3" json:"sha256_valid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectReport) Reset() {
@@ -3814,6 +3820,27 @@ func (x *ObjectReport) GetAcceptedSchema() *AcceptSchema {
 		return x.AcceptedSchema
 	}
 	return nil
+}
+
+func (x *ObjectReport) GetFootersValid() bool {
+	if x != nil {
+		return x.FootersValid
+	}
+	return false
+}
+
+func (x *ObjectReport) GetJsonTablesValid() bool {
+	if x != nil {
+		return x.JsonTablesValid
+	}
+	return false
+}
+
+func (x *ObjectReport) GetSha256Valid() bool {
+	if x != nil {
+		return x.Sha256Valid
+	}
+	return false
 }
 
 // LeaderTimers holds the running timers of a leader. Each periodic barrier carries
@@ -4774,7 +4801,7 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x04 \x01(\bR\n" +
 	"overloaded\x125\n" +
-	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xcf\x02\n" +
+	"\aobjects\x18\x05 \x03(\v2\x1b.chunksched.v1.ObjectReportR\aobjects\"\xc3\x03\n" +
 	"\fObjectReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.chunksched.v1.ObjectStateR\x05state\x12\x14\n" +
@@ -4783,7 +4810,10 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x06format\x18\x05 \x01(\x0e2\x1a.chunksched.v1.ChunkFormatR\x06format\x12%\n" +
 	"\x0econtents_wrong\x18\x06 \x01(\bR\rcontentsWrong\x12\"\n" +
 	"\finconclusive\x18\x14 \x01(\bR\finconclusive\x12D\n" +
-	"\x0faccepted_schema\x18\x15 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x0eacceptedSchemaJ\x04\b\n" +
+	"\x0faccepted_schema\x18\x15 \x01(\v2\x1b.chunksched.v1.AcceptSchemaR\x0eacceptedSchema\x12#\n" +
+	"\rfooters_valid\x18\x16 \x01(\bR\ffootersValid\x12*\n" +
+	"\x11json_tables_valid\x18\x17 \x01(\bR\x0fjsonTablesValid\x12!\n" +
+	"\fsha256_valid\x18\x18 \x01(\bR\vsha256ValidJ\x04\b\n" +
 	"\x10\v\"\xb1\x05\n" +
 	"\fLeaderTimers\x12z\n" +
 	"\x1bworker_silence_milliseconds\x18\x01 \x03(\v2:.chunksched.v1.LeaderTimers.WorkerSilenceMillisecondsEntryR\x19workerSilenceMilliseconds\x12}\n" +

@@ -22,3 +22,11 @@ type Context struct {
 
 // CanContinue reports whether the step is within its limits on work.
 func (c *Context) CanContinue() bool { return c.VisitsLeft > 0 && !c.Step.IsFull() }
+
+// ExplainMissingValidation calls that of the last step.
+func (c *Context) ExplainMissingValidation(version placement.Version) string {
+	if c.Step == nil || c.Step.ExplainMissingValidation == nil {
+		return ""
+	}
+	return c.Step.ExplainMissingValidation(version)
+}

@@ -26,7 +26,11 @@ type Step struct {
 	MassFailure bool
 	// WithholdsPublications keeps complete changes pending.
 	WithholdsPublications bool
-	Operations            []*pb.Operation
+	// ExplainMissingValidation, unless nil, returns why the leader's checks do not yet allow a version's decision, or "".
+	ExplainMissingValidation func(placement.Version) string
+	// ValidatedVersions are those for which its result may have become "".
+	ValidatedVersions []placement.Version
+	Operations        []*pb.Operation
 	// inventoryBytes sums the sizes of those that list an inventory.
 	inventoryBytes int
 }

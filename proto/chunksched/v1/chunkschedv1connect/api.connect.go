@@ -51,6 +51,9 @@ const (
 	// SchedulerServiceCheckSchemaProcedure is the procedure name of the SchedulerService's CheckSchema
 	// RPC.
 	SchedulerServiceCheckSchemaProcedure = "/chunksched.v1.SchedulerService/CheckSchema"
+	// SchedulerServiceCheckChunksProcedure is the procedure name of the SchedulerService's CheckChunks
+	// RPC.
+	SchedulerServiceCheckChunksProcedure = "/chunksched.v1.SchedulerService/CheckChunks"
 	// SchedulerServiceCollectOriginProcedure is the procedure name of the SchedulerService's
 	// CollectOrigin RPC.
 	SchedulerServiceCollectOriginProcedure = "/chunksched.v1.SchedulerService/CollectOrigin"
@@ -189,6 +192,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CheckSchema"),
 			Procedure:  SchedulerServiceCheckSchemaProcedure,
+		}
+	})
+	schedulerServiceCheckChunksSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_chunksched_v1_api_proto.Services().ByName("SchedulerService").Methods().ByName("CheckChunks"),
+			Procedure:  SchedulerServiceCheckChunksProcedure,
 		}
 	})
 	schedulerServiceCollectOriginSpec = sync.OnceValue(func() connect.Spec {
@@ -398,8 +408,11 @@ type SchedulerServiceClient interface {
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
-	// CheckSchema gives invalid_argument if the schema would fail the change of a Parquet chunk.
+	// CheckSchema is CheckChunks for the schema of one chunk.
 	CheckSchema(context.Context, *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error)
+	// CheckChunks gives invalid_argument if the footers of Parquet or ZIP chunks would fail their change.
+	// It completes a dry run, which reads no object.
+	CheckChunks(context.Context, *v1.CheckChunksRequest) (*v1.CheckChunksResponse, error)
 	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
 	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
 	// GetSnapshot is linearizable: its number includes every change that was visible or cancelled before the call.
@@ -511,8 +524,11 @@ type SchedulerServiceHandler interface {
 	CompleteUpload(context.Context, *v1.CompleteUploadRequest) (*v1.CompleteUploadResponse, error)
 	// GetChunkURL tells a publisher where to read a version's object, as the base of a patch.
 	GetChunkURL(context.Context, *v1.GetChunkURLRequest) (*v1.GetChunkURLResponse, error)
-	// CheckSchema gives invalid_argument if the schema would fail the change of a Parquet chunk.
+	// CheckSchema is CheckChunks for the schema of one chunk.
 	CheckSchema(context.Context, *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error)
+	// CheckChunks gives invalid_argument if the footers of Parquet or ZIP chunks would fail their change.
+	// It completes a dry run, which reads no object.
+	CheckChunks(context.Context, *v1.CheckChunksRequest) (*v1.CheckChunksResponse, error)
 	// CollectOrigin deletes one page of the cluster's unreferenced uploads.
 	CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error)
 	// GetSnapshot is linearizable: its number includes every change that was visible or cancelled before the call.
@@ -567,6 +583,7 @@ func RegisterSchedulerServiceHandler(server *connect.Server, svc SchedulerServic
 		connect.Method{Spec: schedulerServiceCompleteUploadSpec(), Handler: adapter.completeUpload},
 		connect.Method{Spec: schedulerServiceGetChunkURLSpec(), Handler: adapter.getChunkURL},
 		connect.Method{Spec: schedulerServiceCheckSchemaSpec(), Handler: adapter.checkSchema},
+		connect.Method{Spec: schedulerServiceCheckChunksSpec(), Handler: adapter.checkChunks},
 		connect.Method{Spec: schedulerServiceCollectOriginSpec(), Handler: adapter.collectOrigin},
 		connect.Method{Spec: schedulerServiceGetSnapshotSpec(), Handler: adapter.getSnapshot},
 		connect.Method{Spec: schedulerServiceSubmitChangeSpec(), Handler: adapter.submitChange},
@@ -663,6 +680,10 @@ func (UnimplementedSchedulerServiceHandler) GetChunkURL(context.Context, *v1.Get
 
 func (UnimplementedSchedulerServiceHandler) CheckSchema(context.Context, *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CheckSchema is not implemented")
+}
+
+func (UnimplementedSchedulerServiceHandler) CheckChunks(context.Context, *v1.CheckChunksRequest) (*v1.CheckChunksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "chunksched.v1.SchedulerService.CheckChunks is not implemented")
 }
 
 func (UnimplementedSchedulerServiceHandler) CollectOrigin(context.Context, *v1.CollectOriginRequest) (*v1.CollectOriginResponse, error) {
@@ -844,6 +865,14 @@ func (c *schedulerServiceClient) GetChunkURL(ctx context.Context, req *v1.GetChu
 func (c *schedulerServiceClient) CheckSchema(ctx context.Context, req *v1.CheckSchemaRequest) (*v1.CheckSchemaResponse, error) {
 	var res v1.CheckSchemaResponse
 	if err := c.client.CallUnary(ctx, schedulerServiceCheckSchemaSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerServiceClient) CheckChunks(ctx context.Context, req *v1.CheckChunksRequest) (*v1.CheckChunksResponse, error) {
+	var res v1.CheckChunksResponse
+	if err := c.client.CallUnary(ctx, schedulerServiceCheckChunksSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1169,6 +1198,18 @@ func (h schedulerServiceHandler) checkSchema(ctx context.Context, _ connect.Spec
 		return err
 	}
 	res, err := h.svc.CheckSchema(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerServiceHandler) checkChunks(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CheckChunksRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckChunks(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,77 @@
+package format
+
+import (
+	"io"
+	"math"
+
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file reads a Parquet or ZIP chunk with few ranged requests.
+
+// listTablesOfFormat represents a Parquet chunk as one table without a name.
+func listTablesOfFormat(file *io.SectionReader, format pb.ChunkFormat) ([]Table, error) {
+	if format == Zip {
+		return ListTables(file)
+	}
+	return []Table{{Format: Parquet, Size: file.Size()}}, nil
+}
+
+// ReadTableSizes returns the rows of each Parquet table and the bytes of each JSON Lines
+// table, by Table.GetFileName. Any format but Zip stands for Parquet.
+func ReadTableSizes(file *io.SectionReader, format pb.ChunkFormat) (map[string]int64, error) {
+	tables, err := listTablesOfFormat(file, format)
+	if err != nil {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, table := range tables {
+		size := table.Size
+		if table.Format == Parquet {
+			if size, err = readRowCount(table.Open(file)); err != nil {
+				return nil, table.annotateError(err)
+			}
+		}
+		sizes[table.GetFileName()] = size
+	}
+	return sizes, nil
+}
+
+func readRowCount(file *io.SectionReader) (rowCount int64, _ error) {
+	footer, release, err := readFooter(file)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
+	metadata, err := decodeFooter(footer)
+	if err != nil {
+		return 0, newParquetError("its footer cannot be decoded: %.200v", err)
+	}
+	for _, group := range metadata.RowGroups {
+		rowCount += min(max(group.NumRows, 0), math.MaxInt64-rowCount)
+	}
+	return rowCount, nil
+}
+
+// ValidateKeys checks the tables of a Parquet or ZIP chunk against its range. It reads of a Parquet
+// table what ValidateParquet does, and of a JSON Lines table nothing unless readsJSONTables is set.
+func ValidateKeys(file *io.SectionReader, chunk *pb.ChunkSpec, keyField string, readsJSONTables bool) (hasRows bool, _ error) {
+	tables, err := listTablesOfFormat(file, chunk.GetFormat())
+	if err != nil {
+		return false, err
+	}
+	for _, table := range tables {
+		spec := &pb.ChunkSpec{Start: chunk.GetStart(), End: chunk.GetEnd(), Size: table.Size, Format: table.Format}
+		summary := ParquetSummary{HasRows: table.Size > 0}
+		if table.Format == Parquet {
+			summary, err = ValidateParquet(table.Open(file), spec, keyField)
+		} else if readsJSONTables {
+			summary.HasRows, err = validateTable(table.Open(file), spec, keyField)
+		}
+		if err != nil {
+			return false, table.annotateError(err)
+		}
+		hasRows = hasRows || summary.HasRows
+	}
+	return hasRows, nil
+}

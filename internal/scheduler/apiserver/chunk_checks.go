@@ -1,0 +1,133 @@
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
+	"github.com/fathom-archive/chunksched/internal/scheduler/objectcheck"
+	"github.com/fathom-archive/chunksched/internal/scheduler/schedulercore"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file applies the leader's checks of Parquet and ZIP chunks before a submission.
+
+const (
+	maxConcurrentChunkChecks = 16
+	// maxCheckedChunks bounds one call's hold of the driver's mutex.
+	maxCheckedChunks = 4096
+)
+
+// CheckSchema serves the clients of v0.4.0.
+func (s *apiService) CheckSchema(ctx context.Context, request *pb.CheckSchemaRequest) (*pb.CheckSchemaResponse, error) {
+	_, err := s.CheckChunks(ctx, &pb.CheckChunksRequest{
+		Dataset: request.GetDataset(), AllowShrink: true, Description: &pb.TableDescription{Columns: request.GetColumns()},
+		Chunks: []*pb.ChunkSpec{{Start: request.GetKeys().GetStart(), End: request.GetKeys().GetEnd(), Format: format.Parquet}},
+	})
+	return &pb.CheckSchemaResponse{}, err
+}
+
+func (s *apiService) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
+	if err := s.validateChunkCheck(ctx, request); err != nil {
+		return nil, err
+	}
+	checks, err := driver.ReadAsLeader(s.driver, func(view driver.View) ([]schedulercore.ObjectCheck, error) {
+		dataset, err := view.Catalog().RequireDataset(request.GetDataset())
+		if err != nil {
+			return nil, err
+		}
+		return planChunkChecks(dataset, request), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	failures := make([]error, len(checks))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentChunkChecks)
+	for index, check := range checks {
+		group.Go(func() (err error) {
+			if description := request.GetDescription(); description != nil {
+				err = s.objects.CheckDescription(ctx, check, description)
+			} else if err = s.objects.CheckTables(ctx, check, &pb.ObjectReport{}); err != nil {
+				err = fmt.Errorf("chunk %d:%d: %w", check.Spec.GetStart(), check.Spec.GetEnd(), err)
+			}
+			failures[index] = err
+			return nil
+		})
+	}
+	_ = group.Wait() // failures has the errors.
+	if index := slices.IndexFunc(failures, objectcheck.IsRefusal); index >= 0 {
+		return nil, catalog.Errorf(catalog.Invalid, "%v", failures[index])
+	}
+	if err := cmp.Or(failures...); err != nil {
+		return &pb.CheckChunksResponse{UncheckedReason: err.Error()}, nil
+	}
+	return &pb.CheckChunksResponse{}, nil
+}
+
+func (s *apiService) validateChunkCheck(ctx context.Context, request *pb.CheckChunksRequest) error {
+	chunks := request.GetChunks()
+	if !apicall.GetCaller(ctx).CanPublish(request.GetDataset()) {
+		return catalog.Errorf(catalog.NotFound, "dataset %.80q does not exist, or these credentials do not cover it", request.GetDataset())
+	}
+	if len(chunks) > maxCheckedChunks || request.GetDescription() != nil && len(chunks) != 1 {
+		return catalog.Errorf(catalog.Invalid, "the request has %d chunks, expected at most %d, or one with a description", len(chunks), maxCheckedChunks)
+	}
+	for index, chunk := range chunks {
+		if chunk.GetStart() >= chunk.GetEnd() || index > 0 && chunks[index-1].GetEnd() > chunk.GetStart() || chunk.GetSize() < 0 {
+			return catalog.Errorf(catalog.Invalid, "chunk %d:%d is empty, has a negative size, or does not follow its predecessor", chunk.GetStart(), chunk.GetEnd())
+		}
+	}
+	if request.GetDescription() != nil {
+		return nil
+	}
+	return s.authorizeAdditions(apicall.GetCaller(ctx), chunks)
+}
+
+// planChunkChecks omits the chunks that are visible, and those whose format has no schema.
+func planChunkChecks(dataset catalog.Dataset, request *pb.CheckChunksRequest) (checks []schedulercore.ObjectCheck) {
+	// connected compares the sizes of the chunks that overlap the same removed ones.
+	var connected *schedulercore.TableCheck
+	var lastRemoved catalog.Version
+	for _, chunk := range request.GetChunks() {
+		name, _, _ := strings.Cut(chunk.GetUrl(), "?")
+		chunk.Format = cmp.Or(chunk.GetFormat(), dataset.GetExpectedFormat(), format.GetByExtension(name))
+		removed := slices.Collect(dataset.IterateVisibleVersions(chunk.GetStart(), chunk.GetEnd()))
+		if !format.HasSchema(chunk.GetFormat()) || len(removed) == 1 && hasSameContents(removed[0].ToSpec(), chunk) {
+			continue
+		}
+		tables := &schedulercore.TableCheck{ValidatesKeys: true, StatedSchemaHash: chunk.GetSchemaHash()}
+		checks = append(checks, schedulercore.ObjectCheck{
+			StoredChunk: schedulercore.StoredChunk{Spec: chunk, KeyField: dataset.KeyField()}, NeedsRows: !request.GetAllowEmpty(), Tables: tables,
+		})
+		if !request.GetAllowSchemaChange() {
+			tables.RequireSchema(dataset, chunk.GetStart(), chunk.GetEnd())
+		}
+		if request.GetAllowShrink() || len(removed) == 0 {
+			continue
+		}
+		if removed[0] == lastRemoved {
+			removed = removed[1:]
+		} else {
+			connected = tables
+		}
+		connected.AddedChunks, connected.RemovedChunks = append(connected.AddedChunks, chunk), append(connected.RemovedChunks, schedulercore.DescribeReferences(removed)...)
+		if len(removed) > 0 {
+			lastRemoved = removed[len(removed)-1]
+		}
+	}
+	return checks
+}
+
+func hasSameContents(visible, added *pb.ChunkSpec) bool {
+	return visible.GetStart() == added.GetStart() && visible.GetEnd() == added.GetEnd() && visible.GetFormat() == added.GetFormat() &&
+		strings.EqualFold(visible.GetSha256(), added.GetSha256())
+}

@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+)
+
+// This file selects what the leader compares an added Parquet or ZIP chunk with. Apply uses none of it.
+
+// maxDistantReferences on each side can determine the type of a column that is NULL in the nearest chunks.
+const maxDistantReferences = 16
+
+// SchemaReferences are the chunks whose schemas an addition is compared with.
+type SchemaReferences struct {
+	// Removed has one overlapped chunk for each schema. The addition must have all their tables, columns and types.
+	// It must have exactly those of one of Removed and Neighbors.
+	Removed, Neighbors []Version
+}
+
+// SelectSchemaReferences returns no chunk only if ListSchemaReferences does.
+func (d Dataset) SelectSchemaReferences(start, end int64) (references SchemaReferences) {
+	seenHashes := map[uint64]bool{}
+	for version := range d.IterateVisibleVersions(start, end) {
+		if version.mayHaveSchema() && !seenHashes[version.SchemaHash()] {
+			references.Removed, seenHashes[version.SchemaHash()] = append(references.Removed, version), version.SchemaHash() != 0
+		}
+	}
+	addNeighbor := func(version Version) {
+		if !version.IsZero() && version.mayHaveSchema() {
+			references.Neighbors = append(references.Neighbors, version)
+		}
+	}
+	previous, _ := d.visible.FindNeighbors(start)
+	_, next := d.visible.FindNeighbors(end)
+	addNeighbor(previous)
+	addNeighbor(next)
+	// A pending chunk may be cancelled, so it counts only as the predecessor, or if it adjoins.
+	d.pendingWithSchema.Descend(start, func(key int64, pending Version) bool {
+		if key < start && (previous.IsZero() || pending.end >= previous.end) {
+			addNeighbor(pending)
+		}
+		return key == start
+	})
+	adjoining, _ := d.pendingWithSchema.Get(end)
+	addNeighbor(adjoining)
+	if len(references.Removed)+len(references.Neighbors) == 0 {
+		references.Neighbors = d.ListSchemaReferences(start, end)
+	}
+	return references
+}
+
+// AreMatchedBy reports whether the stored hashes show that an addition with schemaHash passes.
+func (r SchemaReferences) AreMatchedBy(schemaHash uint64) bool {
+	differs := func(version Version) bool { return schemaHash == 0 || version.SchemaHash() != schemaHash }
+	if len(r.Removed) > 0 {
+		return !slices.ContainsFunc(r.Removed, differs)
+	}
+	return IsKnownSchema(schemaHash, r.Neighbors)
+}
+
+// ListDistantReferences returns the visible chunks before the range, and then those after it, each starting with the nearest.
+func (d Dataset) ListDistantReferences(start, end int64) (references []Version) {
+	for previous, _ := d.visible.FindNeighbors(start); !previous.IsZero() && len(references) < maxDistantReferences; previous, _ = d.visible.FindNeighbors(previous.start) {
+		references = append(references, previous)
+	}
+	maxCount := len(references) + maxDistantReferences
+	for next := range d.IterateVisibleFrom(end) {
+		if references = append(references, next); len(references) == maxCount {
+			break
+		}
+	}
+	return slices.DeleteFunc(references, func(version Version) bool { return !version.mayHaveSchema() })
+}
+
+// requireSchemaChecks follows the resolution of formats. Apply accepts a schema_hash that matches
+// any of ListSchemaReferences, so an addition keeps it only if it passes with SelectSchemaReferences.
+func (c Change) requireSchemaChecks(allowsChange bool) {
+	for _, version := range c.adds {
+		if twin := c.dataset.findTwin(version); !twin.IsZero() {
+			version.setSchemaHash(twin.SchemaHash())
+			continue
+		}
+		version.needsSchemaCheck = !allowsChange && c.reverts == 0
+		if version.needsSchemaCheck && version.SchemaHash() != 0 && !c.dataset.SelectSchemaReferences(version.start, version.end).AreMatchedBy(version.SchemaHash()) {
+			version.setSchemaHash(0)
+		}
+	}
+}
+
+// WasVisible reports whether a pending version restores or moves a chunk, with its range, bytes and format.
+func (v Version) WasVisible() bool {
+	return v.HasPublishedBytes() || !v.dataset.findTwin(v).IsZero()
+}
+
+// NeedsRowCheck extends AwaitsTableCheck to Parquet, for which only the leader delays the decision.
+func (v Version) NeedsRowCheck() bool {
+	return v.phase == Pending && v.needsTableCheck && format.HasSchema(v.Format())
+}

@@ -1,0 +1,133 @@
+package schedulercore
+
+import (
+	"cmp"
+
+	"github.com/fathom-archive/chunksched/internal/chunk/format"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
+	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
+)
+
+// This file holds the checks that a decision needs beyond those in the state. Only the leader's
+// memory has their results, so the next leader repeats them for the undecided changes.
+
+// validations is a set of such checks.
+type validations uint8
+
+const (
+	// validationOfFooters covers the keys, the rows and the schema of a Parquet or ZIP chunk.
+	validationOfFooters validations = 1 << iota
+	// validationOfJSONTables replaces holders that do not read a ZIP chunk as tables.
+	validationOfJSONTables
+	// validationOfSHA256 replaces holders that have only parts.
+	validationOfSHA256
+)
+
+// TableCheck has the guards of an added Parquet or ZIP chunk.
+type TableCheck struct {
+	// ValidatesKeys requests format.ValidateKeys, with the argument ReadsJSONTables.
+	ValidatesKeys, ReadsJSONTables bool
+	// StatedSchemaHash must be that of the object, unless it is zero.
+	StatedSchemaHash uint64
+	// ComparesSchema applies the rule of catalog.SchemaReferences. The first of DistantSchemas
+	// that has a type for it determines a column that is NULL in the matching reference.
+	ComparesSchema                                  bool
+	RemovedSchemas, NeighborSchemas, DistantSchemas []Reference
+	// AddedChunks must have no table that is much smaller than in RemovedChunks.
+	AddedChunks   []*pb.ChunkSpec
+	RemovedChunks []Reference
+}
+
+// Reference is a chunk that an addition is compared with.
+type Reference struct {
+	Spec *pb.ChunkSpec
+	// SchemaHash is zero if it is unknown.
+	SchemaHash uint64
+	// HasWrongObject means that the origin is known to lack its bytes.
+	HasWrongObject bool
+}
+
+// DescribeReferences returns values that need no lock.
+func DescribeReferences(versions []catalog.Version) (references []Reference) {
+	for _, version := range versions {
+		references = append(references, Reference{version.ToSpec(), version.SchemaHash(), version.Object() == catalog.ObjectWrong})
+	}
+	return references
+}
+
+// RequireSchema sets ComparesSchema and its references, for an addition of [start, end).
+func (c *TableCheck) RequireSchema(dataset catalog.Dataset, start, end int64) {
+	references := dataset.SelectSchemaReferences(start, end)
+	c.ComparesSchema, c.RemovedSchemas, c.NeighborSchemas = true, DescribeReferences(references.Removed), DescribeReferences(references.Neighbors)
+	c.DistantSchemas = DescribeReferences(dataset.ListDistantReferences(start, end))
+}
+
+// describeTableCheck returns nil if the version needs none, or its format is not yet known.
+func (l *leader) describeTableCheck(task *objectTask) *TableCheck {
+	version, missing := task.version, task.listMissingValidations()&^validationOfSHA256
+	if missing == 0 && !version.AwaitsSchemaCheck() || version.NeedsRoot() {
+		return nil
+	}
+	check := &TableCheck{ValidatesKeys: !version.WasVisible(), ReadsJSONTables: missing&validationOfJSONTables != 0, StatedSchemaHash: version.SchemaHash()}
+	if version.AwaitsColumnCheck() {
+		check.RequireSchema(l.state.Catalog().DatasetByID(version.Dataset().ID()), version.Start(), version.End())
+	}
+	if version.NeedsRowCheck() {
+		adds, removes := version.ListConnectedVersions()
+		check.AddedChunks, check.RemovedChunks = DescribeVersions(adds), DescribeReferences(removes)
+	}
+	return check
+}
+
+func mayNeedValidation(version placement.Version) bool {
+	return version.Phase() == catalog.Pending && (version.HasParts() || format.HasSchema(version.Format()))
+}
+
+func (t *objectTask) listMissingValidations() (needed validations) {
+	version := t.version
+	if version.Phase() != catalog.Pending || version.Change().IsDecided() {
+		return 0
+	}
+	if version.HasParts() && !version.HasPublishedBytes() {
+		needed |= validationOfSHA256
+	}
+	// The step that records a detected format can also decide the change.
+	if chunkFormat := cmp.Or(version.Format(), t.report.GetFormat()); format.HasSchema(chunkFormat) && !version.WasVisible() {
+		needed |= validationOfFooters
+		for replica := range version.Replicas() {
+			// The release that added parts also added the format Zip.
+			t.hadEarlierRelease = t.hadEarlierRelease || !replica.Worker().SupportsParts()
+		}
+		if chunkFormat == format.Zip && (version.HasParts() || t.hadEarlierRelease) {
+			needed |= validationOfJSONTables
+		}
+	}
+	return needed &^ t.passed
+}
+
+// recordValidations reports whether report has passed a further one.
+func (t *objectTask) recordValidations(report *pb.ObjectReport) bool {
+	previous := t.passed
+	if report.GetFootersValid() {
+		t.passed |= validationOfFooters
+	}
+	if report.GetJsonTablesValid() {
+		t.passed |= validationOfJSONTables
+	}
+	if report.GetSha256Valid() {
+		t.passed |= validationOfSHA256
+	}
+	return t.passed != previous
+}
+
+// explainMissingValidation implements planner.Step.ExplainMissingValidation.
+func (l *leader) explainMissingValidation(version placement.Version) string {
+	if mayNeedValidation(version) {
+		l.objects.getTask(version)
+	}
+	if task := l.objects.tasks[version]; task != nil && task.listMissingValidations() != 0 {
+		return "a scheduler has not yet validated its object in the origin"
+	}
+	return ""
+}

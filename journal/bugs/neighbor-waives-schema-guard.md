@@ -1,0 +1,13 @@
+# Corrections dropped a table or column without a flag
+
+**Found by** independent testers (models) of publishing and of the known issues.
+
+**Symptom.** Three corrections exited 0 and removed a whole table. A changed type was also published if a distant pending chunk had it, if the neighbor's object was missing, or if the manifest had another file's `schema_hash`. A column of only nulls was refused.
+
+**Cause.** A match with any reference sufficed, an unreadable reference was skipped, and a stated hash was believed.
+
+**Fix.** An addition must keep the tables, columns and types of every chunk that it replaces. A pending chunk is a reference only as the predecessor, or if it adjoins. `Apply` still accepts a hash that matches any former reference, so the resolver drops a hash that fails the new rule, and the leader verifies the others. An unreadable reference counts by its stored hash, or else fails the change. NULL matches any type, and the nearest chunks with a type decide for it.
+
+**Cost.** A correction that adopts a neighbor's type needs `--allow-schema-change`. After more than 16 chunks of nulls, a column can change its type unnoticed. The rule holds while an upgraded scheduler leads.
+
+**Tests.** `TestNeighborDoesNotLetACorrectionDropAColumnOrTable`, `TestImportCannotDropAColumnThatItsNeighborLacks`, `TestDistantPendingChunkIsNoSchemaReference`, `TestNeitherAStatedHashNorAMissingObjectWaivesTheSchemaGuard`, `TestColumnOfNullsKeepsTheTypeOfItsNeighbors`, `TestNullMatchesAnyType`.

@@ -1,0 +1,15 @@
+# Parts and workers of v0.3.0 published chunks that nobody had checked
+
+**Found by** independent testers (models) of publishing, placement, upgrades and the known issues.
+
+**Symptom.** A Parquet chunk in parts was published with keys outside its range, as was a ZIP chunk on workers of v0.3.0. The parts of one file were served under the SHA-256 of another.
+
+**Cause.** Only holders validated, and these holders see opaque bytes. Nobody hashed the whole object before the join.
+
+**Fix.** The planner decides no change before the leader has validated the footers of each Parquet or ZIP chunk. With parts or such workers it also reads the JSON Lines tables. A chunk in parts needs the origin's attestation or a scheduler's SHA-256. The schedulers' shared hash does not suffice, because it gives the root, which only a whole copy ties to the SHA-256. The results are in the leader's memory, so `Apply` is unchanged.
+
+**Cost.** About three ranged requests for each Parquet chunk or table, beside the downloads, and again after a failover. COST_OF_REWRITE
+
+**Remains.** The CRC-64/NVME of an attestation comes from the publisher, who is trusted with its datasets and could forge it.
+
+**Tests.** `TestEveryPathRefusesEveryInvalidFile`, `TestPartsOfAnotherFileAreRefused`, `TestEachLeaderValidatesFootersBeforeTheDecision`, `TestDetectedFormatIsValidatedBeforeTheDecision`.

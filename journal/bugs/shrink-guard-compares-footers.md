@@ -1,0 +1,13 @@
+# The shrink guard compared footers, and a dry run skipped it
+
+**Found by** independent testers (models) of the known issues and of the manual.
+
+**Symptom.** An emptied table of 100 rows was published, and a correct merge of ten small chunks was refused. The dry run of an import accepted a truncated table.
+
+**Cause.** The guard compared file sizes, and a small Parquet file is mostly footer. Only a pending change had its tables compared.
+
+**Fix.** The leader compares the rows of Parquet chunks and tables. `CheckChunks` applies the same code before a put's upload and in a dry run, and replaces the client's own comparison.
+
+**Cost.** The import of a truncated Parquet file now fails after its submission. JSON Lines is still compared by bytes, since counting its rows needs a whole read. A dry run does not compare the chunks of one import with each other.
+
+**Tests.** `TestShrinkGuardComparesTheRowsOfParquet`, `TestPutCannotEmptyASmallTable`.
