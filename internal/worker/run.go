@@ -200,6 +200,7 @@ func runWorker(ctx context.Context, config Config, store *chunkstore.Store, cred
 	w.startTask(w.inspectCopies)
 	w.startTask(w.saveStateChanges)
 	w.startTask(w.buildMissingTrees)
+	w.startTask(w.replaceEndangeredLinks)
 	if w.adopter != nil {
 		w.startTask(w.offerLocalFiles)
 	}

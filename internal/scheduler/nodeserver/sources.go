@@ -12,6 +12,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
+	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
@@ -92,7 +93,7 @@ func (s *Service) FindVersions(ctx context.Context, request *pb.FindVersionsRequ
 		return nil, err
 	}
 	response, err := driver.ReadLocal(s.driver, func(view driver.View) (*pb.FindVersionsResponse, error) {
-		return findVersionsByID(view.State, request.GetIds())
+		return findVersionsByID(view.State, request.GetIds(), request.GetAdoptedIds())
 	})
 	if err != nil || len(hashes) == 0 {
 		return response, err
@@ -118,11 +119,16 @@ func (s *Service) FindVersions(ctx context.Context, request *pb.FindVersionsRequ
 	return response, nil
 }
 
-func findVersionsByID(current *placement.State, ids []uint64) (*pb.FindVersionsResponse, error) {
-	if len(ids) > nodeprotocol.MaxReportEntries {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, expected at most %d", len(ids), nodeprotocol.MaxReportEntries)
+func findVersionsByID(current *placement.State, ids, adoptedIDs []uint64) (*pb.FindVersionsResponse, error) {
+	if count := len(ids) + len(adoptedIDs); count > nodeprotocol.MaxReportEntries {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, expected at most %d", count, nodeprotocol.MaxReportEntries)
 	}
 	response := &pb.FindVersionsResponse{LastVersion: current.LastVersion()}
+	for _, id := range adoptedIDs {
+		if version := current.Version(id); !version.IsZero() && version.Object() == catalog.ObjectWrong {
+			response.WrongObjects = append(response.WrongObjects, id)
+		}
+	}
 	for _, id := range ids {
 		if version := current.Version(id); !version.IsZero() && !version.Dataset().IsZero() {
 			response.Versions = append(response.Versions, &pb.FoundVersion{Version: id, Order: version.ToDownloadOrder(pb.Reason_REASON_UNSPECIFIED, 0)})

@@ -41,6 +41,11 @@ func (c *Client) FindVersionsByID(ctx context.Context, ids []uint64) (*pb.FindVe
 	return callSchedulers(ctx, c, 0, "find versions by ID", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{Ids: ids})
 }
 
+// FindWrongObjects asks which of the adopted versions have a wrong object in the origin.
+func (c *Client) FindWrongObjects(ctx context.Context, adoptedIDs []uint64) (*pb.FindVersionsResponse, error) {
+	return callSchedulers(ctx, c, 0, "find wrong objects", chunkschedv1connect.NodeServiceClient.FindVersions, &pb.FindVersionsRequest{AdoptedIds: adoptedIDs})
+}
+
 type unaryMethod[Request, Response any] = func(chunkschedv1connect.NodeServiceClient, context.Context, *Request) (*Response, error)
 
 func callSchedulers[Request, Response any](ctx context.Context, c *Client, skipCount int, action string, method unaryMethod[Request, Response], request *Request) (*Response, error) {

@@ -2236,7 +2236,9 @@ type FindVersionsRequest struct {
 	// Lower-case hexadecimal; at most nodeprotocol.MaxReportEntries.
 	Sha256 []string `protobuf:"bytes,1,rep,name=sha256,proto3" json:"sha256,omitempty"`
 	// Also selects these versions, replaced ones included; the same limit applies.
-	Ids           []uint64 `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []uint64 `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The versions to examine for wrong_objects; the same limit applies.
+	AdoptedIds    []uint64 `protobuf:"varint,3,rep,packed,name=adopted_ids,json=adoptedIds,proto3" json:"adopted_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2285,11 +2287,20 @@ func (x *FindVersionsRequest) GetIds() []uint64 {
 	return nil
 }
 
+func (x *FindVersionsRequest) GetAdoptedIds() []uint64 {
+	if x != nil {
+		return x.AdoptedIds
+	}
+	return nil
+}
+
 type FindVersionsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []*FoundVersion        `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	// The search covered every version up to this ID.
-	LastVersion   uint64 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	LastVersion uint64 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// Those of adopted_ids whose object in the origin is missing or wrong.
+	WrongObjects  []uint64 `protobuf:"varint,3,rep,packed,name=wrong_objects,json=wrongObjects,proto3" json:"wrong_objects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2336,6 +2347,13 @@ func (x *FindVersionsResponse) GetLastVersion() uint64 {
 		return x.LastVersion
 	}
 	return 0
+}
+
+func (x *FindVersionsResponse) GetWrongObjects() []uint64 {
+	if x != nil {
+		return x.WrongObjects
+	}
+	return nil
 }
 
 type FoundVersion struct {
@@ -4672,13 +4690,16 @@ const file_chunksched_v1_node_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x122\n" +
 	"\x05peers\x18\x02 \x03(\v2\x1c.chunksched.v1.RoutingWorkerR\x05peers\x12\x1b\n" +
 	"\tpatch_url\x18\x03 \x01(\tR\bpatchUrl\x12#\n" +
-	"\rreplica_floor\x18\x04 \x01(\rR\freplicaFloor\"?\n" +
+	"\rreplica_floor\x18\x04 \x01(\rR\freplicaFloor\"`\n" +
 	"\x13FindVersionsRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x03(\tR\x06sha256\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"r\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x1f\n" +
+	"\vadopted_ids\x18\x03 \x03(\x04R\n" +
+	"adoptedIds\"\x97\x01\n" +
 	"\x14FindVersionsResponse\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.chunksched.v1.FoundVersionR\bversions\x12!\n" +
-	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"\\\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12#\n" +
+	"\rwrong_objects\x18\x03 \x03(\x04R\fwrongObjects\"\\\n" +
 	"\fFoundVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\x05order\x18\x02 \x01(\v2\x1c.chunksched.v1.DownloadOrderR\x05order\"\x81\x01\n" +
