@@ -61,6 +61,10 @@ func (c *Client) Import(ctx context.Context, dataset string, chunks []*pb.ChunkS
 	if err := c.prepareBase(ctx, &options.ChangeOptions); err != nil {
 		return nil, err
 	}
+	chunks, err := c.omitUnvalidatedRoots(ctx, dataset, chunks)
+	if err != nil {
+		return nil, err
+	}
 	if !options.AllowShrink {
 		if err := c.refuseIncompleteImport(ctx, dataset, chunks, options); err != nil {
 			return nil, err

@@ -100,14 +100,14 @@ func (m migration) writeInputs(w workspace, originURL string) (heldBytes int) {
 		require.NoError(w.t, os.MkdirAll(w.getPath("old", strconv.Itoa(index)), 0o700))
 	}
 	var manifest strings.Builder
-	manifest.WriteString("start,end,url,size,sha256,blake3\n")
+	manifest.WriteString("start,end,url,size,sha256,blake3,validated_keys\n")
 	for key := range m.objectCount {
 		content := []byte(buildRows(key, key+1, 0))
 		root := fmt.Sprintf("%x", blake3.Sum256(content))
 		if m.omitsRoots {
 			root = ""
 		}
-		fmt.Fprintf(&manifest, "%d,%d,%s/%d.jsonl,%d,%x,%s\n", key, key+1, originURL, key, len(content), sha256.Sum256(content), root)
+		fmt.Fprintf(&manifest, "%d,%d,%s/%d.jsonl,%d,%x,%s,key:%d:%d\n", key, key+1, originURL, key, len(content), sha256.Sum256(content), root, key, key+1)
 		if key < m.heldCount {
 			paths := m.listPaths(w, key)
 			require.NoError(w.t, os.WriteFile(paths[0], content, 0o400))

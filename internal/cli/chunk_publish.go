@@ -24,17 +24,18 @@ func newChunkImportCommand() *cobra.Command {
 file with the fields start, end, url, size and sha256. Nothing is submitted unless
 the whole manifest is valid. It may have up to 1 GiB.
 
-The optional fields are format, blake3, schema_hash, origin_checksum, part_hashes and
-parts_digest, which "chunk manifest" computes, and for a patch from "chunk diff", patch_url,
-patch_size and base_sha256 (up to 64 hashes, separated by spaces). A record in another
-format than the dataset's is refused without --format.
+The optional fields are format, blake3, schema_hash, validated_keys, origin_checksum,
+part_hashes and parts_digest, which "chunk manifest" computes, and for a patch from "chunk diff",
+patch_url, patch_size and base_sha256 (up to 64 hashes, separated by spaces). The leader reads
+each JSON Lines or ZIP object whose validated_keys is not KEY_FIELD:START:END. A record in
+another format than the dataset's is refused without --format.
 
 CSV may be separated by commas, semicolons, tabs or |, and have its fields in any order.
 Text is UTF-8, or UTF-16 with a byte order mark. A title and # comments are skipped. A line
 that may also be a record is refused, so quote a first value that starts with #.
 
-A bad object fails its change, as does a table of under half its former size, which --dry-run
-does not show. Up to 1,000 chunks get a change each, and beyond that up to 256 share one.
+A bad object fails its change. --dry-run checks the footers of Parquet and ZIP objects, and
+reads no other. Up to 1,000 chunks get a change each, and beyond that up to 256 share one.
 If a concurrent change refuses some, the error counts those that were submitted.
 
 A record that equals the visible chunk is left alone. Any other is in conflict if its keys

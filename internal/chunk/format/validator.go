@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,6 +39,11 @@ func IsInvalid(err error) bool {
 // visible version with such a defect must remain repairable.
 func MayBePublished(err error) bool {
 	return errors.Is(err, ErrInvalidParquet) || errors.Is(err, ErrInvalidZip)
+}
+
+// DescribeKeys returns the value of chunk.ValidatedKeys after a validation with keyField.
+func DescribeKeys(chunk *pb.ChunkSpec, keyField string) string {
+	return fmt.Sprintf("%s:%d:%d", cmp.Or(keyField, rows.DefaultKeyField), chunk.GetStart(), chunk.GetEnd())
 }
 
 // Validator is an io.Writer that checks an object. Its result does not depend on how

@@ -147,6 +147,9 @@ func (c *Completer) describeContent(ctx context.Context, listed *pb.ChunkSpec, c
 	if chunk != nil && !IsCompletionOf(chunk, listed) {
 		return nil, fmt.Errorf("%w: it has size %d, sha256 %s and blake3 %s", errMismatch, chunk.Size, chunk.Sha256, chunk.Root)
 	}
+	if err == nil && (chunk.Format == format.JSONLines || chunk.Format == format.Zip) {
+		chunk.ValidatedKeys = format.DescribeKeys(chunk, c.KeyField)
+	}
 	if err != nil || !format.HasSchema(chunk.Format) {
 		return chunk, err
 	}
@@ -160,6 +163,7 @@ func IsCompletionOf(complete, listed *pb.ChunkSpec) bool {
 	expected := proto.CloneOf(listed)
 	expected.Sha256, expected.Root, expected.Format = cmp.Or(listed.Sha256, complete.Sha256), cmp.Or(listed.Root, complete.Root), cmp.Or(listed.Format, complete.Format)
 	expected.SchemaHash, expected.OriginChecksum, expected.Parts, expected.PartsDigest = complete.SchemaHash, complete.OriginChecksum, complete.Parts, complete.PartsDigest
+	expected.ValidatedKeys = complete.ValidatedKeys
 	if listed.Size == UnknownSize {
 		expected.Size = complete.Size
 	}

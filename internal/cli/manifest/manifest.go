@@ -1,7 +1,7 @@
 // Package manifest reads and completes lists of origin objects, in CSV or JSON Lines.
 //
 // Each record has the fields start, end, url, size and sha256, and optionally
-// format, blake3, schema_hash, origin_checksum, part_hashes with parts_digest,
+// format, blake3, schema_hash, validated_keys, origin_checksum, part_hashes with parts_digest,
 // and together patch_url, patch_size and base_sha256. Field names
 // ignore letter case, spaces, hyphens and underscores, and other fields are
 // ignored. A title above the records, blank lines and lines that

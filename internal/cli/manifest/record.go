@@ -26,6 +26,7 @@ const (
 	formatField
 	blake3Field
 	schemaHashField
+	validatedKeysField
 	originChecksumField
 	partsField
 	partsDigestField
@@ -44,7 +45,7 @@ type requiredFields int
 func (f requiredFields) String() string { return strings.Join(fieldNames[:f], ",") }
 
 var fieldNames = [fieldCount]string{
-	"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "origin_checksum", "part_hashes", "parts_digest", "patch_url", "patch_size", "base_sha256",
+	"start", "end", "url", "size", "sha256", "format", "blake3", "schema_hash", "validated_keys", "origin_checksum", "part_hashes", "parts_digest", "patch_url", "patch_size", "base_sha256",
 }
 
 var normalizedFieldNames = func() (names [fieldCount]string) {
@@ -76,7 +77,7 @@ func (r record) parse(required requiredFields) (*pb.ChunkSpec, error) {
 	if err := r.requireFields(startField, int(required)); err != nil {
 		return nil, err
 	}
-	chunk := &pb.ChunkSpec{Size: UnknownSize}
+	chunk := &pb.ChunkSpec{Size: UnknownSize, ValidatedKeys: r[validatedKeysField]}
 	var failures [fieldCount]error
 	chunk.Start, failures[startField] = r.parseInteger(startField)
 	chunk.End, failures[endField] = r.parseInteger(endField)

@@ -21,22 +21,23 @@ func WriteRecord(output io.Writer, chunk *pb.ChunkSpec) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(struct {
-		Start       int64    `json:"start"`
-		End         int64    `json:"end"`
-		URL         string   `json:"url"`
-		Size        int64    `json:"size"`
-		SHA256      string   `json:"sha256"`
-		BLAKE3      string   `json:"blake3"`
-		Format      string   `json:"format"`
-		SchemaHash  string   `json:"schema_hash,omitempty"`
-		PatchURL    string   `json:"patch_url,omitempty"`
-		PatchSize   int64    `json:"patch_size,omitempty"`
-		BaseSHA256  []string `json:"base_sha256,omitempty"`
-		Checksum    string   `json:"origin_checksum,omitempty"`
-		PartHashes  string   `json:"part_hashes,omitempty"`
-		PartsDigest string   `json:"parts_digest,omitempty"`
+		Start         int64    `json:"start"`
+		End           int64    `json:"end"`
+		URL           string   `json:"url"`
+		Size          int64    `json:"size"`
+		SHA256        string   `json:"sha256"`
+		BLAKE3        string   `json:"blake3"`
+		Format        string   `json:"format"`
+		SchemaHash    string   `json:"schema_hash,omitempty"`
+		ValidatedKeys string   `json:"validated_keys,omitempty"`
+		PatchURL      string   `json:"patch_url,omitempty"`
+		PatchSize     int64    `json:"patch_size,omitempty"`
+		BaseSHA256    []string `json:"base_sha256,omitempty"`
+		Checksum      string   `json:"origin_checksum,omitempty"`
+		PartHashes    string   `json:"part_hashes,omitempty"`
+		PartsDigest   string   `json:"parts_digest,omitempty"`
 	}{
-		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format), schemaHash,
+		chunk.Start, chunk.End, chunk.Url, chunk.Size, chunk.Sha256, chunk.Root, format.GetName(chunk.Format), schemaHash, chunk.ValidatedKeys,
 		chunk.Patch.GetUrl(), chunk.Patch.GetSize(), chunk.Patch.GetBaseSha256(), checksum, formatParts(chunk), chunk.PartsDigest,
 	})
 }

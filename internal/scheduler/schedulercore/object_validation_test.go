@@ -45,7 +45,7 @@ func TestEachLeaderValidatesFootersBeforeTheDecision(t *testing.T) {
 
 func TestDetectedFormatIsValidatedBeforeTheDecision(t *testing.T) {
 	h := newHarness(t, 3)
-	h.submitChunkWithRoot(3, nil, trueRoot)
+	h.submitSpec(3, &pb.ChunkSpec{Root: hex.EncodeToString(trueRoot)})
 	h.completeChunk()
 	h.sendObjectReport(&pb.ObjectReport{State: catalog.ObjectPresent, Format: format.Parquet})
 	require.Equal(t, catalog.Pending, h.getVersion().Phase())

@@ -782,7 +782,8 @@ type ChunkSpec struct {
 	Sha256 string      `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Format ChunkFormat `protobuf:"varint,6,opt,name=format,proto3,enum=chunksched.v1.ChunkFormat" json:"format,omitempty"`
 	// The root of the Merkle tree, which is the BLAKE3 hash: 64 hexadecimal digits.
-	// If it is empty, the leader reads the object before the change becomes visible.
+	// If it is empty, the leader reads and validates the object before the change becomes visible.
+	// So state it only for JSON rows that you have validated.
 	Root string `protobuf:"bytes,7,opt,name=root,proto3" json:"root,omitempty"`
 	// Optional: builds the same bytes from versions that workers already hold.
 	Patch *Patch `protobuf:"bytes,8,opt,name=patch,proto3" json:"patch,omitempty"`
@@ -794,8 +795,10 @@ type ChunkSpec struct {
 	// Optional: the CRC-64/NVME of the object followed by the 32 bytes of sha256, both from one
 	// pass. The leader compares it with the origin's checksum instead of reading the object.
 	OriginChecksum uint64 `protobuf:"fixed64,103,opt,name=origin_checksum,json=originChecksum,proto3" json:"origin_checksum,omitempty"`
-	// Optional, from `chunk manifest`: identifies the schema of a Parquet file, and spares the leader a read of its footer.
-	SchemaHash    uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
+	// Optional, from `chunk manifest`: identifies the schema of a Parquet or ZIP file. The leader verifies it.
+	SchemaHash uint64 `protobuf:"fixed64,170,opt,name=schema_hash,json=schemaHash,proto3" json:"schema_hash,omitempty"`
+	// KEY_FIELD:START:END, if the publisher has validated the object's rows for those. Only package client reads it.
+	ValidatedKeys string `protobuf:"bytes,171,opt,name=validated_keys,json=validatedKeys,proto3" json:"validated_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +915,13 @@ func (x *ChunkSpec) GetSchemaHash() uint64 {
 		return x.SchemaHash
 	}
 	return 0
+}
+
+func (x *ChunkSpec) GetValidatedKeys() string {
+	if x != nil {
+		return x.ValidatedKeys
+	}
+	return ""
 }
 
 // ChunkPart is a byte range of a chunk's object, which follows that of the previous part.
@@ -2223,7 +2233,7 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\tpart_size\x18e \x01(\x03R\bpartSize\x12\x1e\n" +
 	"\n" +
 	"created_at\x18\xdc\x01 \x01(\x04R\tcreatedAtB\b\n" +
-	"\x06_parts\"\x89\x03\n" +
+	"\x06_parts\"\xb1\x03\n" +
 	"\tChunkSpec\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x10\n" +
@@ -2237,7 +2247,8 @@ const file_chunksched_v1_types_proto_rawDesc = "" +
 	"\fparts_digest\x18e \x01(\tR\vpartsDigest\x12'\n" +
 	"\x0forigin_checksum\x18g \x01(\x06R\x0eoriginChecksum\x12 \n" +
 	"\vschema_hash\x18\xaa\x01 \x01(\x06R\n" +
-	"schemaHashJ\x04\bf\x10g\"x\n" +
+	"schemaHash\x12&\n" +
+	"\x0evalidated_keys\x18\xab\x01 \x01(\tR\rvalidatedKeysJ\x04\bf\x10g\"x\n" +
 	"\tChunkPart\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\tR\x06sha256\x12\x12\n" +
