@@ -89,7 +89,7 @@ func (c *Catalog) ResolveRollbackDataset(rollback Rollback, name string) (*pb.Ca
 	return c.ResolveCreateDataset(definition)
 }
 
-// ResolveRollback returns the changes of one dataset: none, one, or several steps.
+// ResolveRollback returns the changes of one dataset: none, one, or several steps. An update of its format may follow them.
 func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64) ([]*pb.CatalogEffect, error) {
 	dataset := c.Dataset(name)
 	if dataset.IsZero() || dataset.deletedBy != 0 {
@@ -103,9 +103,19 @@ func (c *Catalog) ResolveRollback(rollback Rollback, name string, number uint64)
 	effects, err := c.resolveRollbackSteps(rollback, dataset, preferred, number)
 	if pending := c.PendingChange(GetConflict(err).GetChange()); !pending.IsZero() && pending.reverts == backupChangeID && len(whole.replace) > 0 {
 		// An earlier attempt may have found other spare bytes.
-		return c.resolveRollbackSteps(rollback, dataset, other, number)
+		effects, err = c.resolveRollbackSteps(rollback, dataset, other, number)
+	}
+	if former := rollback.Backup.Dataset(name); err == nil && dataset.needsFormatOf(former) {
+		effects = append(effects, &pb.CatalogEffect{Effect: &pb.CatalogEffect_UpdateDataset{UpdateDataset: &pb.Dataset{Name: name, Format: former.format}}})
 	}
 	return effects, err
+}
+
+// needsFormatOf reports whether the format has come from chunks that a rollback to former removes, or from another
+// dataset of the name. What `dataset set` has stated stays, like every setting. The first chunk sets an unknown format.
+func (d Dataset) needsFormatOf(former Dataset) bool {
+	return !former.IsZero() && former.format != formatUnknown && d.format != former.format && (d.format != formatUnknown || former.hasExplicitFormat) &&
+		(d.id != former.id || !d.hasExplicitFormat)
 }
 
 func (c *Catalog) resolveRollbackSteps(rollback Rollback, dataset Dataset, steps []contents, number uint64) (effects []*pb.CatalogEffect, err error) {

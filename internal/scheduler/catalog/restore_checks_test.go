@@ -89,3 +89,23 @@ func TestRollbackTakesStepsOnlyIfItDoesNotFitAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackReturnsTheFormatOfTheBackup(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.runStatements(`a = A@0:10 -> visible`)
+	backup := s.copyCatalog()
+	s.runStatements(`recreate`)
+	later := newAddition(newChunk("B", 0, 10))
+	later.Add[0].Format = format.Parquet
+	s.publishRequest(later)
+	s.publishRollback(Rollback{Backup: backup, Base: s.number})
+	assert.Equal(t, formatLines, s.Dataset(datasetName).GetExpectedFormat())
+
+	backup = s.copyCatalog()
+	update, err := s.ResolveUpdateDataset(&pb.Dataset{Name: datasetName, Format: format.Parquet})
+	require.NoError(t, err)
+	s.mustApply(update)
+	assert.Empty(t, s.submitRollback(Rollback{Backup: backup, Base: s.number}))
+	assert.Equal(t, format.Parquet, s.Dataset(datasetName).GetExpectedFormat())
+}

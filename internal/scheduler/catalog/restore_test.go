@@ -26,7 +26,9 @@ func (f *fixture) submitRollback(rollback Rollback) (changes []*pb.Change) {
 	effects, err := f.ResolveRollback(rollback, datasetName, f.number)
 	require.NoError(f.t, err)
 	for _, effect := range effects {
-		changes = append(changes, f.mustApply(effect).Change)
+		if change := f.mustApply(effect).Change; change != nil {
+			changes = append(changes, change)
+		}
 	}
 	return changes
 }
