@@ -162,6 +162,9 @@ func (c *Client) putOnce(ctx context.Context, definition *pb.Dataset, object Obj
 		}
 		options.damagedVersion, options.AllowSchemaChange = damaged.Version, true
 	}
+	if err := checkSize(object.Content, object.Size); err != nil {
+		return nil, object.annotateError(fmt.Errorf("it was modified during the upload, and nothing was changed: %w", err))
+	}
 	return c.submitChange(ctx, dataset, []*pb.ChunkSpec{chunk}, options.ChangeOptions)
 }
 

@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -160,4 +162,25 @@ func TestPutStatesOnlyTheFormatOfItsCaller(t *testing.T) {
 		require.NoError(t, err)
 	}
 	assert.Equal(t, []bool{true, false}, []bool{<-areDetected, <-areDetected})
+}
+
+func TestPutRefusesContentThatGrowsDuringTheUpload(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "rows.jsonl"))
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteString(sortedRows)
+	require.NoError(t, err)
+	client := newTestClient(t, serveSchedulers(t, mockScheduler{
+		createUpload: func(*pb.CreateUploadRequest) *pb.CreateUploadResponse {
+			_, err := file.WriteString("{\"height\":3}\n")
+			assert.NoError(t, err)
+			return &pb.CreateUploadResponse{Url: "object"}
+		},
+		submitChange: func(_ context.Context, request *pb.SubmitChangeRequest) (*pb.Change, error) {
+			assert.True(t, request.DryRun, "a prefix was submitted")
+			return &pb.Change{AddedCount: 1}, nil
+		},
+	}))
+	_, err = client.Put(t.Context(), "blocks", Object{End: 10, Content: file, Size: int64(len(sortedRows))}, PutOptions{})
+	assert.ErrorContains(t, err, "modified during the upload")
 }

@@ -222,8 +222,10 @@ func TestIdempotencyKeyNeverHidesAFailureOrOtherContents(t *testing.T) {
 	assert.Contains(t, w.runCommand("change status 2"), "cancelled")
 }
 
+var releasesWithoutStamps = []string{"b376605", "673dc45", "43b8777"}
+
 func TestReleasedClientAppendsAndExpects(t *testing.T) {
-	for commit := range releaseBuilders {
+	for _, commit := range releasesWithoutStamps {
 		t.Run(commit, func(t *testing.T) {
 			w := newWorkspace(t)
 			release := w.withRelease(commit)

@@ -66,7 +66,7 @@ func TestStalledCommandKeepsALaterCorrection(t *testing.T) {
 
 // Such a leader has no stamps, so it could not protect a later change.
 func TestReleasedLeaderRefusesEveryChangeOfThisClient(t *testing.T) {
-	for commit := range releaseBuilders {
+	for _, commit := range releasesWithoutStamps {
 		t.Run(commit, func(t *testing.T) {
 			w := newWorkspace(t)
 			dev := w.withRelease(commit).startWithRows(1, 1, "heartbeat_interval=2s")

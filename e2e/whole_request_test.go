@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -58,4 +60,33 @@ func TestFormatOfAManifestIsNotStated(t *testing.T) {
 	assert.Len(t, w.listChunks(), 1)
 	w.runCommand("chunk import events job.csv --format opaque --wait")
 	assert.Len(t, w.listChunks(), 2)
+}
+
+func TestKeyedRerunFailsAfterASharedChangeWasCancelled(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "cycle=100ms")
+	w.runCommand("pause downloads")
+	w.writeFile("job.csv", w.buildManifest(dev, record{100, 0}, record{200, 0}))
+	sharedID := runJSONCommand[struct{ Changes []changeStatus }](w, "chunk import events job.csv --atomic").Changes[0].ID
+	const command = "chunk import events job.csv --idempotency-key job"
+	assert.Contains(t, w.runCommand(command), "shares 2 with pending changes")
+	w.runCommand("change cancel %d", sharedID)
+	assert.Contains(t, w.runFailingCommand(command), fmt.Sprintf("change %d was cancelled", sharedID))
+}
+
+func TestPutRefusesAFileThatGrowsBeforeItsSubmission(t *testing.T) {
+	w := newWorkspace(t)
+	w.startWithRows(1, 1, "cycle=100ms")
+	w.writeFile("job.jsonl", buildRows(0, 99, 1))
+	basePath := w.getPath("base.pipe")
+	require.NoError(t, syscall.Mkfifo(basePath, 0o600))
+	go func() {
+		// The command opens --base after it has taken the size of its file.
+		pipe, err := os.OpenFile(basePath, os.O_WRONLY, 0)
+		if assert.NoError(t, err) {
+			assert.NoError(t, errors.Join(os.WriteFile(w.getPath("job.jsonl"), []byte(buildRows(0, 100, 1)), 0o600), pipe.Close()))
+		}
+	}()
+	assert.Contains(t, w.runFailingCommand("chunk put events job.jsonl --range 0:100 --base base.pipe --force --wait"), "longer than")
+	w.requireRecords(record{0, 0})
 }

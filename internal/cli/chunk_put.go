@@ -77,8 +77,8 @@ func (f *putFlags) putChunk(call invocation) error {
 			return nil, err
 		}
 		defer inputs.close()
-		content := inputs.contents[0]
-		object := client.Object{Start: f.keys.Start, End: f.keys.End, Content: content, Size: content.Size(), Format: f.format, Name: path}
+		// Only the file itself can show that it has grown.
+		object := client.Object{Start: f.keys.Start, End: f.keys.End, Content: inputs.files[0], Size: inputs.contents[0].Size(), Format: f.format, Name: path}
 		if path == standardInputPath {
 			object.Name = "standard input"
 		} else if info, err := os.Stat(path); err == nil && info.IsDir() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,7 +47,7 @@ func (f *waitFlags) produceChanges(call invocation, produce changeProducer) ([]*
 		return nil, fmt.Errorf("timed out after %s: %w", f.timeout, err)
 	}
 	if err == nil && !f.isInspection {
-		err = checkOutcomes(changes)
+		err = checkOutcomes(ctx, call.client, changes)
 	}
 	if err != nil || !f.wait {
 		return changes, err
@@ -68,11 +69,22 @@ func (f *waitFlags) produceChanges(call invocation, produce changeProducer) ([]*
 	return changes, nil
 }
 
-// checkOutcomes fails if a repeated idempotency key returned a change that never became visible.
-func checkOutcomes(changes []*pb.Change) error {
-	for _, change := range changes {
-		if err := client.CheckOutcome(change); err != nil {
+// checkOutcomes fails if a repeated idempotency key returned a change that never became visible, or that shares chunks with one.
+func checkOutcomes(ctx context.Context, cluster *client.Client, changes []*pb.Change) error {
+	isListed := map[uint64]bool{}
+	for unchecked := slices.Clone(changes); len(unchecked) > 0; unchecked = unchecked[1:] {
+		if err := client.CheckOutcome(unchecked[0]); err != nil {
 			return fmt.Errorf("%w; to submit it again, use a new --idempotency-key", err)
+		}
+		for _, id := range unchecked[0].GetSharedChanges() {
+			if isListed[id] {
+				continue
+			}
+			shared, err := cluster.GetChange(ctx, id)
+			if err != nil {
+				return err
+			}
+			unchecked, isListed[id] = append(unchecked, shared), true
 		}
 	}
 	return nil
