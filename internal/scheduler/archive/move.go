@@ -18,7 +18,18 @@ import (
 // answers, can fence state, and afterwards points to target.
 func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Writer, state State, content CheckpointSource) error {
 	former, err := l.openOtherEnd(target.Archive, formerURL)
-	if err != nil || former.URL() == target.URL() || l.isMovedOrigin(formerURL, target.Archive) && !former.isWrittenBy(ctx, state.Schedulers) {
+	if err != nil || former.URL() == target.URL() {
+		return target.Adopt(ctx, state, content)
+	}
+	isMovedOrigin := l.isMovedOrigin(formerURL, target.Archive)
+	switch head, err := former.readHead(ctx); {
+	case err != nil && !isMovedOrigin:
+		// A move is also the remedy for an archive that is lost or damaged.
+		return target.adoptFrom(ctx, formerURL, state, content)
+	case err == nil && !isMovedOrigin && head.Epoch > state.Epoch:
+		return former.addURL(checkOwner(head, state))
+	case err != nil || !head.namesMostOf(state.Schedulers):
+		// A copy of a cluster has other addresses, and must not write to the original's archive.
 		return target.Adopt(ctx, state, content)
 	}
 	source := former.NewWriter()
@@ -26,7 +37,6 @@ func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Wri
 	if errors.Is(sourceErr, ErrFenced) || errors.Is(sourceErr, ErrDiverged) {
 		return sourceErr
 	}
-	// A move is also the remedy for an archive that is lost or damaged.
 	if err := target.adoptFrom(ctx, formerURL, state, content); err != nil || sourceErr != nil {
 		return err
 	}
@@ -60,20 +70,15 @@ func (l *Locator) isMovedOrigin(formerURL string, target *Archive) bool {
 	return err == nil && relocated.URL() == target.URL()
 }
 
-// isWrittenBy reports whether the head names most of schedulers. A copy of a cluster, whose origin
-// is a copy too, must neither write to the original's archive nor be fenced by it.
-func (a *Archive) isWrittenBy(ctx context.Context, schedulers map[string]string) bool {
-	head, err := a.readHead(ctx)
-	if err != nil {
-		return false
-	}
+// namesMostOf reports whether the segment has most of these addresses of schedulers, or has none.
+func (h *Head) namesMostOf(schedulers map[string]string) bool {
 	knownCount := 0
 	for name, address := range schedulers {
-		if head.Schedulers[name] == address {
+		if h.Schedulers[name] == address {
 			knownCount++
 		}
 	}
-	return 2*knownCount > len(schedulers)
+	return 2*knownCount > len(schedulers) || len(h.Schedulers) == 0
 }
 
 // Adopt makes content that of an archive that state does not record as its own. The

@@ -146,3 +146,27 @@ func TestMoveOfTheOriginLeavesAPointer(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveByOtherSchedulersLeavesTheFormerArchiveUnchanged(t *testing.T) {
+	credentials, records := issueScheduler(t), generateRecords(3)
+	_, original := findFixture(t, credentials, "file://"+t.TempDir(), origin.SetConfig{})
+	state := newState(records[:2], 1)
+	state.Schedulers = map[string]string{"s1": "original"}
+	require.NoError(t, original.writeRecords(records[:1]).Append(t.Context(), state))
+	moveCopy := func() (fixture, error) {
+		locator, target := findFixture(t, credentials, "file://"+t.TempDir(), origin.SetConfig{})
+		state := newState(records, 2)
+		state.Schedulers = map[string]string{"s1": "copy"}
+		return target, locator.MoveArchive(t.Context(), original.URL(), target.NewWriter(), state, listSource(records))
+	}
+	expectedHash := original.readHead().Hash
+	target, err := moveCopy()
+	require.NoError(t, err)
+	assert.Equal(t, records, target.loadRecords())
+	assert.Equal(t, expectedHash, original.readHead().Hash)
+
+	_, err = original.Seal(t.Context(), original.readHead(), archive.Seal{Epoch: 1, History: "second", Schedulers: state.Schedulers})
+	require.NoError(t, err)
+	_, err = moveCopy()
+	assert.ErrorIs(t, err, archive.ErrFenced, "replaced schedulers have other addresses too")
+}
