@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strings"
@@ -157,4 +158,29 @@ func TestRareLayoutsAreRead(t *testing.T) {
 			column.OffsetIndexLength, footer.CreatedBy = 0, "parquet-mr version 1.2.8"
 		}), "", "", expected...)
 	})
+}
+
+// fastparquet writes the first and the last category as the bounds, and states no order.
+func TestBoundsWithoutAStatedOrderExcludeNoRow(t *testing.T) {
+	type row struct {
+		Key    int64 `parquet:"key"`
+		Status int64 `parquet:"status"`
+	}
+	file := formattest.EncodeParquet(t, []row{{0, 200}, {9, 404}, {1, 301}})
+	for _, isDeprecated := range []bool{false, true} {
+		edited := formattest.EditFooter(t, file, func(_ []byte, footer *metadata.FileMetaData) {
+			footer.ColumnOrders = nil
+			for index, highest := range []uint64{1, 301} {
+				statistics := &footer.RowGroups[0].Columns[index].MetaData.Statistics
+				if statistics.MaxValue = binary.LittleEndian.AppendUint64(nil, highest); isDeprecated {
+					*statistics = metadata.Statistics{Min: statistics.MinValue, Max: statistics.MaxValue}
+				}
+			}
+		})
+		request := newRequest(t, []string{"status:404"}, nil, newChunk(edited))
+		request.From = 5
+		actual, err := runRequest(t, request)
+		require.NoError(t, err)
+		require.Equal(t, "{\"key\":9,\"status\":404}\n", actual)
+	}
 }

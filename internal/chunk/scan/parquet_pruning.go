@@ -22,18 +22,14 @@ func (t *valueType) isValidBound(bound []byte) bool {
 	return t.compare != nil && len(bound) > 0 && (t.size == 0 || len(bound) == t.size || t.physical == parquet.FixedLenByteArray)
 }
 
-// getBounds returns the statistics of a column, or nil where they are missing.
+// getBounds returns the statistics of a column, or nil unless the writer states their order. Even
+// integers have had another one: fastparquet orders a categorical column by its categories.
 func (p *parquetFile) getBounds(group *format.RowGroup, column *field) (lowest, highest []byte) {
-	statistics, t := &group.Columns[column.firstColumn].MetaData.Statistics, column.valueType
-	// Every version of the format has ordered signed integers alike.
-	isSignedInteger := (t.physical == parquet.Int32 || t.physical == parquet.Int64) && !t.isUnsigned
-	switch {
-	case isSignedInteger && statistics.MinValue == "" && statistics.MaxValue == "":
-		return []byte(statistics.Min), []byte(statistics.Max)
-	case isSignedInteger || p.footer.HasTypeDefinedOrder(column.firstColumn):
-		return []byte(statistics.MinValue), []byte(statistics.MaxValue)
+	if !p.footer.HasTypeDefinedOrder(column.firstColumn) {
+		return nil, nil
 	}
-	return nil, nil
+	statistics := &group.Columns[column.firstColumn].MetaData.Statistics
+	return []byte(statistics.MinValue), []byte(statistics.MaxValue)
 }
 
 func (p *parquetFile) findKeyBounds(group *format.RowGroup) (lowestKey, highestKey int64) {
@@ -115,7 +111,7 @@ func (g *groupScan) pruneRows() error {
 	var indexes []indexRead
 	addPageIndex := func(column *columnReader, mayMatchBetween func(lowest, highest []byte) bool) {
 		lowest, highest := g.getBounds(g.group, column.field)
-		if t := column.valueType; column.isIndexUseful() && t.isValidBound(lowest) && t.isValidBound(highest) && g.footer.HasTypeDefinedOrder(column.firstColumn) {
+		if t := column.valueType; column.isIndexUseful() && t.isValidBound(lowest) && t.isValidBound(highest) {
 			indexes = append(indexes, column.newOffsetIndexRead(), indexRead{column.metadata.ColumnIndexOffset, column.metadata.ColumnIndexLength, func(data []byte) error {
 				return g.applyColumnIndex(column, data, mayMatchBetween)
 			}})
