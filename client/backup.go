@@ -60,7 +60,7 @@ func (c *Client) downloadState(ctx context.Context, request *pb.BackupRequest, d
 	})
 }
 
-// Restore is SubmitRestore, and waits for its changes. It returns a snapshot that includes them.
+// Restore is SubmitRestore, and waits until the gateways serve its result. It returns a snapshot that includes them.
 func (c *Client) Restore(ctx context.Context, backup io.Reader) (uint64, error) {
 	return c.restoreBackup(ctx, backup, false)
 }
@@ -72,6 +72,9 @@ func (c *Client) ForceRestore(ctx context.Context, backup io.Reader) (uint64, er
 
 func (c *Client) restoreBackup(ctx context.Context, backup io.Reader, isForced bool) (uint64, error) {
 	response, err := c.SubmitRestore(ctx, backup, isForced)
+	if response.GetReplacedCluster() {
+		err = c.WaitForRestoredCluster(ctx)
+	}
 	snapshot := response.GetSnapshot()
 	for _, change := range response.GetChanges() {
 		if change, err = c.Wait(ctx, change.GetId(), nil); err != nil {
@@ -133,18 +136,26 @@ func (c *Client) sendBackup(ctx context.Context, backup io.Reader, isForced, asC
 	if c.config.ClusterID == "" {
 		defer c.clusterID.Store(nil)
 	}
-	if err := c.waitForSnapshot(ctx, response.GetSnapshot()); err != nil {
+	// The replaced cluster answers reads until its schedulers have restarted.
+	if err := c.waitForStatus(ctx, func(status *pb.GetStatusResponse) bool { return status.GetSnapshot() >= response.GetSnapshot() }); err != nil {
 		return nil, fmt.Errorf("the backup was restored as snapshot %d, but no scheduler serves it yet: %w", response.GetSnapshot(), err)
 	}
 	return response, nil
 }
 
-// waitForSnapshot outlasts the replaced cluster, which answers reads until its schedulers have restarted.
-func (c *Client) waitForSnapshot(ctx context.Context, snapshot uint64) error {
+// WaitForRestoredCluster follows a restore that has replaced the cluster. It returns once no gateway in contact serves the former history.
+func (c *Client) WaitForRestoredCluster(ctx context.Context) error {
+	if err := c.waitForStatus(ctx, func(status *pb.GetStatusResponse) bool { return !status.GetServesLostHistory() }); err != nil {
+		return fmt.Errorf("the backup was restored, but the gateways do not serve it yet, and `chunksched status` says why: %w", err)
+	}
+	return nil
+}
+
+func (c *Client) waitForStatus(ctx context.Context, isAwaited func(*pb.GetStatusResponse) bool) error {
 	const pollInterval = 100 * time.Millisecond
 	for {
 		status, err := c.GetStatus(ctx)
-		if status.GetSnapshot() >= snapshot || err != nil && !errors.Is(err, ErrUnavailable) {
+		if err == nil && isAwaited(status) || err != nil && !errors.Is(err, ErrUnavailable) {
 			return err
 		}
 		if !ctxtime.Sleep(ctx, pollInterval) {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -89,6 +90,11 @@ func TestAcceptedRollbackProtectsItsBackupAndRefusesItsBases(t *testing.T) {
 	w.waitForEpoch(2)
 	assert.Contains(t, w.runFailingCommand("backup cluster.backup"), "has lost")
 	w.runConflictingCommand("chunk delete events --range 0:100 --based-on %d", lostSnapshot)
+	waitUntil(t, "the gateway refuses the lost snapshot", func() bool {
+		status, body := fetchMonitoring(node{MetricsURL: dev.getNode("gateway-1").URL}, fmt.Sprint("/v1/datasets/events/rows?min_snapshot=", lostSnapshot))
+		require.NotEqual(t, buildRows(0, 100, 0), body)
+		return status == http.StatusGone
+	})
 	w.runCommand("restore cluster.backup")
 	assert.Equal(t, buildRows(0, 100, 1), w.runCommand("query events --min-snapshot %d", w.getStatus().Snapshot))
 }
@@ -127,6 +133,17 @@ func TestFillKeepsTheRevocationsThatAWorkerKnows(t *testing.T) {
 	w.runCommand("restore cluster.backup")
 	w.waitForEpoch(1)
 	assert.Contains(t, w.runFailingCommand("dataset list --config %s", config), "revoked")
+}
+
+func TestFillReturnsOnceTheGatewaysServeIt(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=1s")
+	w.runCommand("backup cluster.backup")
+	lostSnapshot := w.putRows(100, 1)
+	w.loseSchedulerDisksAndArchive(dev)
+	w.runCommand("restore cluster.backup")
+	requireRevision(t, dev.getNode("gateway-1"), 0)
+	assert.Contains(t, w.runFailingCommand("query events --min-snapshot %d", lostSnapshot), "has lost the requested snapshot")
 }
 
 func TestWrongArchiveStartsNoClusterWhileTheFormerNodesAreStopped(t *testing.T) {

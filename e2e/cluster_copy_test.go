@@ -138,6 +138,26 @@ func TestCopyRefusesItsSourcesArchiveUnderAnotherURL(t *testing.T) {
 	assert.Zero(t, nodeprotocol.GetEpoch(w.putRows(100, 1)))
 }
 
+func TestBackupOfAnUndeclaredCopyNeedsForceInItsSource(t *testing.T) {
+	w := newWorkspace(t)
+	dev := w.startWithRows(1, 1, "heartbeat_interval=500ms")
+	w.runCommand("backup cluster.backup")
+	scheduler, flag := w.startCopy(dev, t.TempDir(), func(node) string { return t.TempDir() })
+	waitUntilNodeIsReady(t, scheduler)
+	w.runCommand("restore cluster.backup %s", flag)
+	w.writeFile("staging.jsonl", buildRows(100, 200, 1))
+	w.runCommand("chunk put events staging.jsonl --range 100:200 %s", flag)
+	token := strings.TrimSpace(w.runCommand("token create --role worker --name staging %s", flag))
+	client, err := clientfile.Read(strings.TrimPrefix(flag, "--config "))
+	require.NoError(t, err)
+	w.startVolunteer(token, t.TempDir(), "--schedulers", strings.Join(client.Schedulers, ","))
+	waitUntil(t, "the copy has published its upload", func() bool {
+		return len(runJSONCommand[struct{ Chunks []chunk }](w, "chunk list events %s", flag).Chunks) == 2
+	})
+	w.runCommand("backup staging.backup %s", flag)
+	assert.Contains(t, w.runFailingCommand("restore staging.backup"), "is of a copy of this cluster")
+}
+
 func TestUndeclaredCopyOfAStoppedClusterKeepsItsUploads(t *testing.T) {
 	w := newWorkspace(t)
 	dev := w.startWithRows(1, 1, shortRetention+",repair_delay=4s")

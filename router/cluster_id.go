@@ -5,13 +5,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/fathom-archive/chunksched/internal/base/ctxtime"
 	"github.com/fathom-archive/chunksched/internal/base/fsync"
 	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 )
 
 // clusterIDFile keeps a restarted gateway from serving the empty catalog of schedulers that have lost their disks.
 const clusterIDFile = "cluster-id"
+
+const clusterIDRetryDelay = time.Second
 
 // loadClusterID returns "" if directory is empty or stores no ID.
 func loadClusterID(directory string) (string, error) {
@@ -32,8 +36,17 @@ func (s *subscription) storeClusterID(view gatewaycore.View) {
 	}
 	s.storedClusterID = view.ClusterID
 	s.probes.Go(func() {
-		if err := fsync.WriteFile(filepath.Join(s.config.DataDirectory, clusterIDFile), []byte(view.ClusterID), 0o644); err != nil {
-			s.logger.Warn("cannot store the cluster ID", "error", err)
-		}
+		isLogged := false
+		ctxtime.Poll(s.runCtx, clusterIDRetryDelay, func() bool {
+			s.mutex.Lock()
+			clusterID := s.storedClusterID
+			s.mutex.Unlock()
+			err := fsync.WriteFile(filepath.Join(s.config.DataDirectory, clusterIDFile), []byte(clusterID), 0o644)
+			if err != nil && !isLogged {
+				s.logger.Warn("cannot store the cluster ID; retrying", "error", err)
+				isLogged = true
+			}
+			return err == nil
+		})
 	})
 }

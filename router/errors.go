@@ -13,6 +13,8 @@ var (
 	ErrStale = errors.New("the gateway is stale")
 	// ErrSnapshotBehind means that the requested snapshot has not arrived in time.
 	ErrSnapshotBehind = errors.New("the gateway is behind the requested snapshot")
+	// ErrSnapshotLost means that an administrator has accepted the loss of the requested snapshot, so no later one need have its changes.
+	ErrSnapshotLost = errors.New("a recovery has lost the requested snapshot")
 	// ErrUnavailable means that every replica was tried and none served the read.
 	ErrUnavailable = errors.New("no replica could serve the chunk")
 	// ErrOverloaded means that every replica that answered was at its query capacity.

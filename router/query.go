@@ -33,7 +33,7 @@ type pin struct {
 
 // Pin starts a query on the router's current snapshot. If minSnapshot is not
 // zero, it first waits for that number, for at most one cycle plus the time to leave
-// a silent scheduler. It fails with ErrNotReady, ErrStale, ErrSnapshotBehind or the error of ctx.
+// a silent scheduler. It fails with ErrNotReady, ErrStale, ErrSnapshotBehind, ErrSnapshotLost or the error of ctx.
 func (r *Router) Pin(ctx context.Context, minSnapshot uint64) (*Query, error) {
 	return r.pinSnapshot(ctx, minSnapshot, false)
 }
@@ -69,6 +69,9 @@ func (r *Router) pinSnapshot(ctx context.Context, minSnapshot uint64, allowStale
 	}
 	if number := view.Snapshot.Number(); number < minSnapshot {
 		return nil, fmt.Errorf("%w: it has snapshot %d, expected at least %d", ErrSnapshotBehind, number, minSnapshot)
+	}
+	if view.IsLostNumber(minSnapshot) {
+		return nil, fmt.Errorf("%w %d: discard what was read from it, and start again from snapshot %d", ErrSnapshotLost, minSnapshot, view.Snapshot.Number())
 	}
 	return &Query{pin: pin{router: r, snapshot: view.Snapshot, stale: isStale, allowStale: allowStale, rank: now, deadline: now + view.Snapshot.Settings().MaxQueryDuration}}, nil
 }

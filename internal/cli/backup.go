@@ -154,12 +154,15 @@ cluster lists such a chunk in status, and its reads fail unless a worker has a c
 		}
 		defer file.Close()
 		var response *pb.RestoreResponse
-		changes, err := flags.produceChanges(call, func(ctx context.Context, _ *progressLine) (_ []*pb.Change, err error) {
+		changes, err := flags.produceChanges(call, func(ctx context.Context, progress *progressLine) (_ []*pb.Change, err error) {
 			restoreBackup := call.client.SubmitRestore
 			if *asCopy {
 				restoreBackup = call.client.RestoreAsCopy
 			}
-			response, err = restoreBackup(ctx, file, *isForced)
+			if response, err = restoreBackup(ctx, file, *isForced); response.GetReplacedCluster() && flags.wait {
+				progress.update("waiting until the gateways serve the backup, which needs a worker")
+				err = call.client.WaitForRestoredCluster(ctx)
+			}
 			return response.GetChanges(), err
 		})
 		if err != nil {

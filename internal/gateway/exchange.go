@@ -128,8 +128,12 @@ func (e *exchange) pinSnapshot(minNumber uint64) error {
 	if e.allowStale {
 		pin = (*router.Router).PinAllowingStale
 	}
-	query, err := pin(e.server.router, ctx, max(minNumber, e.minSnapshot))
-	if errors.Is(err, router.ErrSnapshotBehind) || errors.Is(err, router.ErrStale) {
+	query, err := pin(e.server.router, ctx, e.minSnapshot)
+	// Only min_snapshot must not be a lost number, because the caller has its own error for that.
+	if err == nil && query.Snapshot().Number() < minNumber {
+		query, err = pin(e.server.router, ctx, minNumber)
+	}
+	if errors.Is(err, router.ErrSnapshotBehind) || errors.Is(err, router.ErrStale) || errors.Is(err, router.ErrSnapshotLost) {
 		// The refusal tells the client how far the gateway is.
 		query, _ = e.server.router.PinAllowingStale(ctx, 0)
 	}

@@ -104,6 +104,7 @@ var statusByCode = map[code]int{
 var codeByError = map[error]code{
 	router.ErrNotReady:       codeNotReady,
 	router.ErrSnapshotBehind: codeSnapshotBehind,
+	router.ErrSnapshotLost:   codeSnapshotExpired,
 	router.ErrUnavailable:    codeChunkUnavailable,
 	router.ErrOverloaded:     codeWorkersOverloaded,
 	router.ErrNoRoot:         codeRootUnknown,

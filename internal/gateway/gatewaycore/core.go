@@ -73,6 +73,15 @@ type View struct {
 	// FreshUntil is the end of the lease: the last time at which Snapshot is known to have been the
 	// newest within the grace window.
 	FreshUntil time.Duration
+	// lostNumbers is a pointer, so that views are comparable. It may be nil.
+	lostNumbers *[]*pb.NumberRange
+}
+
+// IsLostNumber reports whether number belongs to a history that Snapshot has replaced, and does not continue.
+func (v View) IsLostNumber(number uint64) bool {
+	return v.lostNumbers != nil && slices.ContainsFunc(*v.lostNumbers, func(lost *pb.NumberRange) bool {
+		return lost.GetFirst() <= number && number <= lost.GetLast() && lost.GetLast() < v.Snapshot.Number()
+	})
 }
 
 // IsStale reports whether a query that starts at now is stale.
@@ -100,6 +109,8 @@ type Core struct {
 
 	// archivedSequence is that of pb.GatewayReport.
 	archivedSequence uint64
+	// lostNumbers is that of View.
+	lostNumbers *[]*pb.NumberRange
 
 	connected      bool
 	welcomed       bool
@@ -145,7 +156,7 @@ func (c *Core) View() View {
 	if !c.freshness.started {
 		return View{FreshUntil: unknownTime}
 	}
-	return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: c.freshness.newestAt + c.current.Settings().GraceWindow}
+	return View{Snapshot: c.current, ClusterID: c.clusterID, FreshUntil: c.freshness.newestAt + c.current.Settings().GraceWindow, lostNumbers: c.lostNumbers}
 }
 
 // StreamOpened starts the handshake on a new stream.
@@ -240,6 +251,10 @@ func (c *Core) receiveWelcome(welcome *pb.Welcome) error {
 	}
 	c.clusterID, c.welcomed = welcome.ClusterId, true
 	c.selector.absentWorkers.setContacts(welcome.GetAbsentWorkers())
+	// A scheduler that has missed the recovery has none.
+	if lost := welcome.GetLostNumbers(); len(lost) > 0 {
+		c.lostNumbers = &lost
+	}
 	return nil
 }
 
@@ -248,7 +263,7 @@ func (c *Core) changeCluster(clusterID string) {
 	empty := snapshot.Empty()
 	c.clusterID, c.storedClusterID, c.current, c.head = clusterID, clusterID, empty, empty
 	c.freshness.started, c.freshness.pending, c.freshness.newestAt = false, false, unknownTime
-	c.archivedSequence = 0
+	c.archivedSequence, c.lostNumbers = 0, nil
 	c.selector.SetSnapshot(empty)
 }
 

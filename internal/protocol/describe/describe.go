@@ -103,6 +103,9 @@ func ListWarnings(status *pb.GetStatusResponse) []string {
 	}
 	if clusterID := status.GetAwaitedClusterId(); clusterID != "" {
 		warnings = append(warnings, fmt.Sprintf("these schedulers have no chunks, and refuse the nodes of cluster %q; correct --archive or --origin and empty their data directories, or if the archive was lost too, restore a backup", clusterID))
+	} else if clusterID := status.GetRefusedClusterId(); clusterID != "" {
+		warnings = append(warnings, fmt.Sprintf("workers of cluster %q, which has the same credentials, are refused; if these schedulers should continue that cluster, "+
+			"their datasets lack its chunks: correct --archive and empty their data directories", clusterID))
 	}
 	if problem := status.GetArchive().GetProblem(); problem != "" {
 		warnings = append(warnings, fmt.Sprintf("no change is acknowledged or published until the archive can be written: %s; remedy: check the origin or store %s, and the schedulers' access to it",

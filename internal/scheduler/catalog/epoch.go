@@ -28,6 +28,14 @@ func (c *Catalog) IsRecoveringFromLoss() bool { return c.recoveredSequence == ma
 // LostHistories returns the accepted losses, oldest first. The result must not be modified.
 func (c *Catalog) LostHistories() []*pb.LostHistory { return c.lostHistories }
 
+// IsOfOtherBranch reports whether backup, which has this cluster's ID, is from a history that this one neither continues nor has lost.
+func (c *Catalog) IsOfOtherBranch(backup *Catalog) bool {
+	isUnknown := func(lost *pb.LostHistory) bool {
+		return !slices.ContainsFunc(c.lostHistories, func(known *pb.LostHistory) bool { return known.GetLastKnownNumber() == lost.GetLastKnownNumber() })
+	}
+	return !c.isLostNumber(backup.lastNumber) && (backup.lastNumber > c.lastNumber || slices.ContainsFunc(backup.lostHistories, isUnknown))
+}
+
 // The next three methods have no record. They take a catalog that is not yet in use, and whose checkpoint a seal stores.
 
 // ExtendLostHistory adds the numbers before this epoch to the last loss. IsEpochFromBackup stays false.

@@ -39,6 +39,11 @@ func (d *Driver) waitUntilArchived(ctx context.Context, sequence uint64) error {
 func (d *Driver) waitUntilDurable(ctx context.Context, sequence uint64, action string) error {
 	err := d.waitForSequence(ctx, sequence)
 	if err == nil {
+		view := d.Lock()
+		defer view.Unlock()
+		if cause := view.Core.CheckNotAwaitingRestore(view.Now); cause != nil {
+			return connect.Errorf(connect.CodeFailedPrecondition, "%s has taken effect, but only in a cluster that may be discarded: %v", action, cause)
+		}
 		return nil
 	}
 	code := connect.CodeUnavailable

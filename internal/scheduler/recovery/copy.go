@@ -150,3 +150,18 @@ func (m *Manager) sealAsCopy(ctx context.Context, recovery *consensus.Recovery, 
 	_, err = m.fillArchive(ctx, recovery, target, head, archived, nil)
 	return err
 }
+
+// findUploadsOfCopy returns a reason to refuse a backup that a copy with this cluster's ID has made, if restored has that copy's uploads.
+func (c *restoreCall) findUploadsOfCopy(restored []catalog.Version) []string {
+	view := c.driver.Lock()
+	defer view.Unlock()
+	if !view.Catalog().IsOfOtherBranch(c.rollback.Backup) {
+		return nil
+	}
+	for _, version := range restored {
+		if catalog.HasUploadName(version.URL()) && !view.Catalog().IsKnownUpload(version.URL()) {
+			return []string{fmt.Sprintf("the backup is of a copy of this cluster, whose `origin gc` can delete the object %s", version.URL())}
+		}
+	}
+	return nil
+}

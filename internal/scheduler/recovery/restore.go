@@ -119,6 +119,7 @@ func (c *restoreCall) rollBackDatasets(ctx context.Context) (*pb.RestoreResponse
 	if c.rollback.Formats, err = c.detectFormats(ctx, restored); err != nil {
 		reasons = append(reasons, err.Error())
 	}
+	reasons = append(reasons, c.findUploadsOfCopy(restored)...)
 	if err := cmp.Or(ctx.Err(), c.checkReasons(reasons, "restores all but the chunks that are known to be missing")); err != nil {
 		return nil, err
 	}

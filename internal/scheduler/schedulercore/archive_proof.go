@@ -24,11 +24,15 @@ func hashRevocations(names []string) []byte {
 	return hash.Sum(nil)[:digestLength]
 }
 
-func (c *Core) computeProofMAC(proof *pb.ArchiveProof) []byte {
+func (c *Core) computeProofMAC(clusterID string, proof *pb.ArchiveProof) []byte {
 	const macLength = 16
 	hash := hmac.New(sha256.New, c.config.ProofKey)
-	fmt.Fprintf(hash, "%q %d %d %x", c.state.ClusterID(), proof.GetEpochStart(), proof.GetSequence(), proof.GetRevocationsDigest())
+	fmt.Fprintf(hash, "%q %d %d %x", clusterID, proof.GetEpochStart(), proof.GetSequence(), proof.GetRevocationsDigest())
 	return hash.Sum(nil)[:macLength]
+}
+
+func (c *Core) isAuthentic(clusterID string, proof *pb.ArchiveProof) bool {
+	return proof != nil && hmac.Equal(proof.GetMac(), c.computeProofMAC(clusterID, proof))
 }
 
 // buildArchiveProof returns nil while no sequence is announced.
@@ -38,7 +42,7 @@ func (c *Core) buildArchiveProof() *pb.ArchiveProof {
 		return nil
 	}
 	proof.RevocationsDigest = hashRevocations(c.state.RevokedNodes())
-	proof.Mac = c.computeProofMAC(proof)
+	proof.Mac = c.computeProofMAC(c.state.ClusterID(), proof)
 	return proof
 }
 
@@ -50,7 +54,7 @@ type nodeEvidence struct {
 
 // verifyEvidence omits whatever no scheduler of this cluster has issued.
 func (c *Core) verifyEvidence(proof *pb.ArchiveProof, revokedNames []string) nodeEvidence {
-	if proof == nil || !hmac.Equal(proof.GetMac(), c.computeProofMAC(proof)) {
+	if !c.isAuthentic(c.state.ClusterID(), proof) {
 		return nodeEvidence{}
 	}
 	// The copy has no unknown fields, which could have any size.

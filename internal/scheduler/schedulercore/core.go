@@ -118,6 +118,8 @@ type Core struct {
 	// foreignGateway is the last refused gateway. foreignWorkers has one entry for each name, the newest last.
 	foreignGateway foreignNode
 	foreignWorkers []foreignNode
+	// provenForeignWorker is the last refused worker that had a proof of its cluster.
+	provenForeignWorker foreignNode
 	// sharedSnapshots are those that gateways get in full, by number.
 	sharedSnapshots []sharedSnapshot
 	// leader is nil on a follower.

@@ -48,6 +48,9 @@ func (c *Core) acceptHello(name string, isGateway bool, hello *pb.Hello, now tim
 	if canChangeCluster := hello.GetHasNoChunks() && (c.wasRestored() || c.hasPublished() && isUnused); c.namesOtherCluster(hello) && !canChangeCluster {
 		expiresAt := now + foreignNodeTimeouts*c.state.Settings().SilenceTimeout()
 		c.recordForeignNode(foreignNode{name, truncateMessage(hello.GetClusterId()), expiresAt, nodeprotocol.GetEpoch(hello.GetApplied())}, isGateway)
+		if c.isAuthentic(hello.GetClusterId(), hello.GetArchiveProof()) {
+			c.provenForeignWorker = foreignNode{clusterID: hello.GetClusterId(), expiresAt: expiresAt}
+		}
 		if err := c.CheckNotAwaitingRestore(now); err != nil && !c.hasPublished() {
 			// These gateways connected first. Their next Welcome makes them discard the empty snapshot.
 			for _, header := range c.gateways.listHeaders() {
@@ -74,10 +77,25 @@ func (c *Core) namesOtherCluster(hello *pb.Hello) bool {
 	return hello.GetClusterId() != "" && hello.GetClusterId() != c.state.ClusterID()
 }
 
-func (c *Core) wasRestored() bool { return nodeprotocol.GetEpoch(c.state.Number()) > 0 }
+// wasRestored is false for an empty cluster that has only recovered from its own archive.
+func (c *Core) wasRestored() bool {
+	return len(c.state.Catalog().LostHistories()) > 0 || nodeprotocol.GetEpoch(c.state.Number()) > 0 && c.hasPublished()
+}
 
 func (c *Core) hasPublished() bool {
-	return c.machine.routing.VersionCount() > 0 || c.machine.routing.HistoryStart() > 0
+	switch {
+	case c.machine.routing.VersionCount() > 0:
+		return true
+	case nodeprotocol.GetEpoch(c.state.Number()) == 0:
+		return c.machine.routing.HistoryStart() > 0
+	}
+	// A recovery starts a history even without chunks.
+	for dataset := range c.state.Datasets() {
+		if dataset.VisibleChunks() > 0 {
+			return true
+		}
+	}
+	return len(c.state.Catalog().LostHistories()) > 0
 }
 
 // recordForeignNode follows the refusal of a node for its cluster ID.

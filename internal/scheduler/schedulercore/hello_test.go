@@ -31,7 +31,7 @@ func TestEmptyClusterStartsNoGatewayWhileNodesAwaitARestore(t *testing.T) {
 
 func TestRestoredClusterWelcomesOnlyForeignNodesWithoutChunks(t *testing.T) {
 	h := newHarness(t, 0)
-	h.recoverFromArchive()
+	h.acceptLoss()
 	require.ErrorContains(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(false), h.now), `belongs to cluster "other"`)
 	require.NoError(t, h.core.OpenGatewayStream(gatewayStream, "gateway", newForeignHello(true), h.now))
 	h.core.ReceiveGatewayReport(gatewayStream, &pb.GatewayReport{Sequence: 1, Applied: 5 << nodeprotocol.EpochShift}, h.now)

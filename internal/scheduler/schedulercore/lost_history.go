@@ -50,6 +50,21 @@ func (l *leader) awaitsRevocations(now time.Duration) bool {
 	return l.state.Catalog().IsRecoveringFromLoss() && len(l.workers.byName) == 0 && now-l.startedAt < l.getFenceTimeout()
 }
 
+// mayServeLostHistory reports whether a running gateway may lack the first snapshot after an accepted loss.
+func (l *leader) mayServeLostHistory(now time.Duration) bool {
+	current := l.state.Catalog()
+	switch {
+	case len(current.LostHistories()) == 0:
+		return false
+	case l.gateways.byName.Len() == 0:
+		// A refused gateway tries each scheduler about once in each timeout.
+		return current.IsRecoveringFromLoss() && now-l.startedAt < 2*l.getFenceTimeout()
+	case l.state.IsRestoring():
+		return current.IsRecoveringFromLoss()
+	}
+	return l.getServedNumber(now) < current.LostHistories()[len(current.LostHistories())-1].GetNextNumber()
+}
+
 // isArchiveRolledBack believes a proof, a gateway, or over a third of the workers that know a sequence.
 // It does not use the roster, which is as old as the archive.
 func (l *leader) isArchiveRolledBack() bool {

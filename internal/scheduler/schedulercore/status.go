@@ -47,6 +47,9 @@ func (c *Core) GetStatus(now time.Duration) (*pb.GetStatusResponse, error) {
 		break
 	}
 	status.AwaitedClusterId, status.RestoreWaitingReason = c.getAwaitedClusterID(now), l.recovery.waitingReason
+	if status.ServesLostHistory = l.mayServeLostHistory(now); now < c.provenForeignWorker.expiresAt {
+		status.RefusedClusterId = c.provenForeignWorker.clusterID
+	}
 	status.Paused = l.settings.ListPaused()
 	if l.settings.Migrating {
 		status.Migration = l.describeMigration()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -155,7 +156,9 @@ func countRemainingReplicas(worker placement.Worker) uint32 {
 		count -= worker.Usage().Count[placement.Dropping] + worker.Usage().Count[placement.Cancelling]
 	}
 	// A backup has no replica records, so after a restore only the inventory shows that a drain has ended.
-	isInventoryUnknown := worker.Session() == 0 || !worker.IsReconciled() && worker.Liveness() != placement.Dead && !worker.IsQuarantined()
+	// A worker that returns after that is dead until it is reached, and its copies are not recorded meanwhile.
+	hasAllRecords := worker.Liveness() == placement.Dead && nodeprotocol.GetEpoch(worker.Incarnation()) == 0
+	isInventoryUnknown := worker.Session() == 0 || !worker.IsReconciled() && !hasAllRecords && !worker.IsQuarantined()
 	if worker.IsDraining() && isInventoryUnknown {
 		count = max(count, 1)
 	}

@@ -2899,8 +2899,12 @@ type GetStatusResponse struct {
 	RelayedWorkers uint32 `protobuf:"varint,211,opt,name=relayed_workers,json=relayedWorkers,proto3" json:"relayed_workers,omitempty"`
 	// Gateways that cannot connect to some workers which a scheduler reaches.
 	DetouringGateways []string `protobuf:"bytes,212,rep,name=detouring_gateways,json=detouringGateways,proto3" json:"detouring_gateways,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A backup has filled the cluster, and gateways may still serve the history that it replaced.
+	ServesLostHistory bool `protobuf:"varint,220,opt,name=serves_lost_history,json=servesLostHistory,proto3" json:"serves_lost_history,omitempty"`
+	// A cluster with the same CA, of which a worker has recently been refused. It has proven that the cluster existed.
+	RefusedClusterId string `protobuf:"bytes,221,opt,name=refused_cluster_id,json=refusedClusterId,proto3" json:"refused_cluster_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -3239,6 +3243,20 @@ func (x *GetStatusResponse) GetDetouringGateways() []string {
 		return x.DetouringGateways
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetServesLostHistory() bool {
+	if x != nil {
+		return x.ServesLostHistory
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetRefusedClusterId() string {
+	if x != nil {
+		return x.RefusedClusterId
+	}
+	return ""
 }
 
 type PartsStatus struct {
@@ -5328,7 +5346,7 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x14ExplainChunkResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x124\n" +
 	"\bversions\x18\x02 \x03(\v2\x18.chunksched.v1.ChunkInfoR\bversions\"\x12\n" +
-	"\x10GetStatusRequest\"\xdf\x0e\n" +
+	"\x10GetStatusRequest\"\xbf\x0f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -5378,7 +5396,9 @@ const file_chunksched_v1_api_proto_rawDesc = "" +
 	"\x05parts\x18\xbe\x01 \x01(\v2\x1a.chunksched.v1.PartsStatusR\x05parts\x12\x17\n" +
 	"\x06relays\x18\xd2\x01 \x01(\rR\x06relays\x12(\n" +
 	"\x0frelayed_workers\x18\xd3\x01 \x01(\rR\x0erelayedWorkers\x12.\n" +
-	"\x12detouring_gateways\x18\xd4\x01 \x03(\tR\x11detouringGatewaysJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
+	"\x12detouring_gateways\x18\xd4\x01 \x03(\tR\x11detouringGateways\x12/\n" +
+	"\x13serves_lost_history\x18\xdc\x01 \x01(\bR\x11servesLostHistory\x12-\n" +
+	"\x12refused_cluster_id\x18\xdd\x01 \x01(\tR\x10refusedClusterIdJ\x04\b\x1d\x10\x1eJ\x04\b-\x10.J\x04\b.\x10/J\x04\b3\x104\"\xb3\x01\n" +
 	"\vPartsStatus\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12%\n" +
 	"\x0ewaiting_reason\x18\x02 \x01(\tR\rwaitingReason\x12!\n" +
