@@ -1,6 +1,6 @@
 # A vouched copy moved the original's archive
 
-**Found by** a reviewer (a model) of the design, by reading.
+**Found by** a reviewer (a model) of the design, by reading, and shown by an independent tester (a model) of the operator's tools.
 
 **Symptom.** A copy with copied disks, other addresses and its own empty `--archive` appended to the original's archive, and ended it with a pointer to its own.
 

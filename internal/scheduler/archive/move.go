@@ -22,22 +22,30 @@ func (l *Locator) MoveArchive(ctx context.Context, formerURL string, target *Wri
 		return target.Adopt(ctx, state, content)
 	}
 	isMovedOrigin := l.isMovedOrigin(formerURL, target.Archive)
+	adoptTarget := func(movedFrom string) error {
+		return target.adoptFrom(ctx, movedFrom, state, content, func(head *Head) error {
+			if isMovedOrigin {
+				return target.checkAdoptable(ctx, head, state)
+			}
+			return target.checkReplaceable(ctx, head, state, formerURL)
+		})
+	}
 	switch head, err := former.readHead(ctx); {
 	case err != nil && !isMovedOrigin:
 		// A move is also the remedy for an archive that is lost or damaged.
-		return target.adoptFrom(ctx, formerURL, state, content)
+		return adoptTarget(formerURL)
 	case err == nil && !isMovedOrigin && head.Epoch > state.Epoch:
 		return former.addURL(checkOwner(head, state))
 	case err != nil || !head.namesMostOf(state.Schedulers):
 		// A copy of a cluster has other addresses, and must not write to the original's archive.
-		return target.Adopt(ctx, state, content)
+		return adoptTarget("")
 	}
 	source := former.NewWriter()
 	sourceErr := source.Append(ctx, state)
 	if errors.Is(sourceErr, ErrFenced) || errors.Is(sourceErr, ErrDiverged) {
 		return sourceErr
 	}
-	if err := target.adoptFrom(ctx, formerURL, state, content); err != nil || sourceErr != nil {
+	if err := adoptTarget(formerURL); err != nil || sourceErr != nil {
 		return err
 	}
 	// Two URLs can reach one store, which must not point to itself.
@@ -85,11 +93,11 @@ func (h *Head) namesMostOf(schedulers map[string]string) bool {
 // store must be empty, or hold an earlier part of state's history or an interrupted adoption.
 // content has at least the records of state.
 func (w *Writer) Adopt(ctx context.Context, state State, content CheckpointSource) error {
-	return w.adoptFrom(ctx, "", state, content)
+	return w.adoptFrom(ctx, "", state, content, func(head *Head) error { return w.checkAdoptable(ctx, head, state) })
 }
 
-func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, content CheckpointSource) error {
-	head, err := w.inspectHead(ctx, nil, func(head *Head) error { return w.checkAdoptable(ctx, head, state) })
+func (w *Writer) adoptFrom(ctx context.Context, formerURL string, state State, content CheckpointSource, checkHead func(*Head) error) error {
+	head, err := w.inspectHead(ctx, nil, checkHead)
 	if errors.Is(err, ErrNotFound) {
 		head = &Head{ArchiveSegment: &pb.ArchiveSegment{ClusterId: state.ClusterID}}
 	} else if err != nil {
@@ -188,6 +196,20 @@ func (l *Locator) readOtherEnd(ctx context.Context, current *Archive, archiveURL
 	}
 	// The cause is not wrapped, because its kind does not apply to the caller's archive.
 	return nil, nil, fmt.Errorf("read the other end of an interrupted move: %s", err.Error())
+}
+
+// checkReplaceable is checkAdoptable for the target of a move from formerURL. The target may be
+// abandoned, or belong to the original of a copy, so it never proves that state has lost commits.
+func (a *Archive) checkReplaceable(ctx context.Context, head *Head, state State, formerURL string) error {
+	const advice = "choose another --archive, or delete this one if it is abandoned"
+	switch err := a.checkAdoptable(ctx, head, state); {
+	case errors.Is(err, ErrFenced), errors.Is(err, ErrDiverged):
+		return fmt.Errorf("it has another history than %s (%s): %s; if these schedulers are outdated, empty their data directories", formerURL, err.Error(), advice)
+	case err == nil && head.MovedTo != formerURL && !head.namesMostOf(state.Schedulers):
+		return fmt.Errorf("it belongs to the schedulers %v, and these are %v: %s", head.Schedulers, state.Schedulers, advice)
+	default:
+		return err
+	}
 }
 
 // checkAdoptable refuses an archive that has anything that state lacks.

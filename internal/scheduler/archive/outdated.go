@@ -37,7 +37,7 @@ func (l *Locator) CheckIsOnlyArchive(ctx context.Context, found *Archive) error 
 }
 
 // RedirectOutdated ends each other configured archive that is behind that of current with a pointer to it.
-// The move to current must be committed.
+// The move to current must be committed. An archive of other schedulers may be the original of a copy, and is left alone.
 func (l *Locator) RedirectOutdated(ctx context.Context, current *Writer) error {
 	newest := current.head.Load()
 	if newest == nil {
@@ -47,7 +47,8 @@ func (l *Locator) RedirectOutdated(ctx context.Context, current *Writer) error {
 	for _, candidate := range l.listOtherCandidates(current.Archive) {
 		head, err := candidate.ReadHead(ctx)
 		// A successor that has moved the archive to candidate has at least the sequence of newest.
-		if err == nil && head.MovedTo != current.URL() && head.ClusterId == newest.ClusterId && head.Epoch <= newest.Epoch && head.LastSequence < newest.LastSequence {
+		if err == nil && head.MovedTo != current.URL() && head.ClusterId == newest.ClusterId && head.Epoch <= newest.Epoch && head.LastSequence < newest.LastSequence &&
+			head.namesMostOf(newest.Schedulers) {
 			segment := head.newSuccessor()
 			segment.MovedTo = current.URL()
 			_, err = candidate.appendSegment(ctx, head, segment)

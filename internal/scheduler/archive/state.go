@@ -42,6 +42,9 @@ func checkOwner(head *Head, state State) error {
 		return fmt.Errorf("%w: it is in epoch %d, and this scheduler in epoch %d", ErrFenced, head.Epoch, state.Epoch)
 	case head.ClusterId != state.ClusterID:
 		return fmt.Errorf("%w: it has the cluster ID %s, expected %s", ErrForeign, head.ClusterId, state.ClusterID)
+	case head.LastSequence > state.getLastSequence() && head.Epoch < state.Epoch:
+		return fmt.Errorf("%w: it has a history that this cluster has left: it ends at sequence %d of epoch %d, and this scheduler is in epoch %d: choose another --archive",
+			ErrDamaged, head.LastSequence, head.Epoch, state.Epoch)
 	case head.LastSequence > state.getLastSequence():
 		return newBehindError(head, state.getLastSequence())
 	}
