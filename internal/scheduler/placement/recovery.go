@@ -56,7 +56,7 @@ func (s *State) listInventory(operation *pb.Operation, worker Worker) bool {
 	if !s.restoring || worker.liveness == Dead || operation.GetIncarnation() != worker.incarnation || operation.GetApplied() < worker.lastRemoval {
 		return false
 	}
-	for _, version := range s.LookUpVersions(decodeInventory(operation)) {
+	for _, version := range s.LookUpVersions(DecodeInventory(operation)) {
 		switch {
 		case version.IsZero() || version.Phase() != catalog.Visible || !version.FindReplica(worker).IsZero():
 		case version.HasParts():
@@ -83,7 +83,8 @@ func EncodeInventory(ids []uint64) []uint64 {
 	return ids
 }
 
-func decodeInventory(operation *pb.Operation) []uint64 {
+// DecodeInventory returns the IDs of an OpListInventory, and none for any other operation.
+func DecodeInventory(operation *pb.Operation) []uint64 {
 	ids := slices.Clone(operation.GetVersionDifferences())
 	for index := 1; index < len(ids); index++ {
 		ids[index] += ids[index-1]

@@ -152,6 +152,7 @@ func (l *leader) proposeBarrier(isPeriodic bool, now time.Duration) {
 		barrier.TransferNumbers = l.gateways.listTransferNumbers()
 		l.commitTimers(barrier, now)
 		l.updateRoster(now)
+		l.revokeInvitedNames()
 		l.recordIssuedNumbers()
 		l.prepareNextProof(barrier, now)
 	}
@@ -178,6 +179,7 @@ func (l *leader) observeCommit(commit *Commit, now time.Duration) {
 		l.finishWitnessCheck(now)
 	}
 	l.observeRosterCommit(commit)
+	l.undoRepeatedMigration(commit)
 	// A fenced cycle of an earlier term is not the one in flight.
 	if cycle := commit.Command.GetCycle(); cycle != nil && cycle.GetTerm() == l.term {
 		l.isCycleInFlight = false
@@ -240,7 +242,9 @@ func (l *leader) receiveBatch(batch *pb.ReportBatch, now time.Duration) {
 		if report.GetApplied() > l.state.Number() {
 			l.witnesses.recordNumber(gatewayWitness, report.GetApplied())
 		}
-		l.observeArchivedSequence(gatewayWitness, report.GetArchivedSequence())
+		if !l.core.precedesAcceptedLoss(report.GetApplied()) {
+			l.observeArchivedSequence(gatewayWitness, report.GetArchivedSequence())
+		}
 		l.observeLostNumber(report.GetApplied(), now)
 		l.receiveGatewayReport(report, now)
 	}

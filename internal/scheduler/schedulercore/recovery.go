@@ -41,6 +41,8 @@ type recoveryProgress struct {
 	nodeEpoch   uint64
 	nodeEpochAt time.Duration
 	isWaived    bool
+	// readmitsAdopters is the result of that method for the cycle in flight.
+	readmitsAdopters bool
 }
 
 func resumeRecovery(timers *pb.LeaderTimers, now time.Duration) recoveryProgress {
@@ -102,6 +104,7 @@ func (l *leader) advanceRecovery(step *planner.Step) {
 		recovery.inventoryDeadline = step.Now + l.settings.SilenceTimeout()
 	}
 	if recovery.waitingReason = l.findRecoveryObstacle(step); recovery.waitingReason == "" {
+		l.retireUncorroboratedCopies(step)
 		step.Add(&pb.Operation{Kind: placement.OpEndRestore})
 	}
 }
@@ -125,9 +128,9 @@ func (l *leader) findRecoveryObstacle(step *planner.Step) string {
 	case waited >= l.getInventoryTimeout():
 	case step.IsHalfFull() || !l.planner.IsIdle() || step.Now < l.recovery.inventoryDeadline && l.hasIncompleteInventory():
 		return "the workers' inventories"
-	case waited < l.settings.RepairDelay && (len(step.Operations) > 0 || !l.isFleetConnected()):
+	case waited < l.getHolderTimeout() && (len(step.Operations) > 0 || !l.isFleetConnected()):
 		if count := l.countChunksWithoutHolder(); count > 0 {
-			return "a holder of " + english.Plural(count, "chunk", "") + ", for at most repair_delay"
+			return "a holder of " + english.Plural(count, "chunk", "") + ", for at most " + l.getHolderTimeout().String()
 		}
 	}
 	return ""
@@ -164,23 +167,32 @@ func (l *leader) isFleetConnected() bool {
 	})
 }
 
+// getHolderTimeout leaves most of a gateway's lease for the outage before the recovery, which renews none.
+func (l *leader) getHolderTimeout() time.Duration {
+	return min(l.settings.RepairDelay, l.settings.GraceWindow/4)
+}
+
 // getInventoryTimeout keeps a worker whose inventory never ends from postponing the recovery.
 func (l *leader) getInventoryTimeout() time.Duration {
 	replicaCount := 0
 	for dataset := range l.state.Datasets() {
 		replicaCount += int(dataset.VisibleChunks()) * dataset.Replicas()
 	}
-	return l.settings.RepairDelay + time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
+	return l.getHolderTimeout() + time.Duration(replicaCount/minReplicasPerCycle)*l.settings.Cycle
 }
 
 func (l *leader) countChunksWithoutHolder() (count int) {
 	isReadable := func(replica placement.Replica) bool {
-		// The end of the recovery lists a confirmed whole copy if a part has fewer holders.
 		return (replica.State() == placement.Listed || replica.State() == placement.Confirmed) && replica.Worker().IsConnected()
 	}
 	lacksHolder := func(version placement.Version) bool { return !version.HasReplica(isReadable) }
 	for version := range l.state.UnsettledVersions() {
-		if version.Phase() == catalog.Visible && !version.IsPart() && lacksHolder(version) && (!version.HasParts() || slices.ContainsFunc(version.Parts(), lacksHolder)) {
+		switch {
+		case version.Phase() != catalog.Visible || version.IsPart():
+		case !version.HasParts() && lacksHolder(version):
+			count++
+		case slices.ContainsFunc(version.Parts(), lacksHolder) && version.CountOperators(isReadable) < version.Floor():
+			// Whole copies below their floor may be false claims, and would replace the parts.
 			count++
 		}
 	}

@@ -100,7 +100,7 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 			step.Add(&pb.Operation{Kind: placement.OpRegisterWorker, Registration: registration})
 		}
 	}
-	t.registrations = nil
+	t.registrations, l.recovery.readmitsAdopters = nil, l.readmitsAdopters(step)
 
 	for len(t.changed) > 0 && !step.IsHalfFull() {
 		tracker := t.changed[0]

@@ -36,8 +36,9 @@ type workerStream struct {
 	// witness is that of the latest report, and pushedSequence the last that pushPosition has sent.
 	witness        *pb.WitnessReport
 	pushedSequence uint64
-	// evidence is that of the Hello.
-	evidence nodeEvidence
+	// evidence and helloNumber are those of the Hello.
+	evidence    nodeEvidence
+	helloNumber uint64
 }
 
 // OpenWorkerStream accepts the stream of an authenticated worker, or returns a *catalog.Error.
@@ -51,7 +52,7 @@ func (c *Core) OpenWorkerStream(id StreamID, name, operator string, hello *pb.He
 			c.closeStream(earlier.id, catalog.Errorf(catalog.Unavailable, "node %q has opened another stream", name))
 		}
 		evidence := c.verifyEvidence(hello.GetArchiveProof(), hello.GetRevokedNodes())
-		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, evidence: evidence})
+		c.workers.add(&workerStream{streamHeader: streamHeader{id: id, name: name, applied: hello.GetApplied()}, operator: operator, evidence: evidence, helloNumber: hello.GetApplied()})
 	}
 	c.output.SendToWorker(id, &pb.WorkerUpdate{Update: &pb.WorkerUpdate_Welcome{Welcome: welcome}})
 	return nil
@@ -81,6 +82,7 @@ func (c *Core) ReceiveWorkerReport(id StreamID, report *pb.WorkerReport, now tim
 		size = proto.Size(report)
 	}
 	report.Name, report.Operator = stream.name, stream.operator
+	c.clearLostSequences(report, stream)
 	if report.GetIncarnation() == 0 {
 		// Only the Hello has the number of the earlier sessions.
 		report.Applied = stream.applied

@@ -1,0 +1,15 @@
+# One worker's false whole copy retired a chunk's parts in a recovery
+
+**Found by** an independent tester (a model) of durability.
+
+**Symptom.** The fleet restarted while a chunk was in parts, and the holders of one part were 15 s late. One worker claimed a whole copy. The first snapshot listed only that worker, and the honest ones deleted every part after the retention.
+
+**Cause.** The end of a recovery repeats a join that the archive may have lost, if some part has fewer holders than the whole version. One claim against no holder sufficed, and also ended the wait for a holder.
+
+**Fix.** That rule is in `Apply`, so the leader prepares its input. Whole copies end the wait only at their floor. If a part has no copy and only one operator claims the whole version, the last cycle retires those claims first, including the ones that it has just recorded. The planner then reuses them for an ordinary join, which needs the floor.
+
+Requiring the floor for the repeated join would fail reads whenever one holder of a lost join is absent. Two colluding operators, which also decide an engine query, can still force it if all holders of a part stay away for the whole wait.
+
+**Cost.** If a lost join's parts were deleted, and only one operator's copy returns, reads fail until the floor is rebuilt.
+
+**Tests.** `TestOneOperatorsWholeCopyRetiresNoParts`, `TestWholeCopyInTheLastCycleOfARecoveryRetiresNoParts`, `TestWholeCopiesOfTwoOperatorsReplaceDeletedParts`.
