@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/fathom-archive/chunksched/internal/gateway/gatewaycore"
 	"github.com/fathom-archive/chunksched/internal/protocol/workerapi"
 	"github.com/fathom-archive/chunksched/internal/transport/httpcodec"
 )
@@ -33,6 +34,9 @@ func (r *Router) fetchInventory(ctx context.Context, worker *Worker) ([]uint64, 
 		return nil, ctx.Err()
 	}
 	defer request.releaseConnection()
+	if request.response != nil && request.response.StatusCode == http.StatusNotFound {
+		return nil, gatewaycore.ErrNoInventory
+	}
 	if request.cause != nil {
 		return nil, errors.New(request.detail)
 	}

@@ -1,6 +1,7 @@
 package gatewaycore
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,12 @@ import (
 	"github.com/fathom-archive/chunksched/internal/protocol/snapshot"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
+
+// maxRedundantVersions is the number of versions at their floor that are kept of each inventory, in case their listed holders lie.
+const maxRedundantVersions = 32_768
+
+// ErrNoInventory is the result of a request to a worker of v0.3.0, which answers and lacks the endpoint.
+var ErrNoInventory = errors.New("the worker's release has no inventory")
 
 // absentWorkers holds the workers whose inventories a recovery lacks. The gateway requests each
 // inventory once, so that it finds their copies even if it has never had a snapshot of the earlier epoch.
@@ -27,8 +34,10 @@ type absentWorker struct {
 	// versions is sorted.
 	versions                  []uint64
 	isRequested, hasInventory bool
-	failureCount              int
-	retryAt                   time.Duration
+	// mayHoldAny follows ErrNoInventory.
+	mayHoldAny   bool
+	failureCount int
+	retryAt      time.Duration
 }
 
 // setContacts keeps the inventory of each worker whose contact is unchanged.
@@ -79,17 +88,18 @@ func (s *Selector) TakeInventoryRequests(now time.Duration) (workers []*snapshot
 	return workers
 }
 
-// FinishInventoryRequest takes ownership of versions. It keeps only those of an earlier epoch that are below their
-// floor, which bounds the memory that a false inventory can take.
+// FinishInventoryRequest takes ownership of versions. It keeps only those of an earlier epoch, and a limited
+// number at their floor, which bounds the memory that a false inventory can take.
 func (s *Selector) FinishInventoryRequest(worker *snapshot.Worker, versions []uint64, err error, now time.Duration) {
 	a, newest := &s.absentWorkers, s.Snapshot()
+	redundantCount := 0
 	versions = slices.DeleteFunc(versions, func(version uint64) bool {
-		chunk := newest.Version(version)
-		if chunk == nil || nodeprotocol.GetEpoch(version) >= nodeprotocol.GetEpoch(newest.Number()) {
-			return true
+		chunk := findFormerVersion(newest, version)
+		if chunk == nil || !hasOperatorFloor(newest, chunk) {
+			return chunk == nil
 		}
-		dataset := newest.Dataset(chunk.Dataset())
-		return dataset != nil && len(chunk.Replicas) >= int(dataset.Replicas)
+		redundantCount++
+		return redundantCount > maxRedundantVersions
 	})
 	slices.Sort(versions)
 	versions = slices.Clone(slices.Compact(versions))
@@ -100,22 +110,44 @@ func (s *Selector) FinishInventoryRequest(worker *snapshot.Worker, versions []ui
 		return
 	}
 	entry := a.entries[index]
-	entry.versions, entry.isRequested, entry.hasInventory = versions, false, err == nil
+	entry.versions, entry.isRequested, entry.hasInventory, entry.mayHoldAny = versions, false, err == nil, errors.Is(err, ErrNoInventory)
 	if err != nil {
 		entry.retryAt = now + s.getHeartbeatInterval()<<min(entry.failureCount, maxProbeBackoff)
 		entry.failureCount++
 	}
 }
 
+// findFormerVersion returns nil unless newest has the version, and an earlier epoch issued it.
+func findFormerVersion(newest *snapshot.Snapshot, version uint64) *snapshot.Chunk {
+	if nodeprotocol.GetEpoch(version) >= nodeprotocol.GetEpoch(newest.Number()) {
+		return nil
+	}
+	return newest.Version(version)
+}
+
+// hasOperatorFloor reports whether the chunk's listed workers that are not quarantined have as many operators as its floor.
+func hasOperatorFloor(newest *snapshot.Snapshot, chunk *snapshot.Chunk) bool {
+	var operators []string
+	for _, id := range chunk.Replicas {
+		if worker := newest.Worker(id); !worker.Quarantined && !slices.Contains(operators, worker.Operator) {
+			operators = append(operators, worker.Operator)
+		}
+	}
+	dataset := newest.Dataset(chunk.Dataset())
+	return dataset != nil && len(operators) >= int(dataset.Replicas)
+}
+
 // listHolders also reports whether a first request is pending, after which there may be more.
-func (a *absentWorkers) listHolders(version uint64, now time.Duration) (holders []*snapshot.Worker, isIncomplete bool) {
+func (a *absentWorkers) listHolders(newest *snapshot.Snapshot, version uint64, now time.Duration) (holders []*snapshot.Worker, isIncomplete bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now > a.expiresAt {
 		return nil, false
 	}
+	chunk := findFormerVersion(newest, version)
+	lacksHolders := chunk != nil && !hasOperatorFloor(newest, chunk)
 	for _, entry := range a.entries {
-		if _, isHeld := slices.BinarySearch(entry.versions, version); isHeld {
+		if _, isHeld := slices.BinarySearch(entry.versions, version); isHeld || entry.mayHoldAny && lacksHolders {
 			holders = append(holders, entry.worker)
 		}
 		isIncomplete = isIncomplete || entry.isRequested && entry.failureCount == 0
@@ -125,7 +157,7 @@ func (a *absentWorkers) listHolders(version uint64, now time.Duration) (holders 
 
 // addAbsentHolders follows the last listed candidate. It reports whether the read should wait for an inventory.
 func (r *Read) addAbsentHolders(now time.Duration) (awaitsInventory bool) {
-	holders, isIncomplete := r.selector.absentWorkers.listHolders(r.request.Chunk.Version, now)
+	holders, isIncomplete := r.selector.absentWorkers.listHolders(r.selector.Snapshot(), r.request.Chunk.Version, now)
 	for _, worker := range holders {
 		if !r.selector.Snapshot().IsRevoked(worker.Name) {
 			r.addCandidate(worker)
