@@ -58,12 +58,12 @@ func (c *releasedCluster) publishCorrection(publisher workspace) {
 }
 
 func (c *releasedCluster) requireChainIsPublishedAtomically() {
+	assert.Contains(c.t, c.runFailingCommand("change cancel %d", c.chainIDs[2]), "cannot end alone")
 	c.runCommand("dataset set pending --replicas 3")
-	snapshots := map[uint64]bool{}
-	for _, id := range c.chainIDs {
-		snapshots[runJSONCommand[struct{ Snapshot uint64 }](c.workspace, "change status %d --wait", id).Snapshot] = true
+	c.runCommand("change status %d --wait", c.chainIDs[2])
+	for _, id := range c.chainIDs[:2] {
+		assert.Contains(c.t, c.runFailingCommand("change status %d --wait", id), "never became visible")
 	}
-	assert.Len(c.t, snapshots, 1)
 	assert.Equal(c.t, buildRows(0, 10, 2), c.runCommand("query pending"))
 	assert.NotContains(c.t, c.runCommand("status"), "faulty")
 	c.waitUntilSchedulersAreRestartable()
@@ -95,8 +95,12 @@ func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 			c.release.runCommand("leader transfer %s", schedulers[0].Name)
 			c.dev.Nodes = slices.Concat(schedulers[first:], schedulers[:first], slices.DeleteFunc(c.dev.Nodes, func(other node) bool { return other.Role == "scheduler" }))
 			roles := documentedUpgradeOrder
-			if first == 1 {
+			switch first {
+			case 1:
 				roles = []string{"origin", "worker", "scheduler", "gateway"}
+			case 2:
+				// The order of v0.4.0's manual.
+				roles = []string{"origin", "scheduler", "gateway", "worker"}
 			}
 			c.replaceNodesUnderQueries(c.dev, roles, func(node) {
 				c.publishCorrection(c.release)

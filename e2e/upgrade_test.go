@@ -90,7 +90,7 @@ func (w workspace) areAllReadsProven() bool {
 	return status["versions_without_root"] == 0.0
 }
 
-var documentedUpgradeOrder = []string{"origin", "scheduler", "gateway", "worker"}
+var documentedUpgradeOrder = []string{"origin", "gateway", "scheduler", "worker"}
 
 func TestRollingRestartFailsNoQuery(t *testing.T) {
 	w := newWorkspace(t)

@@ -1,6 +1,6 @@
 # A gateway of v0.3.0 forgets the holders that a recovery has missed
 
-**Open.** It gives `chunk_unavailable`, and no wrong answer. Upgrading the gateway ends it, and so does the holder's next contact with a scheduler, or a repair from the origin.
+**Open** for a gateway that is left running: the manual now upgrades gateways before the schedulers, so that none meets a recovery. It gives `chunk_unavailable`, and no wrong answer. Upgrading the gateway ends it, and so does the holder's next contact with a scheduler, or a repair from the origin.
 
 - **Symptom:** The schedulers recover from the archive while every holder of a version is cut off from them. A gateway of v0.3.0 reaches those holders, and still answers "it has no listed replica".
 - **Cause:** The archive has no placement, so the first snapshot cannot list those copies. Gateways of this release keep them from their earlier snapshot, or [ask the absent workers](new-gateway-misses-absent-holders.md). A gateway of v0.3.0 replaces its snapshot, and tells the schedulers only its number.

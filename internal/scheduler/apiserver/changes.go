@@ -174,7 +174,7 @@ func (s *apiService) CancelChange(ctx context.Context, request *pb.CancelChangeR
 	outcome, err := s.commitResolvedCall(ctx, request, func(view driver.View) (*pb.CatalogEffect, error) {
 		// A change never moves to another dataset, so the authorization still holds at the commit.
 		_, err := getChange(ctx, view, request.GetClusterId(), request.GetId())
-		return catalog.NewCancelEffect(request.GetId(), apicall.GetCaller(ctx).Name), err
+		return catalog.NewCancelEffect(request.GetId(), apicall.GetCaller(ctx).Name), cmp.Or(err, view.Catalog().CheckNotMerged(request.GetId()))
 	})
 	return &pb.CancelChangeResponse{Change: outcome.Change}, err
 }

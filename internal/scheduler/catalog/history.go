@@ -104,6 +104,7 @@ func (c *Catalog) GetChange(id uint64) (*pb.Change, error) {
 	if status.GetReverts() == backupChangeID {
 		status.Reverts = 0
 	}
+	c.markReplacedMember(status)
 	return status, err
 }
 

@@ -69,6 +69,9 @@ func (r *resolver) selectSuperseded(requested contents) error {
 	if change.IsDecided() {
 		return r.newPendingConflict(pendingRange{common[0], change})
 	}
+	if err := r.catalog.CheckNotMerged(id); err != nil {
+		return err
+	}
 	r.supersededID = change.id
 	r.work += len(change.adds) + len(change.removes)
 	return nil

@@ -63,12 +63,12 @@ func (r *resolver) findRevertibleChange(id uint64) (*pb.Change, *pb.RevertConten
 		return nil, nil, Errorf(Unavailable, "change %d is decided, and can be reverted once it is visible", id)
 	case status.GetState() == pb.ChangeState_CHANGE_STATE_PENDING:
 		return nil, nil, Errorf(Conflict, "change %d is still pending: cancel it instead", id)
+	case status.GetSupersededBy() != 0 && r.catalog.wasPublished(id):
+		return nil, nil, Errorf(Conflict, "change %d cannot be reverted alone: the upgrade merged it into change %d", id, status.GetSupersededBy())
 	case status.GetState() != pb.ChangeState_CHANGE_STATE_VISIBLE:
 		return nil, nil, Errorf(Conflict, "change %d never became visible, so there is nothing to revert", id)
 	case status.GetUnchanged():
 		return nil, nil, Errorf(Conflict, "change %d changed no chunk, so there is nothing to revert", id)
-	case status.GetSupersededBy() != 0:
-		return nil, nil, Errorf(Conflict, "change %d cannot be reverted alone: the upgrade merged it into change %d", id, status.GetSupersededBy())
 	}
 	entry, _ := r.catalog.history.findEntry(id)
 	stored := &pb.RevertContents{}
