@@ -34,7 +34,7 @@ func (r *Router) fetchInventory(ctx context.Context, worker *Worker) ([]uint64, 
 		return nil, ctx.Err()
 	}
 	defer request.releaseConnection()
-	if request.response != nil && request.response.StatusCode == http.StatusNotFound {
+	if request.response != nil && request.response.StatusCode == http.StatusBadRequest {
 		return nil, gatewaycore.ErrNoInventory
 	}
 	if request.cause != nil {
