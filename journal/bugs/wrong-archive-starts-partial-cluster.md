@@ -6,7 +6,7 @@
 
 **Cause.** Only refused nodes showed that the credentials had served another cluster.
 
-**Fix.** A scheduler writes the ID of a cluster that is in use to `cluster-id` in its credentials directory. A cluster with another ID, which has no chunk and no backup, waits for a restore as it does for refused nodes.
+**Fix.** At the first submission, a scheduler writes the cluster's ID to `cluster-id` in its credentials directory. A first version polled for a published chunk, and missed a loss that followed within 250 ms. A cluster with another ID, which has no chunk and no backup, waits for a restore as it does for refused nodes.
 
 Credentials that are copied anew from the output of `init` lack the file. While no former node runs, nothing then tells this from a first start. Once a former worker returns with a proof of its cluster, `status` warns. The proof cannot stop the cluster, because a worker that got chunks from the mistaken cluster would stop the right one in the same way.
 

@@ -32,19 +32,26 @@ func ReadFormerClusterID(credentialsDirectory string) (string, error) {
 	return strings.TrimSpace(string(content)), nil
 }
 
-// StoreFormerClusterID returns once the cluster is in use and its ID is stored, or ctx ends. Only a restart changes that ID.
+// StoreFormerClusterID returns once this cluster's ID is stored, or ctx ends. Only a restart changes that ID.
+// The first ID is stored with the first submission, so that it precedes any publication. Only a cluster in use replaces it.
 func (m *Manager) StoreFormerClusterID(ctx context.Context, credentialsDirectory string) {
-	for delay := archiveReferenceInterval; ctxtime.Sleep(ctx, delay); {
+	stored, _ := ReadFormerClusterID(credentialsDirectory) // An unreadable file is replaced.
+	for ctx.Err() == nil {
 		view := m.driver.Lock()
-		clusterID, isInUse := view.State.ClusterID(), view.Core.IsInUse()
+		clusterID, progress := view.State.ClusterID(), view.WatchProgress()
+		isDue := view.Core.IsInUse() || stored == "" && view.State.PendingChangeCount() > 0
 		view.Unlock()
-		if !isInUse || !m.process.Node.IsReady() {
-			continue
-		}
-		stored, _ := ReadFormerClusterID(credentialsDirectory) // An unreadable file is replaced.
-		if stored == clusterID || fsync.WriteFile(filepath.Join(credentialsDirectory, formerClusterFileName), []byte(clusterID+"\n"), 0o600) == nil {
+		switch {
+		case !isDue:
+			select {
+			case <-progress:
+			case <-time.After(archiveReferenceInterval):
+			case <-ctx.Done():
+			}
+		case stored == clusterID || fsync.WriteFile(filepath.Join(credentialsDirectory, formerClusterFileName), []byte(clusterID+"\n"), 0o600) == nil:
 			return
+		default:
+			ctxtime.Sleep(ctx, formerClusterRetryDelay)
 		}
-		delay = formerClusterRetryDelay
 	}
 }

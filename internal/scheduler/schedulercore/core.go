@@ -81,7 +81,7 @@ type Config struct {
 	// leader of a new cluster. Zero settings select the defaults.
 	ClusterID       string
 	InitialSettings settings.Settings
-	// FormerClusterID is the last cluster for which IsInUse was true under these credentials, or empty.
+	// FormerClusterID is the last cluster that these credentials have served, or empty.
 	FormerClusterID string
 	// ProofKey authenticates each pb.ArchiveProof. It is secret, and equal on all schedulers that ever serve the cluster.
 	ProofKey []byte
