@@ -15,6 +15,7 @@ import (
 	"github.com/fathom-archive/chunksched/internal/base/tempfile"
 	"github.com/fathom-archive/chunksched/internal/chunk/format"
 	"github.com/fathom-archive/chunksched/internal/chunk/parts"
+	"github.com/fathom-archive/chunksched/internal/chunk/rows"
 	"github.com/fathom-archive/chunksched/internal/origin"
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
@@ -91,7 +92,9 @@ func (o Object) openContent(ctx context.Context, dataset *pb.Dataset) (localFile
 		return localFile{}, 0, err
 	}
 	expected := cmp.Or(o.Format, dataset.Format, format.GetByExtension(format.TrimCompressionExtension(o.Name)))
-	content, err := decompressRows(ctx, io.NewSectionReader(o.Content, 0, o.Size), expected)
+	validator := rows.NewValidator(&pb.ChunkSpec{Start: o.Start, End: o.End, Format: format.JSONLines}, dataset.GetKeyField())
+	// CreateUpload refuses a size above the limit.
+	content, err := decompressRows(ctx, io.NewSectionReader(o.Content, 0, o.Size), expected, origin.MaxObjectSize, validator)
 	if err != nil {
 		return localFile{}, 0, err
 	}
@@ -146,8 +149,9 @@ func (o Object) checkDatasetFormat(dataset *pb.Dataset, prefix []byte) error {
 }
 
 // decompressRows decompresses file if it holds JSON Lines, and otherwise returns it as
-// it is. With an unspecified format, the first decompressed bytes decide.
-func decompressRows(ctx context.Context, file File, expected pb.ChunkFormat) (localFile, error) {
+// it is. With an unspecified format, the first decompressed bytes decide. A small file can
+// expand to fill the disk, so it stops after maxSize+1 bytes, and at an error of validator.
+func decompressRows(ctx context.Context, file File, expected pb.ChunkFormat, maxSize int64, validator io.Writer) (localFile, error) {
 	if expected != format.Unspecified && expected != format.JSONLines {
 		return localFile{File: file}, nil
 	}
@@ -160,8 +164,7 @@ func decompressRows(ctx context.Context, file File, expected pb.ChunkFormat) (lo
 		return localFile{}, fmt.Errorf("decompress: %w", err)
 	}
 	defer decompressor.Close()
-	// CreateUpload refuses a size above the limit.
-	text := bufio.NewReaderSize(io.LimitReader(decompressor, origin.MaxObjectSize+1), format.DetectionSize)
+	text := bufio.NewReaderSize(io.LimitReader(decompressor, maxSize+1), format.DetectionSize)
 	prefix, err = text.Peek(format.DetectionSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return localFile{}, fmt.Errorf("decompress: %w", err)
@@ -169,8 +172,10 @@ func decompressRows(ctx context.Context, file File, expected pb.ChunkFormat) (lo
 	if cmp.Or(expected, format.Detect(prefix)) != format.JSONLines {
 		return localFile{File: file}, nil
 	}
-	temporary, size, err := tempfile.CreateFrom(text)
-	if err != nil {
+	temporary, size, err := tempfile.CreateFrom(io.TeeReader(text, validator))
+	if _, isInvalid := errors.AsType[*rows.LineError](err); isInvalid {
+		return localFile{}, err
+	} else if err != nil {
 		return localFile{}, fmt.Errorf("decompress: %w", err)
 	}
 	return wrapTemporaryFile(temporary, size), nil

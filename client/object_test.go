@@ -2,6 +2,7 @@ package client
 
 import (
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -15,8 +16,8 @@ import (
 func TestObjectHasTheFormatOfItsDatasetUnlessItStatesOne(t *testing.T) {
 	const none, jsonl, parquet, opaque = format.Unspecified, format.JSONLines, format.Parquet, format.Opaque
 	gzipRows, gzipHTML := formattest.CompressGzip(t, sortedRows), formattest.CompressGzip(t, "<html>")
-	largeGzip := formattest.CompressGzip(t, formattest.BuildRandomRows(0, 1000, 1))
-	largeZstd := formattest.CompressZstd(formattest.BuildRandomRows(0, 3000, 1))
+	largeRows := strings.ReplaceAll(formattest.BuildRandomRows(0, 3000, 1), `"key"`, `"height"`)
+	largeGzip, largeZstd := formattest.CompressGzip(t, largeRows), formattest.CompressZstd(largeRows)
 	for name, test := range map[string]struct {
 		dataset, stated   pb.ChunkFormat
 		fileName, content string
@@ -28,7 +29,7 @@ func TestObjectHasTheFormatOfItsDatasetUnlessItStatesOne(t *testing.T) {
 		"first other gzip":      {none, none, "a.gz", gzipHTML, opaque, gzipHTML},
 		"first by extension":    {none, none, "A.JSONL.GZ", gzipHTML, jsonl, "<html>"},
 		"zstd rows":             {jsonl, none, "a.zst", formattest.CompressZstd(sortedRows), jsonl, sortedRows},
-		"concatenated gzip":     {jsonl, none, "", gzipRows + gzipRows, jsonl, sortedRows + sortedRows},
+		"concatenated gzip":     {jsonl, none, "", formattest.CompressGzip(t, sortedRows[:5]) + formattest.CompressGzip(t, sortedRows[5:]), jsonl, sortedRows},
 		"opaque dataset":        {opaque, none, "a.jsonl.gz", gzipRows, opaque, gzipRows},
 		"stated opaque":         {jsonl, opaque, "a.jsonl.gz", gzipRows, opaque, gzipRows},
 		"truncated gzip":        {jsonl, none, "", largeGzip[:len(largeGzip)-8], none, "decompress: unexpected EOF"},
@@ -38,9 +39,9 @@ func TestObjectHasTheFormatOfItsDatasetUnlessItStatesOne(t *testing.T) {
 		"named rows for opaque": {opaque, none, "a.jsonl", sortedRows, none, "has the format opaque, but the file is jsonl"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			object := newObject(0, 10, test.content)
+			object := newObject(0, 3000, test.content)
 			object.Name, object.Format = test.fileName, test.stated
-			content, actualFormat, err := object.openContent(t.Context(), &pb.Dataset{Format: test.dataset})
+			content, actualFormat, err := object.openContent(t.Context(), &pb.Dataset{Format: test.dataset, KeyField: "height"})
 			if test.expectedFormat == none {
 				require.ErrorContains(t, err, test.expected)
 				return

@@ -85,7 +85,7 @@ func listHolders(info *pb.ChunkInfo) (workers []string) {
 // openBase returns the caller's copy of base, or else downloads it.
 func (j *patchJob) openBase(ctx context.Context, base *originFile) (localFile, error) {
 	for _, candidate := range j.options.Bases {
-		file, err := decompressRows(ctx, candidate, base.chunk.Format)
+		file, err := decompressRows(ctx, candidate, base.chunk.Format, base.chunk.Size, io.Discard)
 		if err == nil && base.hasSameBytes(ctx, file) {
 			return file, nil
 		}

@@ -164,7 +164,12 @@ func (r *Router) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	credentials.SetRevoked(func(name string) bool { return r.selector.Snapshot().IsRevoked(name) })
+	var snapshotFile *snapshotfile.File
+	var stored *Snapshot
+	if r.config.DataDirectory != "" {
+		snapshotFile, stored = snapshotfile.Open(r.config.DataDirectory)
+	}
+	credentials.SetRevoked(r.newRevocationCheck(stored))
 	if r.config.Registerer != nil {
 		if err := r.config.Registerer.Register(credentials.Collector()); err != nil {
 			return fmt.Errorf("register the certificate metric: %w", err)
@@ -180,9 +185,7 @@ func (r *Router) Run(ctx context.Context) error {
 		return err
 	}
 	r.mutex.Lock()
-	if r.config.DataDirectory != "" {
-		var stored *Snapshot
-		r.snapshotFile, stored = snapshotfile.Open(r.config.DataDirectory)
+	if r.snapshotFile = snapshotFile; snapshotFile != nil {
 		r.core.OfferSnapshot(stored)
 		tasks.Go(func() { r.snapshotFile.Run(ctx, r.logger) })
 	}

@@ -17,8 +17,8 @@ type layout struct {
 	required requiredFields
 }
 
-func newCSVReader(text string, separator rune) *csv.Reader {
-	reader := csv.NewReader(strings.NewReader(text))
+func newCSVReader(source io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(source)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = separator, -1, true
 	// With tabs, the reader would trim the separator after an empty cell.
 	reader.TrimLeadingSpace = separator != '\t'
@@ -31,7 +31,7 @@ func newCSVReader(text string, separator rune) *csv.Reader {
 func detectLayout(line string, required requiredFields) (*layout, error) {
 	var headerError error
 	for _, separator := range cellSeparators {
-		cells, err := newCSVReader(line, separator).Read()
+		cells, err := newCSVReader(strings.NewReader(line), separator).Read()
 		if err != nil {
 			continue
 		}
@@ -72,11 +72,18 @@ func (l *layout) parseRecords(text string, firstLine int) ([]entry, error) {
 			return nil, fmt.Errorf("line %d: the header has two columns named %s", firstLine, fieldNames[field])
 		}
 	}
-	reader := newCSVReader(text, l.separator)
+	source := &io.LimitedReader{R: strings.NewReader(text)}
+	reader := newCSVReader(source, l.separator)
 	var entries []entry
 	for {
 		offset := reader.InputOffset()
+		start := int64(len(text) - len(strings.TrimLeft(text[offset:], "\n")))
+		// The reader takes about 100 bytes for each cell, so it must not see all of a long record.
+		source.N = start - offset + maxRecordBytes + 1
 		cells, err := reader.Read()
+		if reader.InputOffset()-start > maxRecordBytes {
+			return nil, fmt.Errorf("line %d: %w, or has an unclosed quotation mark", firstLine+strings.Count(text[:start], "\n"), errLongRecord)
+		}
 		if errors.Is(err, io.EOF) {
 			return entries, nil
 		}

@@ -30,6 +30,9 @@ func parseJSONLines(text string, firstLine int, required requiredFields) ([]entr
 }
 
 func parseJSONObject(line string, required requiredFields) (*pb.ChunkSpec, error) {
+	if len(line) > maxRecordBytes {
+		return nil, fmt.Errorf("expected one JSON object on each line: %w", errLongRecord)
+	}
 	// Unlike gjson, encoding/json limits the nesting depth.
 	if err := json.Unmarshal([]byte(line), new(json.RawMessage)); err != nil {
 		return nil, fmt.Errorf("expected one JSON object on each line: %w", err)

@@ -26,9 +26,13 @@ import (
 const (
 	// MaxBytes is the limit on a manifest's size, about six million records.
 	MaxBytes = 1 << 30
+	// maxRecordBytes limits a line, and a CSV record of several lines. A record with 64 parts has about 10 kB.
+	maxRecordBytes = 1 << 20
 	// maxTitleLines is the number of lines that may precede the header or first record.
 	maxTitleLines = 100
 )
+
+var errLongRecord = fmt.Errorf("the record exceeds the limit of %d MiB", maxRecordBytes>>20)
 
 // entry is a chunk and the line that describes it.
 type entry struct {
@@ -70,7 +74,10 @@ func parseText(text string, required requiredFields) ([]entry, error) {
 		if strings.HasPrefix(trimmed, "{") {
 			return parseJSONLines(text, number, required)
 		}
-		layout, err := detectLayout(line, required)
+		if len(line) > maxRecordBytes && !strings.HasPrefix(trimmed, "[") {
+			return nil, fmt.Errorf("line %d: %w", number, errLongRecord)
+		}
+		layout, err := detectLayout(line[:min(len(line), maxRecordBytes)], required)
 		switch {
 		case layout != nil:
 			if resemblesRecord(line) { // There is no header.

@@ -37,6 +37,8 @@ type Cluster struct {
 	AbsentWorkers []*pb.WorkerContact
 	// Silent makes the scheduler send no heartbeats.
 	Silent atomic.Bool
+	// IsDown makes the scheduler refuse new streams.
+	IsDown atomic.Bool
 	// RequestsTestReads is the field of that name in each heartbeat.
 	RequestsTestReads atomic.Bool
 	// LastReport is the newest report of any gateway.
@@ -80,6 +82,11 @@ func New(t testing.TB, overrides map[string]string) *Cluster {
 // CreateToken returns a join token of the role gateway.
 func (c *Cluster) CreateToken() string {
 	return c.identities.CreateToken(pki.RoleGateway, "gateway-1", c.schedulerAddress)
+}
+
+// Issue returns the credentials of a node.
+func (c *Cluster) Issue(role pki.Role, name string) *pki.Credentials {
+	return c.identities.Issue(role, name)
 }
 
 // Snapshot returns the newest snapshot.

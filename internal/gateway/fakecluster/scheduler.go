@@ -30,6 +30,9 @@ func (c *Cluster) startScheduler() {
 
 // StreamGateway sends a full snapshot, then every delta, and a heartbeat for each report.
 func (s scheduler) StreamGateway(ctx context.Context, stream chunkschedv1connect.NodeServiceStreamGatewayServerStream) error {
+	if s.IsDown.Load() {
+		return connect.NewError(connect.CodeUnavailable, "the scheduler is down")
+	}
 	updates := make(chan *pb.GatewayUpdate, streamCapacity)
 	s.mutex.Lock()
 	updates <- &pb.GatewayUpdate{Update: &pb.GatewayUpdate_Welcome{Welcome: &pb.Welcome{

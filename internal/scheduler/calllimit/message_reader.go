@@ -115,6 +115,18 @@ func ReserveResponse(ctx context.Context, encodedBytes int) error {
 	return nil
 }
 
+// ReserveWorkingMemory adds byteCount to the call's reservation, for what its handler derives
+// from the request. Like a response, any amount fits if this is the caller's only call.
+func ReserveWorkingMemory(ctx context.Context, byteCount int) error {
+	reader, isRemote := ctx.Value(messageReaderKey{}).(*messageReader)
+	if !isRemote {
+		return nil
+	}
+	reader.mutex.Lock()
+	defer reader.mutex.Unlock()
+	return reader.current.reserveBytes(min(byteCount, reader.current.scopes[0].Limit-reader.current.byteCount))
+}
+
 // ReleaseMessages ends the reservations of the messages that the call has received.
 func ReleaseMessages(ctx context.Context) {
 	if reader, isRemote := ctx.Value(messageReaderKey{}).(*messageReader); isRemote {

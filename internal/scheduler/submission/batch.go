@@ -57,11 +57,7 @@ func estimateWork(current *catalog.Catalog, request *pb.ChangeRequest) int {
 		if start >= end || work >= catalog.MaxBatchWork {
 			return
 		}
-		for range dataset.IterateVisibleVersions(start, end) {
-			if work++; work >= catalog.MaxBatchWork {
-				return
-			}
-		}
+		work += dataset.CountStamps(start, end, catalog.MaxBatchWork-work)
 	}
 	for _, keys := range request.GetReplace() {
 		countRange(keys.GetStart(), keys.GetEnd())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fathom-archive/chunksched/internal/scheduler/apicall"
 	"github.com/fathom-archive/chunksched/internal/scheduler/apierror"
+	"github.com/fathom-archive/chunksched/internal/scheduler/calllimit"
 	"github.com/fathom-archive/chunksched/internal/scheduler/catalog"
 	"github.com/fathom-archive/chunksched/internal/scheduler/driver"
 	"github.com/fathom-archive/chunksched/internal/scheduler/leadercommit"
@@ -18,8 +19,12 @@ import (
 	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
-// maxBatchChanges bounds the results of one call, which take more memory than its requests.
-const maxBatchChanges = 250_000
+const (
+	// maxBatchChanges bounds the results of one call, which take more memory than its requests.
+	maxBatchChanges = 250_000
+	// memoryPerChange covers a submission, its receipt key, its status or error, and its result.
+	memoryPerChange = 2 << 10
+)
 
 // CheckFunc refuses a request for a reason that the state machine cannot know.
 type CheckFunc func(ctx context.Context, request *pb.ChangeRequest) error
@@ -58,6 +63,9 @@ func (s *Submitter) SubmitChanges(ctx context.Context, message Request, requests
 		return nil, connect.Errorf(connect.CodeResourceExhausted, "the request has %d changes, above the limit of %d", len(requests), maxBatchChanges)
 	}
 	if err := cmp.Or(apicall.CheckID(message), placement.CheckKnownFields(&pb.SubmitChangesRequest{Changes: requests})); err != nil {
+		return nil, err
+	}
+	if err := calllimit.ReserveWorkingMemory(ctx, memoryPerChange*len(requests)); err != nil {
 		return nil, err
 	}
 	submissions, err := s.checkRequests(ctx, message, requests)

@@ -63,8 +63,9 @@ func NewClient(credentials *pki.Credentials, logger *slog.Logger, options ...con
 		addresses: credentials.SchedulerList(),
 		role:      credentials.Identity().Role,
 		transport: &http.Transport{TLSClientConfig: credentials.ClientTLS(pki.RoleScheduler, ""), Protocols: new(http.Protocols)},
-		options:   options,
-		logger:    cmp.Or(logger, slog.Default()),
+		// Schedulers are trusted, and the list of revoked names has no limit.
+		options: append([]connecthttp.Option{connecthttp.WithReadMaxBytes(0)}, options...),
+		logger:  cmp.Or(logger, slog.Default()),
 	}
 	client.transport.Protocols.SetHTTP2(true)
 	if client.role == pki.RoleWorker {

@@ -26,11 +26,13 @@ var errNotForwarded = errors.New("no worker has that name")
 type fixture struct {
 	t       *testing.T
 	cluster *pkitest.Cluster
+	// idleInterval applies to the relays that start later.
+	idleInterval time.Duration
 }
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	return &fixture{t: t, cluster: pkitest.New(t, "127.0.0.1:1")}
+	return &fixture{t: t, cluster: pkitest.New(t, "127.0.0.1:1"), idleInterval: time.Hour}
 }
 
 func (f *fixture) newNode(role pki.Role, name string) Node {
@@ -62,6 +64,7 @@ func (f *fixture) startRelay(entry *pb.Relay, memoryLimit int64) *testRelay {
 	require.NoError(f.t, err)
 	entry = &pb.Relay{Name: entry.Name, Site: entry.Site, Address: listener.Addr().String()}
 	server := NewServer(ServerConfig{Node: node, MemoryLimit: memoryLimit, Forward: func(context.Context, string) (net.Conn, error) { return nil, errNotForwarded }})
+	server.budget.idleInterval = f.idleInterval
 	ctx, cancel := context.WithCancel(context.Background())
 	var tasks sync.WaitGroup
 	tasks.Go(func() {

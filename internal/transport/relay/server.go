@@ -13,6 +13,7 @@ import (
 
 	"github.com/libp2p/go-yamux/v5"
 
+	"github.com/fathom-archive/chunksched/internal/base/memorybudget"
 	"github.com/fathom-archive/chunksched/internal/transport/pki"
 )
 
@@ -43,6 +44,8 @@ type Server struct {
 	config ServerConfig
 	budget windowBudget
 
+	workerConnections, workerStreams memorybudget.Budget
+
 	connectionCount, refusalCount, byteCount atomic.Int64
 
 	mutex         sync.Mutex
@@ -52,7 +55,7 @@ type Server struct {
 
 // NewServer returns a server that has no listener until Register.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, budget: windowBudget{limit: config.MemoryLimit}, tunnels: map[string]*serverTunnel{}, sessionCounts: map[string]int{}}
+	return &Server{config: config, budget: windowBudget{limit: config.MemoryLimit, idleInterval: defaultIdleInterval}, tunnels: map[string]*serverTunnel{}, sessionCounts: map[string]int{}}
 }
 
 // Register lets server, which must have a TLSConfig from the credentials, accept sessions until its shutdown.
@@ -133,7 +136,8 @@ func (s *Server) serveCaller(ctx context.Context, secured *tls.Conn, caller pki.
 		s.refusalCount.Add(1)
 		return
 	}
-	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(requestWindow, limit.streamCount), s.budget.newRequestReservation)
+	reserveStream := func() (yamux.MemoryManager, error) { return s.reserveStream(caller) }
+	session, err := yamux.Server(sessionConn{secured}, s.config.newSessionConfig(requestWindow, limit.streamCount), reserveStream)
 	if err != nil {
 		return
 	}
@@ -150,7 +154,7 @@ func (s *Server) serveCaller(ctx context.Context, secured *tls.Conn, caller pki.
 			slots <- struct{}{}
 			go func() {
 				defer func() { <-slots }()
-				s.serveStream(ctx, &stream{inner: accepted}, caller)
+				s.serveStream(ctx, newServerStream(accepted, &s.budget, requestWindow.initial, nil), caller)
 			}()
 		}
 	}()
@@ -159,10 +163,25 @@ func (s *Server) serveCaller(ctx context.Context, secured *tls.Conn, caller pki.
 
 func (s *Server) serveStream(ctx context.Context, connection *stream, caller pki.Identity) {
 	defer connection.Close()
-	worker, err := s.connectRequest(ctx, connection, caller)
-	if err != nil {
+	refuseStream := func(err error) {
 		s.refusalCount.Add(1)
 		_, _ = connection.Write(appendText(nil, err.Error())) // The stream ends either way.
+	}
+	workerName, mode, err := s.readRequest(connection, caller)
+	if err != nil {
+		refuseStream(err)
+		return
+	}
+	release, err := s.reserveConnection(caller)
+	if err != nil {
+		refuseStream(err)
+		return
+	}
+	defer release()
+	connectCtx, cancel := context.WithTimeout(ctx, s.config.getTimeout())
+	worker, err := s.Connect(connectCtx, workerName, mode)
+	if cancel(); err != nil {
+		refuseStream(err)
 		return
 	}
 	defer worker.Close()
@@ -174,23 +193,21 @@ func (s *Server) serveStream(ctx context.Context, connection *stream, caller pki
 	s.joinConnections(connection, worker)
 }
 
-func (s *Server) connectRequest(ctx context.Context, connection *stream, caller pki.Identity) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.config.getTimeout())
-	defer cancel()
+func (s *Server) readRequest(connection *stream, caller pki.Identity) (string, Mode, error) {
 	_ = connection.SetReadDeadline(time.Now().Add(s.config.getTimeout())) // The read reports a closed stream.
 	mode, err := readByte(connection)
 	if err != nil {
-		return nil, err
+		return "", 0, err
 	}
 	name, err := readText(connection)
 	if err != nil {
-		return nil, err
+		return "", 0, err
 	}
 	_ = connection.SetReadDeadline(time.Time{})
 	if Mode(mode) != ModeTunnel && (Mode(mode) != ModeForward || caller.Role == pki.RoleWorker) {
-		return nil, fmt.Errorf("%s cannot use mode %d", caller, mode)
+		return "", 0, fmt.Errorf("%s cannot use mode %d", caller, mode)
 	}
-	return s.Connect(ctx, name, Mode(mode))
+	return name, Mode(mode), nil
 }
 
 var errNoTunnel = errors.New("the worker has no tunnel to it")

@@ -46,5 +46,5 @@ func (t *serverTunnel) connectWorker(ctx context.Context) (net.Conn, error) {
 		}
 		return nil, err
 	}
-	return startStream(ctx, &stream{inner: opened, onClose: reservation.releaseAll}, nil)
+	return startStream(ctx, newServerStream(opened, t.budget, answerWindow.initial, reservation.releaseAll), nil)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 )
 
+var expiredDeadline = time.Unix(1, 0)
+
 // stream gives a yamux stream the behavior that crypto/tls and net/http expect of a TCP connection.
 type stream struct {
 	inner *yamux.Stream
@@ -20,13 +22,26 @@ type stream struct {
 	mutex        sync.Mutex
 	readDeadline time.Time
 	// While isConsuming, inner has no read deadline.
-	isConsuming, isClosed bool
+	isConsuming, isAwaiting, isClosed bool
+	// credit is nil unless this is a relay's end.
+	credit *idleCredit
 }
 
 // awaitData returns nil once a read will not block.
 func (s *stream) awaitData() error {
+	s.setAwaiting(true, false)
 	_, err := s.inner.Read(nil)
+	s.setAwaiting(false, err == nil)
 	return s.convertError(err)
+}
+
+func (s *stream) setAwaiting(isAwaiting, hasData bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isAwaiting = isAwaiting; hasData && s.credit != nil {
+		s.credit.hasReceived = true
+		s.reserveWindowLocked()
+	}
 }
 
 // Read applies the deadline only to the wait. If it expired while yamux sends the window
@@ -86,10 +101,19 @@ func (s *stream) convertError(err error) error {
 func (s *stream) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.closeLocked()
+	return nil
+}
+
+func (s *stream) closeLocked() {
 	if s.isClosed {
-		return nil
+		return
 	}
-	s.isClosed, s.readDeadline = true, time.Unix(1, 0)
+	if s.credit != nil {
+		s.credit.timer.Stop()
+		s.credit.endCredit()
+	}
+	s.isClosed, s.readDeadline = true, expiredDeadline
 	_ = s.inner.SetDeadline(s.readDeadline)
 	go func() {
 		// They fail only if the stream has already ended.
@@ -99,7 +123,6 @@ func (s *stream) Close() error {
 			s.onClose()
 		}
 	}()
-	return nil
 }
 
 func (s *stream) SetReadDeadline(deadline time.Time) error {
