@@ -42,6 +42,8 @@ func (c *Client) ReadFeed(ctx context.Context, query FeedQuery) (feed Feed, err 
 	}
 	if query.Wait != 0 {
 		request.parameters.Set("wait", query.Wait.String())
+		// A gateway with --serve-stale would otherwise wait before it gives an answer that this client rejects.
+		request.parameters.Set("allow_stale", "false")
 	}
 	err = c.readMetadata(ctx, query.Dataset, request, &feed)
 	return feed, err

@@ -45,7 +45,8 @@ func (s *gatewaySearch) selectResponse(response gatewayResponse) gatewayResponse
 	case response.isStale && (!isTransient || !s.allowStale):
 		s.stale.closeAnswer()
 		s.stale = response
-		response = gatewayResponse{err: transientError{error: errStaleGateway, isNodeUnusable: !s.allowStale}}
+		// The URL stays in use, because a load balancer may choose another gateway.
+		response = gatewayResponse{err: transientError{error: errStaleGateway}}
 	case s.stale.isStale && !isTransient: // A proxy's refusal says nothing about the data.
 		response.err = transientError{error: response.err, isNodeUnusable: true}
 	}

@@ -160,12 +160,14 @@ func (c *checker) mayPreventRenewal(r read) bool {
 
 func (c *checker) checkVersionReads() {
 	for _, r := range c.VersionReads {
-		hasIntactReplica := slices.ContainsFunc(r.Replicas, func(worker string) bool {
+		isIntact := func(worker string) bool {
 			return !slices.ContainsFunc(c.Faults, func(f fault) bool {
 				// A listing can name a worker whose loss the schedulers have not yet recorded.
 				return f.Target == worker && f.hindersReads() && (f.overlaps(r.Read.interval) || f.losesFiles() && f.overlaps(interval{r.ListedAt - graceWindow, r.Read.End}))
 			})
-		})
+		}
+		hasIntactReplica := slices.ContainsFunc(r.Replicas, isIntact) &&
+			!slices.ContainsFunc(r.Parts, func(part listedPart) bool { return !slices.ContainsFunc(part.Replicas, isIntact) })
 		isExcused := !hasIntactReplica || r.Read.End > r.ListedAt+maxQueryDuration || c.isUnavoidable(r.Read)
 		c.checkRule(ruleLostVersion, r.HasListedBytes || r.Read.Failure != "" && isExcused, "%+v", r)
 	}

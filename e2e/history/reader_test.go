@@ -103,6 +103,7 @@ func (c *cluster) runVersionReader(ctx context.Context, random *rand.Rand) {
 	type version struct {
 		URL, SHA256 string
 		Replicas    []string
+		Parts       []listedPart
 		listedAt    time.Duration
 		gateway     *node
 	}
@@ -124,7 +125,7 @@ func (c *cluster) runVersionReader(ctx context.Context, random *rand.Rand) {
 		if c.hasPreconditions {
 			path += "?allow_stale=true"
 		}
-		r := versionRead{Read: read{AllowStale: true}, ListedAt: selected.listedAt, Replicas: selected.Replicas}
+		r := versionRead{Read: read{AllowStale: true}, ListedAt: selected.listedAt, Replicas: selected.Replicas, Parts: selected.Parts}
 		r.HasListedBytes = hashBytes(c.sendQuery(&r.Read, selected.gateway, path)) == selected.SHA256
 		appendRecord(c, &c.history.VersionReads, r)
 	}

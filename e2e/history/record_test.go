@@ -142,6 +142,7 @@ type versionRead struct {
 	Read           read
 	ListedAt       time.Duration
 	Replicas       []string
+	Parts          []listedPart
 	HasListedBytes bool
 }
 
@@ -277,3 +278,5 @@ func copyRecords[T any](c *cluster, records *[]T) []T {
 	defer c.mutex.Unlock()
 	return slices.Clone(*records)
 }
+
+type listedPart struct{ Replicas []string }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -60,22 +61,44 @@ func serveChanges(e *exchange) error {
 		return err
 	}
 	feed, err := e.buildFeed(dataset, since)
-	if err == nil && len(feed.Ranges) == 0 && wait > 0 {
-		feed, err = e.awaitChanges(since, wait)
-	}
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(feed)
+	if len(feed.Ranges) > 0 || wait == 0 {
+		return e.writeJSON(feed)
+	}
+	awaited, err := e.awaitChanges(since, wait)
+	if err != nil {
+		return err
+	}
+	return e.writeEncodedJSON(awaited.body)
 }
 
-// buildNewestFeed pins the newest snapshot first.
-func (e *exchange) buildNewestFeed(since feedCursor) (changeFeed, error) {
+// encodedFeed is shared among followers, so body must not be modified.
+type encodedFeed struct {
+	body       []byte
+	hasChanges bool
+}
+
+// buildNewestFeed pins the newest snapshot first. It is for a follower, which has no query slot.
+func (e *exchange) buildNewestFeed(since feedCursor) (encodedFeed, error) {
 	dataset, err := e.pinDataset(since.snapshot)
 	if err != nil {
-		return changeFeed{}, err
+		return encodedFeed{}, err
 	}
-	return e.buildFeed(dataset, since)
+	all := e.server.followers
+	key := fmt.Sprintf("%s %d %t %s", dataset.Name, e.query.Snapshot().Number(), e.parameters.Has(cursorParameter), since.encode())
+	shared, err, _ := all.answers.Do(key, func() (any, error) {
+		all.builders <- struct{}{}
+		defer func() { <-all.builders }()
+		feed, err := e.buildFeed(dataset, since)
+		if err != nil {
+			return encodedFeed{}, err
+		}
+		body, err := json.Marshal(feed)
+		return encodedFeed{append(body, '\n'), len(feed.Ranges) > 0}, err
+	})
+	return shared.(encodedFeed), err
 }
 
 func (e *exchange) buildFeed(dataset *router.Dataset, since feedCursor) (changeFeed, error) {

@@ -272,17 +272,20 @@ func (e *exchange) setContentLength(length int64) {
 
 // writeJSON sets a Content-Length, so that HTTP/1.0 clients detect a truncation too.
 func (e *exchange) writeJSON(document any) error {
-	e.isMetadata = true
 	body, err := json.Marshal(document)
 	if err != nil {
 		return err
 	}
-	body = append(body, '\n')
+	return e.writeEncodedJSON(append(body, '\n'))
+}
+
+func (e *exchange) writeEncodedJSON(body []byte) error {
+	e.isMetadata = true
 	if err := e.ResizeBuffer(0, cap(body)); err != nil {
 		return err
 	}
 	e.writer.Header().Set("Content-Type", "application/json")
 	e.setContentLength(int64(len(body)))
-	_, err = e.Write(body)
+	_, err := e.Write(body)
 	return err
 }

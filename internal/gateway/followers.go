@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/fathom-archive/chunksched/internal/transport/httpserver"
 	"github.com/fathom-archive/chunksched/router"
@@ -30,6 +33,10 @@ type followers struct {
 	// drained ends when the gateway starts to shut down.
 	drained context.Context
 	drain   context.CancelFunc
+	// answers shares an answer among the followers that need it at once, and builders
+	// limits the processors that different answers take.
+	answers  singleflight.Group
+	builders chan struct{}
 
 	mutex   sync.Mutex
 	watches map[string]*datasetWatch
@@ -44,6 +51,7 @@ type datasetWatch struct {
 
 func newFollowers(chunkRouter *router.Router) *followers {
 	f := &followers{router: chunkRouter, slots: httpserver.NewClientLimit(maxFollowerCount), watches: map[string]*datasetWatch{}}
+	f.builders = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	f.drained, f.drain = context.WithCancel(context.Background())
 	return f
 }
@@ -107,24 +115,34 @@ func (e *exchange) parseWait() (time.Duration, error) {
 	return min(wait, maxHoldTime), nil
 }
 
-// awaitChanges follows an empty feed. It returns a feed with a change, or the newest one after wait or at the shutdown.
+// awaitChanges follows an empty feed. It returns a feed with a change, or the newest one after wait, at the shutdown, or
+// when the gateway turns stale.
 // The request gives up its query slot, and its answer needs none: a queue would refuse most followers of one change.
-func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (changeFeed, error) {
+func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (encodedFeed, error) {
 	all, name := e.server.followers, e.request.PathValue("dataset")
+	if all.drained.Err() != nil {
+		// After an empty answer, the client would poll this gateway again at once.
+		return encodedFeed{}, newProblem(codeNotReady, "%v, so it does not wait for a change: try another gateway", errShuttingDown)
+	}
 	e.slot.RecordProgress()
 	e.releaseAdmission()
 	if !all.slots.Acquire(e.client) {
-		return changeFeed{}, newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d waiting requests", maxFollowerCount)
+		return encodedFeed{}, newProblem(codeTooManyQueries, "this client has its share of the gateway's limit of %d waiting requests", maxFollowerCount)
 	}
 	defer all.slots.Release(e.client)
+	if err := e.moveRequestMemory(followerScope); err != nil {
+		return encodedFeed{}, err
+	}
 	all.count.Add(1)
 	defer all.count.Add(-1)
 	ctx, cancel := context.WithTimeout(e.request.Context(), wait)
 	defer cancel()
 	for {
+		wasStale := e.query.IsStale()
 		watch := all.joinWatch(name, e.query.Snapshot().Number())
 		feed, err := e.buildNewestFeed(since)
-		if err == nil && len(feed.Ranges) == 0 {
+		hasTurnedStale := func() bool { return !wasStale && e.query.IsStale() }
+		if err == nil && !feed.hasChanges && !hasTurnedStale() {
 			// A pinned snapshot would keep all of its memory for the whole wait.
 			e.query = nil
 			select {
@@ -134,7 +152,7 @@ func (e *exchange) awaitChanges(since feedCursor, wait time.Duration) (changeFee
 			feed, err = e.buildNewestFeed(since)
 		}
 		all.leaveWatch(name, watch)
-		if err != nil || len(feed.Ranges) > 0 || ctx.Err() != nil || all.drained.Err() != nil {
+		if err != nil || feed.hasChanges || hasTurnedStale() || ctx.Err() != nil || all.drained.Err() != nil {
 			return feed, err
 		}
 	}

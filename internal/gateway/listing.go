@@ -33,9 +33,17 @@ type chunkEntry struct {
 	Version uint64 `json:"version"`
 	Size    int64  `json:"size"`
 	// Format is unknown while the version has no root.
-	Format   string   `json:"format,omitempty"`
-	SHA256   string   `json:"sha256,omitempty"`
-	URL      string   `json:"url"`
+	Format string `json:"format,omitempty"`
+	SHA256 string `json:"sha256,omitempty"`
+	URL    string `json:"url"`
+	// Replicas includes the holders of Parts.
+	Replicas []string    `json:"replicas"`
+	Parts    []partEntry `json:"parts,omitempty"`
+}
+
+type partEntry struct {
+	Start    int64    `json:"start"`
+	End      int64    `json:"end"`
 	Replicas []string `json:"replicas"`
 }
 
@@ -162,7 +170,13 @@ func (e *exchange) pinCursor() (cursor, error) {
 	if position.Snapshot < e.minSnapshot {
 		return cursor{}, newProblem(codeCursorExpired, "snapshot %d of the cursor is below min_snapshot %d; list again without a cursor, or omit min_snapshot", position.Snapshot, e.minSnapshot)
 	}
-	_, err = e.pinDataset(position.Snapshot)
+	if err := e.pinSnapshot(position.Snapshot); err != nil {
+		return cursor{}, err
+	}
+	// The dataset existed in the cursor's snapshot, so a later deletion does not end the listing.
+	if e.query.Snapshot().Dataset(position.Dataset) == nil {
+		_, err = e.findDataset()
+	}
 	return position, err
 }
 
@@ -208,7 +222,7 @@ func (e *exchange) writeListing(position cursor, entries iter.Seq2[chunkEntry, e
 func (e *exchange) newChunkEntry(chunk *router.Chunk, datasetURL, fileName string) chunkEntry {
 	entry := chunkEntry{
 		Start: chunk.Start, End: chunk.End, Version: chunk.Version, Size: chunk.Size,
-		URL: e.formatVersionURL(datasetURL, chunk, fileName), Replicas: []string{},
+		URL: e.formatVersionURL(datasetURL, chunk, fileName), Replicas: e.listWorkerNames(chunk.Replicas),
 	}
 	if chunk.Format != pb.ChunkFormat_CHUNK_FORMAT_UNSPECIFIED {
 		entry.Format = format.GetName(chunk.Format)
@@ -216,12 +230,21 @@ func (e *exchange) newChunkEntry(chunk *router.Chunk, datasetURL, fileName strin
 	if chunk.HasSHA256() {
 		entry.SHA256 = hex.EncodeToString(chunk.SHA256[:])
 	}
-	holders := chunk.Replicas
-	if parts := e.query.Snapshot().Parts(chunk); parts != nil {
-		holders = parts[0].Replicas
+	for _, part := range e.query.Snapshot().Parts(chunk) {
+		holders := e.listWorkerNames(part.Replicas)
+		entry.Parts, entry.Replicas = append(entry.Parts, partEntry{part.Start, part.End, holders}), append(entry.Replicas, holders...)
 	}
-	for _, id := range holders {
-		entry.Replicas = append(entry.Replicas, e.query.Snapshot().Worker(id).Name)
+	if entry.Parts != nil {
+		slices.Sort(entry.Replicas)
+		entry.Replicas = slices.Compact(entry.Replicas)
 	}
 	return entry
+}
+
+func (e *exchange) listWorkerNames(ids []uint32) []string {
+	names := make([]string, len(ids))
+	for index, id := range ids {
+		names[index] = e.query.Snapshot().Worker(id).Name
+	}
+	return names
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"net/netip"
 	"time"
@@ -29,6 +30,8 @@ const (
 
 var (
 	requestScope = memorybudget.Scope{Description: "requests", Limit: 256 << 20}
+	// followerScope takes over the requests that wait for a change. It holds maxFollowerCount ordinary ones.
+	followerScope = memorybudget.Scope{Description: "waiting requests", Limit: 512 << 20}
 	// refusalScope has the requests that requestScope refuses, until their error is sent.
 	refusalScope = memorybudget.Scope{Description: "refusals", Limit: 16 << 20}
 	// bufferScope has long rows and the bodies of engine queries.
@@ -67,8 +70,9 @@ func (s *server) limitRequests(next http.Handler) http.Handler {
 		}
 		client, size := s.config.identifyClient(request), requestMemory+headerCopyCount*headerSize
 		if scopes := listScopes(requestScope, client); s.memory.AddBytes(scopes, size) == nil {
-			defer s.memory.RemoveBytes(scopes, size)
-			next.ServeHTTP(writer, request)
+			reservation := &requestReservation{scopes, size}
+			defer func() { s.memory.RemoveBytes(reservation.scopes, size) }()
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), requestReservationKey{}, reservation)))
 		} else if scopes := listScopes(refusalScope, client); s.memory.AddBytes(scopes, size) == nil {
 			defer s.memory.RemoveBytes(scopes, size)
 			newMemoryProblem(requestScope).write(writer)
@@ -78,6 +82,29 @@ func (s *server) limitRequests(next http.Handler) http.Handler {
 		// Otherwise net/http would wait for the client after the release.
 		_ = http.NewResponseController(writer).Flush()
 	})
+}
+
+// requestReservation is the memory that limitRequests has reserved for a request.
+type requestReservation struct {
+	scopes []memorybudget.Scope
+	size   int
+}
+
+type requestReservationKey struct{}
+
+// moveRequestMemory charges the rest of the request to total.
+func (e *exchange) moveRequestMemory(total memorybudget.Scope) error {
+	reservation, isReserved := e.request.Context().Value(requestReservationKey{}).(*requestReservation)
+	if !isReserved {
+		return nil
+	}
+	scopes := listScopes(total, e.client)
+	if e.server.memory.AddBytes(scopes, reservation.size) != nil {
+		return newMemoryProblem(total)
+	}
+	e.server.memory.RemoveBytes(reservation.scopes, reservation.size)
+	reservation.scopes = scopes
+	return nil
 }
 
 func newMemoryProblem(total memorybudget.Scope) *problem {

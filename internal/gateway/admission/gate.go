@@ -122,11 +122,16 @@ func (g *Gate) Acquire(ctx context.Context, slot *Slot, class Class, client http
 	return err
 }
 
-func (g *Gate) awaitResult(ctx context.Context, class Class, queued *waiter) error {
+// wakeAdjustment makes Run adjust the limits until they are settled.
+func (g *Gate) wakeAdjustment() {
 	select {
 	case g.queued <- struct{}{}:
 	default:
 	}
+}
+
+func (g *Gate) awaitResult(ctx context.Context, class Class, queued *waiter) error {
+	g.wakeAdjustment()
 	select {
 	case err := <-queued.result:
 		return err

@@ -45,7 +45,8 @@ func (s *Slot) addWritingCount(change int64) {
 }
 
 // RecordWrite takes the size of the answer so far. Above maxSmallSize it moves the
-// query to ClassLarge, even beyond that class's limit.
+// query to ClassLarge. Beyond that class's limit, it takes its slot along: the limit would otherwise
+// have to rise to the moved queries, step by step, before it admitted another.
 func (s *Slot) RecordWrite(sentBytes int64) {
 	s.addWritingCount(-1)
 	s.gate.limiters[s.class].hasWritten.Store(true)
@@ -62,5 +63,10 @@ func (s *Slot) RecordWrite(sentBytes int64) {
 	defer s.gate.mutex.Unlock()
 	s.gate.limiters[s.class].releaseSlot(time.Now())
 	s.class = ClassLarge
-	s.gate.limiters[s.class].limit.runningCount++
+	limit := &s.gate.limiters[s.class].limit
+	if !limit.hasFreeSlot() {
+		limit.value++
+	}
+	limit.runningCount++
+	s.gate.wakeAdjustment()
 }

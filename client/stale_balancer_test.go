@@ -1,0 +1,40 @@
+package client
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestStaleGatewayBehindALoadBalancerIsRetried(t *testing.T) {
+	for _, serveStale := range []http.HandlerFunc{serveStaleRows, serveProblem(http.StatusServiceUnavailable, "5", true)} {
+		var requestCount atomic.Int64
+		client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) <= 2 {
+				serveStale(response, request)
+			} else {
+				serveRows("6")(response, request)
+			}
+		})
+		client.config.AttemptTimeout, client.config.RetryTimeout = time.Minute, time.Minute
+		_, snapshot, err := client.ReadRows(t.Context(), testQuery)
+		require.NoError(t, err)
+		assert.EqualValues(t, 6, snapshot)
+	}
+}
+
+func TestFollowerDoesNotWaitOnAStaleGateway(t *testing.T) {
+	allowStale := make(chan string, 1)
+	client := newGatewayClient(t, func(response http.ResponseWriter, request *http.Request) {
+		allowStale <- request.URL.Query().Get("allow_stale")
+		http.NotFound(response, request)
+	})
+	client.config.AttemptTimeout = time.Minute
+	_, err := client.ReadFeed(t.Context(), FeedQuery{Dataset: "events", Since: 1, Wait: time.Minute})
+	require.Error(t, err)
+	assert.Equal(t, "false", <-allowStale)
+}
