@@ -33,7 +33,12 @@ func newCallFixture(t *testing.T) callFixture {
 	return f
 }
 
+// startEmptyMembers issues new credentials, because used ones name their cluster.
 func (f *callFixture) startEmptyMembers() {
+	f.stopMembers()
+	for _, m := range f.members {
+		m.config.CredentialsDirectory = f.pki.IssueDirectory(pki.RoleScheduler, m.name)
+	}
 	f.restartOnEmptyDisks()
 	f.createDatasets(f.follower, "blocks")
 }

@@ -8,6 +8,8 @@
 
 **Fix.** Until the fence's timeout has followed the workers' majority, the leader commits only urgent effects, acknowledges none, and serves no backup. Accepting a rollback seals again with the catalog's last number from before the first recovery, which the seals carry. If v0.4.0 wrote that seal, every earlier number counts as lost.
 
-**Cost.** After a recovery, commands wait three heartbeat intervals longer. A recovered cluster without workers needs `recover` before any command. An accepted rollback cancels the pending changes.
+An archive without workers waits only for that timeout, so one that was rolled back to before the first worker can still acknowledge calls while every node is down. Waiting for a worker there left a new cluster without commands after a reboot.
 
-**Tests.** `TestRecoveryAcknowledgesNothingBeforeItHasHeardTheNodes`, `TestAcceptedRollbackProtectsItsBackupAndRefusesItsBases`.
+**Cost.** After a recovery, commands wait three heartbeat intervals longer. An accepted rollback cancels the pending changes.
+
+**Tests.** `TestRecoveryWithoutWorkersAcknowledgesAfterOneTimeout`, `TestRecoveryAcknowledgesNothingBeforeItHasHeardTheNodes`, `TestAcceptedRollbackProtectsItsBackupAndRefusesItsBases`.

@@ -148,3 +148,12 @@ func TestNumbersWithoutARecordReachTheArchiveWithinAHeartbeat(t *testing.T) {
 	h.runFor(h.machine.State().Settings().HeartbeatInterval + 200*time.Millisecond)
 	assert.Greater(t, h.core.GetArchivedSequence(), sequence)
 }
+
+func TestRecoveryWithoutWorkersAcknowledgesAfterOneTimeout(t *testing.T) {
+	h := newHarness(t, 0)
+	h.recoverFromArchive()
+	h.runFor(5 * time.Second)
+	require.Error(t, h.core.CheckArchiveIsCurrent())
+	h.runFor(5 * time.Second)
+	assert.NoError(t, h.core.CheckArchiveIsCurrent())
+}

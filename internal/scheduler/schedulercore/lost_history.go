@@ -93,6 +93,8 @@ func (c *Core) CheckArchiveIsCurrent() error {
 	case l.isArchiveRolledBack():
 		return catalog.Errorf(catalog.Unavailable, rollbackAdvice)
 	case c.state.Catalog().IsRecoveringFromLoss() && !l.awaitsRevocations(l.lastTickAt),
+		// A cluster without workers has no majority to wait for, and a running node reports within the timeout.
+		len(l.getRoster()) == 0 && len(l.workers.byName) == 0 && l.lastTickAt-l.startedAt >= l.getFenceTimeout() && !c.IsLossAccepted(),
 		l.recovery.hasMajority && l.lastTickAt-l.recovery.majorityAt >= l.getFenceTimeout() && !c.IsLossAccepted():
 		return nil
 	}
