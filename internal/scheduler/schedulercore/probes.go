@@ -118,11 +118,12 @@ func (l *leader) observeTunnels(tracker *workerTracker, addresses []string, now 
 	}
 }
 
-// probeWorker probes a worker that no scheduler has reached in this incarnation, or that a gateway cannot reach.
+// probeWorker probes a worker that no scheduler has reached in this incarnation, that a gateway cannot reach, or whose last probe is too old.
 func (l *leader) probeWorker(tracker *workerTracker, now time.Duration) {
 	r, worker := &tracker.reachability, tracker.worker
 	expireGatewayReports(r.probeRequests, l.settings.HeartbeatInterval, now)
-	isDue := (!worker.IsReachable() || len(r.probeRequests) > 0) && r.probeResult == nil && now >= r.nextProbeAt
+	isRequested := (!worker.IsReachable() || len(r.probeRequests) > 0) && now >= r.nextProbeAt
+	isDue := (isRequested || l.isProbeOutdated(tracker, now)) && r.probeResult == nil
 	usesTunnels := tracker.needsTunnels() && len(r.tunnels) > 0
 	if usesTunnels && isDue {
 		l.startProbe(tracker, Probe{Kind: TunnelProbe, Target: &pb.InspectWorkerRequest{Relays: r.tunnels}})
@@ -197,10 +198,16 @@ func (l *leader) finishAddressProbe(tracker *workerTracker, failure string, now 
 func (l *leader) recordProbeResult(tracker *workerTracker, failure string, now time.Duration) {
 	r := &tracker.reachability
 	r.nextProbeAt, r.probeResult = now+l.settings.HeartbeatInterval, &failure
-	if failure == "" && tracker.worker.IsReachable() {
+	if failure == "" {
+		r.validUntil, r.periodicProbeAt = now+l.settings.SilenceTimeout(), now+l.settings.RepairDelay
+	}
+	if failure == "" && tracker.worker.IsReachable() && len(r.probeRequests) > 0 {
 		r.nextProbeAt = max(r.nextProbeAt, now+l.settings.RepairDelay/repeatedProbeDivisor)
 		r.confirmedUntil = r.nextProbeAt + l.settings.SilenceTimeout()
 	}
 	l.workers.markChanged(tracker)
 	l.acceptDeferredReport(tracker, now)
+	if tracker.report != nil {
+		l.expediteReport(tracker.worker, tracker.report, now)
+	}
 }

@@ -19,6 +19,8 @@ type reachability struct {
 	nextProbeAt time.Duration
 	// probeResult is that of the last probe until it is committed: "" for success.
 	probeResult *string
+	// A successful probe admits new copies and a return from the dead until validUntil, and is repeated at periodicProbeAt.
+	validUntil, periodicProbeAt time.Duration
 	// confirmedUntil limits the validity of a successful probe that a gateway's report had started.
 	confirmedUntil time.Duration
 	// probeRequests holds when each gateway process last reported that it cannot reach the worker.
@@ -34,12 +36,30 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 	if r.deferredSource == nil || now-r.deferredAt > l.settings.HeartbeatInterval {
 		return
 	}
-	if l.isDeadAndRevoked(tracker) || tracker.isUnreachable() {
+	if l.isDeadAndRevoked(tracker) || tracker.isUnreachable() || tracker.liveness == placement.Dead && now >= r.validUntil {
 		return
 	}
 	l.recordArrival(tracker, r.deferredSource, now)
 	l.workers.setVerdict(tracker, placement.Alive)
 	r.deferredSource = nil
+}
+
+// awaitsProbe reports whether the worker's report has new copies, which count toward a floor only after a recent probe.
+// Reports arrive over a connection that the worker has opened, so they do not show that its address works.
+func (t *workerTracker) awaitsProbe(now time.Duration) bool {
+	return len(t.report.GetComplete()) > 0 && t.worker.IsReachable() && now >= t.reachability.validUntil
+}
+
+// isProbeOutdated reports whether a worker that counts as reachable needs another probe.
+func (l *leader) isProbeOutdated(tracker *workerTracker, now time.Duration) bool {
+	const phaseCount = 256
+	r := &tracker.reachability
+	if r.periodicProbeAt == 0 {
+		// A new leader spreads its first probes over one period.
+		r.periodicProbeAt = now + l.settings.RepairDelay/phaseCount*time.Duration(phaseCount-tracker.worker.ID()%phaseCount)
+	}
+	isReturning := tracker.liveness != placement.Alive && now >= r.validUntil
+	return tracker.worker.IsReachable() && (now >= r.periodicProbeAt || isReturning || tracker.awaitsProbe(now))
 }
 
 // truncateMessage makes a text fit for the log: short, and valid UTF-8.

@@ -58,9 +58,18 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		tracker.report = report
 		t.markChanged(tracker)
 	}
+	if tracker.awaitsProbe(now) {
+		l.probeWorker(tracker, now)
+	}
 	l.receiveDownloadFailures(worker, report.GetFailures())
 	l.receiveSuspectObjects(worker, report.GetSuspectObjects())
 	l.receiveWorkerFaults(tracker, report)
+	if !tracker.awaitsProbe(now) {
+		l.expediteReport(worker, report, now)
+	}
+}
+
+func (l *leader) expediteReport(worker placement.Worker, report *pb.WorkerReport, now time.Duration) {
 	if l.extraCycleAt == timeline.Never && l.isUrgentReport(worker, report) {
 		l.requestCycle(now)
 	}
@@ -114,14 +123,15 @@ func (l *leader) addWorkerOperations(step *planner.Step) {
 		}
 		countBefore := len(step.Operations)
 		l.addStatusOperations(step, tracker)
-		if report := tracker.report; report != nil {
+		var report *pb.WorkerReport
+		if tracker.report != nil && !tracker.awaitsProbe(step.Now) {
+			report, tracker.report = tracker.report, nil
 			l.addReportOperations(step, tracker.worker, report)
 		}
 		if len(step.Operations) > countBefore {
-			tracker.proposedReport = tracker.report
+			tracker.proposedReport = report
 			t.proposed = append(t.proposed, tracker)
 		}
-		tracker.report = nil
 	}
 }
 
