@@ -22,15 +22,22 @@ const (
 // Copies with one SHA-256 are charged once. The replicated state calls it, so another formula
 // needs a new command version.
 func GetCopyCharge(spec *pb.WorkerSpec, size int64) int64 {
-	blockSize := int64(spec.GetBlockSize())
-	if blockSize == 0 {
+	if spec.GetBlockSize() == 0 {
 		return size
 	}
-	intervalCount := size/metadataIntervalBytes + 1
-	metadataSize := maxMetadataHeaderBytes + intervalCount*checksumBytes + min(intervalCount, maxIndexEntries+1)*indexEntryBytes
-	var blockCount int64
-	for _, fileSize := range [...]int64{size, maxTreeHeaderBytes + proof.GetTreeSize(size), metadataSize} {
-		blockCount += (fileSize + blockSize - 1) / blockSize
+	return roundToBlocks(spec, size) + roundToBlocks(spec, maxTreeHeaderBytes+proof.GetTreeSize(size)) + GetMetadataCharge(spec, size)
+}
+
+// GetMetadataCharge returns the part of GetCopyCharge that copies with one SHA-256 do not share.
+func GetMetadataCharge(spec *pb.WorkerSpec, size int64) int64 {
+	if spec.GetBlockSize() == 0 {
+		return 0
 	}
-	return blockCount * blockSize
+	intervalCount := size/metadataIntervalBytes + 1
+	return roundToBlocks(spec, maxMetadataHeaderBytes+intervalCount*checksumBytes+min(intervalCount, maxIndexEntries+1)*indexEntryBytes)
+}
+
+func roundToBlocks(spec *pb.WorkerSpec, fileSize int64) int64 {
+	blockSize := int64(spec.GetBlockSize())
+	return (fileSize + blockSize - 1) / blockSize * blockSize
 }

@@ -80,6 +80,8 @@ type sharedContents struct {
 	versionCount int
 	// referenceCounts holds the number of records of each worker that has any.
 	referenceCounts map[Worker]int64
+	// setCounts divides them by recordSet.
+	setCounts map[Worker][recordSetCount]int64
 }
 
 // addReference charges the worker for its first record with these bytes, or releases the charge with the last.

@@ -91,9 +91,10 @@ func (c *contentIndex) addVersion(version Version) {
 		// The entry may outlast the reference.
 		c.removeVersion(first)
 		c.byKey[first.getContentKey()] = first
-		first.setShared(&sharedContents{versionCount: 1, referenceCounts: map[Worker]int64{}})
+		first.setShared(&sharedContents{versionCount: 1, referenceCounts: map[Worker]int64{}, setCounts: map[Worker][recordSetCount]int64{}})
 		for replica := range first.Replicas() {
 			first.links.shared.referenceCounts[replica.Worker()] = 1
+			first.links.shared.countRecord(replica, +1)
 		}
 	}
 	version.setShared(first.links.shared)

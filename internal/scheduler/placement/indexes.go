@@ -58,6 +58,7 @@ func (s *State) buildIndexes() {
 		s.contents.addVersion(version)
 		for replica := range version.Replicas() {
 			s.addReference(version, replica, +1)
+			s.accountDuplicate(version, replica, +1)
 		}
 	}
 }

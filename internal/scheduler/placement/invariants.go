@@ -34,6 +34,9 @@ func (s *State) checkWorkers() error {
 			totals.addRecord(version, replica, +1)
 			checksum += version.hashEntry(replica.State())
 		}
+		if expected := computeSavedCharges(worker); expected != worker.savedBytes {
+			return fmt.Errorf("worker %s has the saved charges %v, expected %v", worker.name, worker.savedBytes, expected)
+		}
 		if usage != worker.usage || checksum != worker.checksum || s.workersByName[worker.name] != worker {
 			return fmt.Errorf("worker %s has usage %v and checksum %x, expected %v and %x", worker.name, worker.usage, worker.checksum, usage, checksum)
 		}

@@ -58,6 +58,7 @@ type State struct {
 	workersByName map[string]Worker
 	lastWorker    uint32
 	totals        Usage
+	savedBytes    savedCharges
 	// engineWorkerCount decides the default of a dataset's parts; see countEngineWorker.
 	engineWorkerCount int
 

@@ -116,6 +116,7 @@ func (s *State) removeRecord(version Version, replica Replica) {
 func (s *State) accountRecord(version Version, replica Replica, sign int64) {
 	replica.Worker().usage.addRecord(version, replica, sign)
 	s.totals.addRecord(version, replica, sign)
+	s.accountDuplicate(version, replica, sign)
 	replica.Worker().checksum += uint64(sign) * version.hashEntry(replica.State())
 }
 

@@ -57,9 +57,10 @@ type workerRow struct {
 
 	// versions holds each version that has a record on this worker. Its order can
 	// differ between schedulers, so Apply must not depend on it.
-	versions sortedlist.List[idtable.Reference]
-	table    *idtable.Table[Version]
-	usage    Usage
+	versions   sortedlist.List[idtable.Reference]
+	table      *idtable.Table[Version]
+	usage      Usage
+	savedBytes savedCharges
 	// lastRemoval is the last commit that removed one of the records. An earlier
 	// report cannot tell which copies the records lack.
 	lastRemoval uint64

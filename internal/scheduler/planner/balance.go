@@ -69,6 +69,19 @@ func (b *balancer) canRebalance() bool {
 	return (!b.Settings.IsRebalancePaused() || b.State.IsRestoring()) && !b.Step.MassFailure
 }
 
+// needsShedding reports whether a worker is above its capacity. A pause of rebalancing does not stop its moves.
+func (b *balancer) needsShedding() bool {
+	fullest, found := b.fleet.Members.Max()
+	return found && fullest.Node.IsAboveCapacity() && !b.Step.MassFailure
+}
+
+// isMoveNeeded reports whether a running balance move of version continues.
+func (b *balancer) isMoveNeeded(version placement.Version) bool {
+	return !b.Settings.IsRebalancePaused() || slices.ContainsFunc(listHolders(version), func(holder placement.Worker) bool {
+		return holder.GetActiveBytes() > holder.Spec().GetCapacity()
+	})
+}
+
 func (b *balancer) balanceFill() {
 	if b.Now-b.evaluatedAt >= b.Settings.SilenceTimeout() {
 		b.evaluateInflow()
@@ -193,7 +206,7 @@ func (b *balancer) moveTo(destination *fleet.Node) bool {
 		minSourceFill = getSheddingFill(minSourceFill, destination.Entry.Fill)
 	}
 	isSource := func(source *fleet.Node) bool {
-		return (needsFilling || b.fleet.IsAboveBand(source) || source.IsAboveCapacity()) && source.Worker.IsEligible()
+		return (b.canRebalance() && (needsFilling || b.fleet.IsAboveBand(source)) || source.IsAboveCapacity()) && source.Worker.IsEligible()
 	}
 	var sources []*fleet.Node
 	members := b.fleet.Members

@@ -21,7 +21,7 @@ func (t *changeTracker) getSpareBytes(isBulk bool) int64 {
 
 // getSpaceForChanges returns the space that the change could get if only the listed replicas remained.
 func (t *changeTracker) getSpaceForChanges(change placement.Change) int64 {
-	return t.fleet.Capacity - t.State.Totals().Charges[placement.Listed] - t.fleet.GetHeadroom(change.IsBulk())
+	return t.fleet.Capacity - t.State.GetListedBytes() - t.fleet.GetHeadroom(change.IsBulk())
 }
 
 // getSpaceAfterChange grows with the fleet, with each deletion and with a lower floor.

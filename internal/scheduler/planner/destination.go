@@ -189,7 +189,7 @@ func (r *request) allowsAfterDrops(candidate *fleet.Node) bool {
 }
 
 func getUnlistedSpace(worker placement.Worker) int64 {
-	return worker.Spec().GetCapacity() - worker.Usage().Charges[placement.Listed]
+	return worker.Spec().GetCapacity() - worker.GetListedBytes()
 }
 
 func (s *selector) isFeasible(r *request) (isFeasible bool) {

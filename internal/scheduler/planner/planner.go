@@ -223,8 +223,10 @@ func (p *Planner) Plan(step *Step) {
 		return
 	}
 	p.dispatcher.serveDemands()
-	if p.balancer.canRebalance() {
+	if p.balancer.canRebalance() || p.balancer.needsShedding() {
 		p.balancer.balanceFill()
+	}
+	if p.balancer.canRebalance() {
 		p.siteMover.moveBetweenSites()
 	}
 }

@@ -324,7 +324,7 @@ func (v *reviewer) cancelSurplusDownloads(task *task, c *replicaSummary) {
 	})
 	for _, worker := range leastAdvancedFirst {
 		replica := version.FindReplica(worker)
-		if replica.State() != placement.Assigned || (replica.Reason() == priority.Balance && !v.Settings.IsRebalancePaused()) {
+		if replica.State() != placement.Assigned || (replica.Reason() == priority.Balance && v.balancer.isMoveNeeded(version)) {
 			continue
 		}
 		others := removeWorker(c.incoming, worker)

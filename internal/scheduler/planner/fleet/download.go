@@ -241,6 +241,7 @@ func (f *Fleet) pruneDownloads(current *Node) {
 		}
 		if !replica.IsZero() && (replica.State() == placement.Confirmed || replica.State() == placement.Listed || replica.State() == placement.Retired) {
 			f.recordCompletion(entry)
+			f.retainOriginShare(entry)
 		}
 		f.setSource(entry, nil)
 		f.CopyBytes[entry.firstReason] -= entry.Version.Size()

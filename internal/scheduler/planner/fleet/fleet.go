@@ -57,6 +57,10 @@ type Fleet struct {
 	defaultedCount int
 	// originRate sums getOriginRate over all workers.
 	originRate int64
+	// shareTimers holds the finished downloads by the end of their shares of origin_budget.
+	shareTimers keyqueue.Timers[*Download]
+	// retainedOriginBudget is the setting from which those times were computed.
+	retainedOriginBudget float64
 	// CopyBytes sums the sizes of the downloads, by the reason of their assignment.
 	CopyBytes [priority.Count]int64
 	// adopting holds the retired copies that the last step assigned.
@@ -157,6 +161,7 @@ func (f *Fleet) GetTotalRate() float64 { return float64(max(f.budget, 1)) }
 // Refresh forgets what the last step proposed, which the state now holds or
 // has refused, and brings the indexes up to date.
 func (f *Fleet) Refresh(pending PendingWork) {
+	f.expireOriginShares()
 	// Pruning marks the sources of the pruned downloads.
 	for index := 0; index < len(f.stale); index++ {
 		if current := f.stale[index]; current.hasProposals {
@@ -164,7 +169,7 @@ func (f *Fleet) Refresh(pending PendingWork) {
 		}
 	}
 	for _, current := range f.stale {
-		current.isStale, current.hasProposals, current.plannedBytes, current.relistedBytes = false, false, 0, 0
+		current.isStale, current.hasProposals, current.plannedBytes, current.activatedBytes = false, false, 0, 0
 		f.reindex(current)
 		if f.State.Worker(current.Worker.ID()).IsZero() {
 			delete(f.Nodes, current.Worker)
@@ -200,7 +205,7 @@ func (f *Fleet) buildEntry(current *Node) IndexEntry {
 		Budget:        worker.Spec().GetDownloadBudget(),
 		queryCapacity: worker.Spec().GetQueryCapacity(),
 		Capacity:      worker.Spec().GetCapacity(),
-		ActiveBytes:   worker.Usage().ActiveBytes() + current.plannedBytes + current.relistedBytes - current.outgoingBytes,
+		ActiveBytes:   worker.GetActiveBytes() + current.activatedBytes - current.outgoingBytes,
 		FreeBytes:     max(current.GetFreeBytes(), 0),
 	}
 	entry.Fill = current.GetShare(entry.ActiveBytes)

@@ -53,9 +53,11 @@ type Node struct {
 	// preemptedSeconds sums, by reason, the downloads that count toward maxPreemption.
 	preemptedSeconds [priority.Count]float64
 	hasProposals     bool
-	// plannedBytes is assigned by the last step, and relistedBytes is listed by it from
-	// retired copies. outgoingBytes is being moved away.
-	plannedBytes, relistedBytes, outgoingBytes int64
+	// The last step adds plannedBytes to its occupied space, and activatedBytes to its
+	// active replicas. outgoingBytes is being moved away.
+	plannedBytes, activatedBytes, outgoingBytes int64
+	// finishedOriginBytes sums the finished downloads that keep their shares of origin_budget; see origin_budget.go.
+	finishedOriginBytes int64
 	// UnderfilledAt is the last evaluation that found it below FilledRatio. It has been below
 	// UnderfilledRatio from UnderfilledSince on, and IsBelowBand holds until it is filled.
 	UnderfilledSince, UnderfilledAt time.Duration
@@ -195,7 +197,7 @@ func (f *Fleet) CanPreempt(current *Node, reason pb.Reason) bool {
 
 // GetFreeBytes deducts what the current step assigns.
 func (n *Node) GetFreeBytes() int64 {
-	return n.Worker.Spec().GetCapacity() - n.Worker.Usage().UsedBytes - n.plannedBytes
+	return n.Worker.Spec().GetCapacity() - n.Worker.GetOccupiedBytes() - n.plannedBytes
 }
 
 // GetShare returns size as a fraction of the worker's capacity.

@@ -2,11 +2,14 @@ package fleet
 
 import (
 	"math"
+
+	"github.com/fathom-archive/chunksched/internal/base/timeline"
 )
 
 // getOriginRate returns the bytes per second that a worker takes from the origin: its
 // whole budget, unless its downloads and addedBytes need less than one cycle of it.
 func (m *CostModel) getOriginRate(current *Node, addedBytes int64) int64 {
+	addedBytes += current.finishedOriginBytes
 	for _, entry := range current.Downloads {
 		if entry.IsFromOrigin() && current.Worker.IsEligible() {
 			addedBytes += entry.TransferSize
@@ -15,13 +18,38 @@ func (m *CostModel) getOriginRate(current *Node, addedBytes int64) int64 {
 	return int64(math.Ceil(min(float64(addedBytes)/m.CycleSeconds, current.Worker.Spec().GetDownloadBudget())))
 }
 
-// IsWithinOriginBudget always admits one worker, so that a low setting cannot stop the fleet.
+// retainOriginShare follows a completion. The share stands for the download's bytes in one cycle, or in the
+// time that origin_budget needs for them, so an earlier release would let the next download exceed the setting.
+func (f *Fleet) retainOriginShare(entry *Download) {
+	if f.Settings.OriginBudget == 0 || !entry.IsFromOrigin() {
+		return
+	}
+	if endsAt := entry.AssignedAt + max(f.Settings.Cycle, ConvertSeconds(float64(entry.TransferSize)/f.Settings.OriginBudget)); endsAt > f.Now {
+		entry.Destination.finishedOriginBytes += entry.TransferSize
+		f.shareTimers.Push(endsAt, entry)
+	}
+}
+
+func (f *Fleet) expireOriginShares() {
+	now := f.Now
+	if f.Settings.OriginBudget != f.retainedOriginBudget {
+		f.retainedOriginBudget, now = f.Settings.OriginBudget, timeline.Never
+	}
+	for entry := range f.shareTimers.PopDue(now) {
+		entry.Destination.finishedOriginBytes -= entry.TransferSize
+		f.markStale(entry.Destination)
+	}
+}
+
+// IsWithinOriginBudget always admits one download, so that a low setting cannot stop the fleet.
 func (f *Fleet) IsWithinOriginBudget(candidate *Node, size int64) bool {
-	ownRate := candidate.Entry.originRate
-	if f.Settings.OriginBudget == 0 || f.originRate == ownRate {
+	if f.Settings.OriginBudget == 0 || f.originRate == 0 {
 		return true
 	}
-	addedRate := f.Model.getOriginRate(candidate, size) - ownRate
+	addedRate := f.Model.getOriginRate(candidate, size) - candidate.Entry.originRate
+	if candidate.finishedOriginBytes > 0 && float64(f.originRate) > f.Settings.OriginBudget {
+		return false
+	}
 	return addedRate <= 0 || float64(f.originRate+addedRate) <= f.Settings.OriginBudget
 }
 

@@ -14,7 +14,10 @@ func (f *Fleet) AssignDownload(version placement.Version, reason pb.Reason, acce
 		f.reindex(source)
 	}
 	destination := accepted.Node
-	destination.plannedBytes, destination.hasProposals = destination.plannedBytes+destination.Worker.GetCharge(version), true
+	occupiedBytes, activeBytes := destination.Worker.GetAddedBytes(version)
+	destination.plannedBytes += occupiedBytes
+	destination.activatedBytes += activeBytes
+	destination.hasProposals = true
 	if version.IsPart() {
 		destination.partAssignedAt = f.Now
 	}
@@ -24,7 +27,8 @@ func (f *Fleet) AssignDownload(version placement.Version, reason pb.Reason, acce
 
 // RelistCopy counts the holder's retired copy of version toward its fill.
 func (f *Fleet) RelistCopy(version placement.Version, holder *Node) {
-	holder.relistedBytes += holder.Worker.GetCharge(version)
+	_, activeBytes := holder.Worker.GetAddedBytes(version)
+	holder.activatedBytes += activeBytes
 	f.reindex(holder)
 	f.markStale(holder)
 }
