@@ -69,6 +69,7 @@ func (l *leader) planStep(now time.Duration) *planner.Step {
 		}
 	}
 	l.planner.Plan(step)
+	l.probeDestinations(step)
 	// A drop relies on the liveness of the other holders.
 	if l.areVerdictsCurrent(now) {
 		l.collector.Plan(step)

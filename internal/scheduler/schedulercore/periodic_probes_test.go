@@ -45,7 +45,7 @@ func TestNewCopyCountsOnlyAfterARecentProbe(t *testing.T) {
 		h.apply(placementtest.NewDatasetCommand(&pb.Dataset{Name: "events", Replicas: 3}))
 		chunk := placementtest.New(t, nil).NewChunk(0, 10, 100)
 		h.submitRequest(&pb.ChangeRequest{Dataset: "events", Add: []*pb.ChunkSpec{chunk}})
-		h.runFor(5 * time.Second)
+		h.runFor(2 * h.machine.State().Settings().SilenceTimeout())
 		version := h.machine.State().Version(h.machine.State().LastVersion())
 		require.Equal(t, 3, version.CountEligible(placement.Assigned))
 

@@ -6,7 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fathom-archive/chunksched/internal/protocol/nodeprotocol"
 	"github.com/fathom-archive/chunksched/internal/scheduler/placement"
+	"github.com/fathom-archive/chunksched/internal/scheduler/planner"
+	pb "github.com/fathom-archive/chunksched/proto/chunksched/v1"
 )
 
 // This file decides whether a worker is reachable. Only the schedulers' probes count: a gateway
@@ -48,6 +51,41 @@ func (l *leader) acceptDeferredReport(tracker *workerTracker, now time.Duration)
 // Reports arrive over a connection that the worker has opened, so they do not show that its address works.
 func (t *workerTracker) awaitsProbe(now time.Duration) bool {
 	return len(t.report.GetComplete()) > 0 && t.worker.IsReachable() && now >= t.reachability.validUntil
+}
+
+// probeAhead starts the probe that an urgent download will need at its end, so that no publication waits for it.
+func (l *leader) probeAhead(tracker *workerTracker, reason pb.Reason, now time.Duration) {
+	if r := &tracker.reachability; !nodeprotocol.Precedes(pb.Reason_REASON_CHANGE, reason) && now+l.getProbeLeadTime() >= r.validUntil && tracker.worker.IsReachable() {
+		r.periodicProbeAt = now
+		l.probeWorker(tracker, now)
+	}
+}
+
+func (l *leader) getProbeLeadTime() time.Duration { return l.settings.SilenceTimeout() / 2 }
+
+// probeDestinations covers the downloads that are complete before a report shows their progress.
+func (l *leader) probeDestinations(step *planner.Step) {
+	for _, operation := range step.Operations {
+		if operation.GetKind() == placement.OpAssign {
+			l.probeAhead(l.workers.byName[l.state.Worker(operation.GetWorker()).Name()], operation.GetReason(), step.Now)
+		}
+	}
+}
+
+// probeForNewCopies follows a report, which may show complete or nearly complete downloads.
+func (l *leader) probeForNewCopies(tracker *workerTracker, report *pb.WorkerReport, now time.Duration) {
+	if tracker.awaitsProbe(now) {
+		l.probeWorker(tracker, now)
+	}
+	leadBytes := tracker.worker.Spec().GetDownloadBudget() * l.getProbeLeadTime().Seconds()
+	for _, progress := range report.GetProgress() {
+		if float64(progress.GetTransferSize()-progress.GetReceived()) > leadBytes {
+			continue
+		}
+		if replica := l.findDownload(tracker.worker, progress.GetVersion()); !replica.IsZero() {
+			l.probeAhead(tracker, replica.Reason(), now)
+		}
+	}
 }
 
 // isProbeOutdated reports whether a worker that counts as reachable needs another probe.

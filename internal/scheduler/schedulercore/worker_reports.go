@@ -58,9 +58,7 @@ func (l *leader) receiveWorkerReport(report *pb.WorkerReport, source *batchSourc
 		tracker.report = report
 		t.markChanged(tracker)
 	}
-	if tracker.awaitsProbe(now) {
-		l.probeWorker(tracker, now)
-	}
+	l.probeForNewCopies(tracker, report, now)
 	l.receiveDownloadFailures(worker, report.GetFailures())
 	l.receiveSuspectObjects(worker, report.GetSuspectObjects())
 	l.receiveWorkerFaults(tracker, report)
